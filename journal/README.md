@@ -1,9 +1,171 @@
 # The journal
 
-One page for each decision: the problem, the options with their figures, what failed, and our wrong guesses. Pages are
-of their time; [docs/performance.md](../docs/performance.md) has the current figures. Older pages say *fenced out* for what is now
-*suppressed*, *weakening* for mutant, and *volume* for segment. Commands are given as they are spelt today. "The design study" is a set of models
-and trials that preceded the project, and is not in this repository.
+The journal records why inforce is built as it is. Each page is about one decision. It opens with that decision and its status, and then gives the problem,
+the options with their figures, what failed, and our wrong guesses. To learn how inforce works today, read [ARCHITECTURE.md](../ARCHITECTURE.md) instead.
+If you read one page here, read [leases from a majority](majority-leases.md).
+
+| status | means |
+| --- | --- |
+| stands | The product does this today. The page's opening names any detail that has changed since. |
+| partly replaced | Some of the decision still holds. The opening says which part, and what took the place of the rest. |
+| replaced | The product no longer does this. The page stays for its figures. |
+
+Below its opening, a page is of its time: its figures are those of the commit that it names, and are never updated.
+[docs/performance.md](../docs/performance.md) has the current ones, and [the end of this page](#reading-older-pages) explains older words and tools.
+
+## Leases and the feed
+
+| page | decision | status |
+| --- | --- | --- |
+| [Leases from a majority](majority-leases.md) | A cache needs leases from a majority of the nodes, and the leader has no special part. | stands |
+| [A fixed lease of 500 ms](lease-length.md) | The default lease was fixed at 500 ms. | replaced by [short leases](short-leases.md) and [one control loop](one-control-loop.md) |
+| [One control loop](one-control-loop.md) | Subscribers take turns, and the feeder sets the length of a lease from its round. | stands |
+| [Short leases](short-leases.md) | Renewals travel with the feed of changes, so a lease can be as short as 100 ms. | partly replaced by [one control loop](one-control-loop.md) |
+| [Keeping `--lease`](fixed-leases.md) | A fixed lease stays as an option, and is not the default. | stands |
+| [Renewing in turn](renewing-in-turn.md) | A cache that asks the nodes directly asks one at a time. | stands |
+| [Pacing](pacing.md) | A feeder sent each range to all its subscribers at once, and then paused. | replaced by [one control loop](one-control-loop.md) |
+| [Overload](overload.md) | Caches asked overloaded nodes less often, and the nodes slowed their feeds and writers. | partly replaced by [one control loop](one-control-loop.md) |
+| [Reports](reports.md) | A cache reports only to its feeder, which passes reports on in bulk. | stands |
+| [Bursts](bursts.md) | Changes travel as sorted ids, and a large range is applied on a spare thread, which lets others go first. | stands |
+| [The cost of waking a cache](waking.md) | Vouches have a thread of their own, and each wake-up of a cache is made cheaper. | stands |
+| [Packet loss](packet-loss.md) | Links retransmit after 20 ms, and a slow dial is raced by a second. | stands |
+| [History by eras](history-by-eras.md) | The log's running hash moves on only when the log's author changes. | stands |
+| [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | stands |
+
+## Servers and nodes that fail
+
+| page | decision | status |
+| --- | --- | --- |
+| [Which caches are late](fencing.md) | A cache is late only compared with its peers. | partly replaced by [suppression in proportion](suppression.md) |
+| [Suppression in proportion](suppression.md) | An outage is charged what it cost the writers. | stands |
+| [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | stands |
+| [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
+| [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
+| [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
+| [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
+
+## Disks and recovery
+
+| page | decision | status |
+| --- | --- | --- |
+| [The log's engine](log-engine.md) | Consensus is openraft, the files are raft-log, and the log is also in memory. | stands |
+| [Disk repair](disk-repair.md) | Every start repairs the disk from the other nodes before Raft runs. | stands |
+| [Starting without an operator](unattended-recovery.md) | A node can finish its repair while another node is absent. | stands |
+| [Starting after a power cut](starting.md) | A node grants no lease until its state is loaded, so the loading was made quicker. | stands |
+| [The archive](archive.md) | Committed entries are copied off the nodes, and a restore keeps servers refusing until they are released. | stands |
+| [Poison entries](poison-entries.md) | An entry that crashes every node is skipped by founding the cluster anew. | stands |
+| [Direct links](direct-links.md) | `roster` and `drain` rely on a node only if every cache has its own link to it. | stands |
+| [Files and directories](files-and-directories.md) | Files are replaced in one way, and a checksum covers a whole file. | stands |
+| [Versions](versions.md) | Compatibility begins with release 0.1, and the leader raises the cluster version. | stands |
+
+## The state and its checks
+
+| page | decision | status |
+| --- | --- | --- |
+| [The index](index-layout.md) | Each name has one immutable record in shared memory, which workers read without a lock. | stands |
+| [The cost of a seek](seeks.md) | A search within a set keeps its cursor in registers. | stands |
+| [The ledger](ledger.md) | Ids and the age of idempotency keys depend on the log alone. | stands |
+| [Walks with no bound](unbounded-walks.md) | A check of grants follows any number of groups, roles and parents. | stands |
+| [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |
+| [Large removals](large-removals.md) | A removal of any size ends at one position, and is swept later. | stands |
+| [What lasts](what-lasts.md) | Each administrator pays for what they add to the state, which has a ceiling. | stands |
+
+## Models, tuples and conditions
+
+| page | decision | status |
+| --- | --- | --- |
+| [Relations](relations.md) | OpenFGA's models and tuples live in the same index as grants. | partly replaced by [linear checks](linear-checks.md) and [tombstones](tombstones.md) |
+| [Linear checks](linear-checks.md) | A check under a model evaluates each relation on each object once. | stands |
+| [Tombstones](tombstones.md) | An offboarding leaves a tombstone for each tuple that could deny. | stands |
+| [Bound relations](bound-relations.md) | Only the directory changes a relation that is bound to it. | stands |
+| [Conditions](conditions.md) | Workers evaluate a tested subset of CEL, within a budget. | stands |
+| [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
+| [Lists that cover stores](lists-cover-stores.md) | Lists of access cover every store, and name what they could not decide. | stands |
+| [OpenFGA's API](openfga.md) | A write whose outcome is unknown gets a status that no SDK retries. | stands |
+
+## Administrators and their writes
+
+| page | decision | status |
+| --- | --- | --- |
+| [The HTTP API](http-front.md) | Clients use HTTP/2, and rights are judged in the log. | stands |
+| [Retry budgets](retry-budgets.md) | A client limits its writes in flight and its retries, so that it does not add to an overload. | stands |
+| [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
+| [Verdicts](verdicts.md) | A change counts as unchecked until a search has proved its effect. | stands |
+| [Safeguards](safeguards.md) | A request can ask to be refused if it would lift a lock-out, or names nobody. | stands |
+| [Administrators](administrators.md) | A lock-out ends an administrator's rights, and the tokens that they issued. | stands |
+| [Breaking the glass](break-glass.md) | The right to emergency access is an ordinary grant, and each use expires and is reviewed. | stands |
+| [SCIM](scim-on-the-model.md) | Deactivation is membership of a suspended group. | stands |
+| [The audit trail](audit-trail.md) | The trail is part of the replicated state, so no write waits for it. | stands |
+| [The decision log](decision-log.md) | Each process buffers its own record of checks, and drops lines rather than block. | stands |
+| [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |
+
+## Security
+
+| page | decision | status |
+| --- | --- | --- |
+| [Links](links.md) | Every link uses mutual TLS, with P-256 and X25519. | stands |
+| [Enrolment](enrolment.md) | A server makes its own key, and trades a short-lived token for a certificate. | stands |
+| [Admission control on links](admission-control.md) | Handshakes, links and leases are rationed, so that one server cannot hurt the rest. | stands |
+| [One budget for each caller](budgets.md) | Whatever a client makes the HTTP server hold is charged to that caller. | stands |
+
+## SDKs, packages and operation
+
+| page | decision | status |
+| --- | --- | --- |
+| [Bindings](bindings.md) | Five languages check through one Rust reader, and write with their own HTTP clients. | stands |
+| [The fake](the-fake.md) | The fake for unit tests is the real ledger and the real reader, in one process. | stands |
+| [Packages](packages.md) | The program is one static binary, and the tests install nothing. | stands |
+| [Operating](operating.md) | Tests run the deployment files and the runbook against the real program. | stands |
+| [Silent failures](silent-failures.md) | Whatever can stop unnoticed has a metric and an alert. | stands |
+
+## Testing and measuring
+
+| page | decision | status |
+| --- | --- | --- |
+| [The simulation](simulation.md) | The product's own protocol code runs in a deterministic simulation. | stands |
+| [Judging from outside](judging-from-outside.md) | A checker judges recorded answers by position, with no common clock. | stands |
+| [The oracle](oracle.md) | One randomized test holds every tool to a brute-force model. | stands |
+| [Testing the leases that ship](testing-default-leases.md) | The cluster tests run with adaptive leases, and again with fixed ones. | stands |
+| [Local fleets](local-fleets.md) | The demo, the tests and the benchmark start their clusters with the same code. | stands |
+| [The benchmark's harness](benchmark-harness.md) | Each worker verifies its own answers, by position. | stands |
+| [The baseline](baseline.md) | Later versions are measured against the first one that worked. | stands |
+| [One build](one-build.md) | All tests share one build of the dependencies. | stands |
+
+## Studies and reviews that other pages cite
+
+| page | decision | status |
+| --- | --- | --- |
+| [The design study](design-study.md) | The risky parts were tried in models and throwaway programs before they were built. | stands |
+| [The review of a6aca4c](review-of-a6aca4c.md) | After 41 defects and runs on 306 machines, features stopped until release 0.1. | stands |
+
+## Logs of runs
+
+These pages decide nothing. They record what was run and what happened, failures included.
+
+| page | records |
+| --- | --- |
+| [Release 0.1](runs/release-0.1.md) | the repeated runs of the release's code |
+| [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
+| [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
+| [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
+| [Bugs found](runs/bugs-found.md) | the bugs that tests and reviews caught, by what caught them |
+| [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
+
+## Reading older pages
+
+[The glossary](../docs/glossary.md) has today's terms. Commands are always given as they are spelt today, but some pages use older words:
+
+| older word | today |
+| --- | --- |
+| fenced out, on probation | suppressed |
+| a *deaf* cache or node | one behind a one-way partition, which can send but receives nothing |
+| follower (of a feed) | subscriber |
+| a lease that *rides* | a lease that is renewed through the feed |
+| volume, spine, scribe | a segment of the audit trail, its metadata, and the thread that writes it |
+| weakening | mutant |
+| saboteur | nemesis, the part of `inforce-lab verify` that injects faults |
+| `skip`'s hold | parking |
+| the host *withheld* or *stole* time | a virtual machine was ready to run and got no CPU (steal time) |
 
 Some pages cite tools that have since been deleted, because nothing ran them. `a6aca4c` is the last commit that has them.
 
@@ -14,83 +176,7 @@ Some pages cite tools that have since been deleted, because nothing ran them. `a
 | `cargo bench` in `inforce-ledger` and `inforce-log` | `bench scale` and `bench steady`, on whole nodes. Nothing times the widest walks. |
 | `cargo bench` in `inforce-scim` | nothing |
 
-| the protocol | asks |
-| --- | --- |
-| [Leases from a majority](majority-leases.md) | Why does the leader not grant them? Start here. |
-| [Short leases](short-leases.md) | How can a lease be 100 ms, and what happens under overload? |
-| [Overload](overload.md) | Why did starved nodes refuse checks, and why do starved links still? |
-| [The length of a lease](lease-length.md) | Why was it a fixed 500 ms? |
-| [Renewing in turn](renewing-in-turn.md) | How can a write wait less than a lease, at no cost to a check? |
-| [Waiting and neighbours](waiting-and-neighbours.md) | How does a check get answered when its own cache must refuse? |
-| [Fencing](fencing.md) | Which slow caches lose their leases, and which are waited for? |
-| [Packet loss](packet-loss.md) | Why did 1% of lost packets cost every write 200 ms? |
-| [Pacing](pacing.md) | How often should 1,200 caches hear of changes? |
-| [Waking](waking.md) | What does it cost to wake a cache, and why did 9,600 collapse? |
-| [Shared or private](shared-or-private.md) | One cache for a server, or one for each worker? |
-| [Reports](reports.md) | Should a cache report to every node, or only to its feeder? |
-| [Bursts](bursts.md) | How do 20,000 revocations at once get through quickly? |
-| [Sharing snapshots](sharing-snapshots.md) | How do many empty servers load without filling the nodes' links? |
-| [History by eras](history-by-eras.md) | How does a cache know that a position is of its own history? |
-| [Disk repair](disk-repair.md) | What if a node's disk comes back empty or old? |
-| [Starting without an operator](unattended-recovery.md) | What if a node never comes back from a power cut? |
-| [The archive](archive.md) | How does a restore let nobody back in, and what can prove that it lost nothing? |
-| [Direct links](direct-links.md) | How do `roster` and `drain` know that the servers can do without a node? |
-| [Poison entries](poison-entries.md) | What if one committed entry crashes every node? |
+## Adding a page
 
-| the parts | asks |
-| --- | --- |
-| [The index](index-layout.md) | How do 60 million grants fit in shared memory, with no lock? |
-| [Walks with no bound](unbounded-walks.md) | How does a check stay quick among 10,000 roles, whatever a ward's administrator does? |
-| [The ledger](ledger.md) | How do all nodes arrive at the same ids, and remember an hour of retries? |
-| [Bounded entries](bounded-entries.md) | What stops one request from costing every node too much? |
-| [Large removals](large-removals.md) | How do millions of grants end at one position, without holding the log? |
-| [Starting](starting.md) | Where does the time go after a power cut, and why do leases wait for the ledger? |
-| [The log's engine](log-engine.md) | Which Raft, and which files? |
-| [Links](links.md) | What does mutual TLS cost when a whole fleet dials at once? |
-| [What lasts](what-lasts.md) | Who pays for the growth of the state, the trail and the list of revoked certificates? |
-| [One budget for each caller](budgets.md) | How is a client kept from filling a node, by any route? |
-| [Admission control](admission-control.md) | How are silent connections and a stolen certificate kept from hurting the rest? |
-| [The HTTP API](http-front.md) | How does a client tell a frozen node from a slow write? |
-| [The audit trail](audit-trail.md) | How does it outlive the log, with no write waiting for it? |
-| [The decision log](decision-log.md) | How is every check recorded without slowing or blocking one? |
-| [Administrators](administrators.md) | How is an operator kept from outlasting a lock-out, or erasing what they did? |
-| [Breaking the glass](break-glass.md) | How does a nurse get a chart in an emergency, and who finds out? |
-| [SCIM](scim-on-the-model.md) | How is an identity provider kept from letting somebody back in? |
-| [Files and directories](files-and-directories.md) | How is a file replaced, and what does each checksum vouch for? |
-| [Safeguards](safeguards.md) | How is a typo, or tidying up, kept from undoing a lock-out? |
-| [Relations](relations.md) | How do OpenFGA's models run on the same shared memory, with no new format? |
-| [Linear checks](linear-checks.md) | How is a check kept from failing because of a cycle, a condition or a crowd that somebody else wrote? |
-| [The cost of a seek](seeks.md) | Why did checks and bursts get slower, when they took no more instructions? |
-| [Tombstones](tombstones.md) | How does removing a person give no access, and leave none? |
-| [OpenFGA's API](openfga.md) | How are clients that retry without an id kept from undoing a revocation, and how is a list made? |
-| [Lists that cover stores](lists-cover-stores.md) | How does a list say "no access" only when that is true, at a bounded cost? |
-| [Conditions](conditions.md) | Where does a tuple's context live, and how is a hostile expression kept from stalling a server? |
-| [Receipts](receipts.md) | How does a write say what it did, without waiting longer? |
-| [Verdicts](verdicts.md) | How can a script trust a receipt, and who may see one? |
-| [The console](console.md) | How does a screen say "done" only when that is true? |
-| [One name](names.md) | Whom does `suspend user:ana` lock out, and which store does a shared name mean? |
-| [One membership](bound-relations.md) | How does a relation that follows the directory never come to differ from it? |
-| [Bindings](bindings.md) | What do five languages over one reader cost? |
-| [Enrolment](enrolment.md) | How do 1,200 servers get certificates without anybody copying a key? |
-| [Versions](versions.md) | How do 2 releases run side by side, and what notices a change of format? |
-| [Packages](packages.md) | How does inforce get onto a machine without Rust, and how do the tests leave a machine as they found it? |
-| [The fake](the-fake.md) | How does a unit test get the real evaluator, with no cluster and on any system? |
-| [Silent failures](silent-failures.md) | How does an operator learn of an expired token, a dead probe or a failed backup, and when is a dead agent no longer counted? |
-| [Operating](operating.md) | How do you test deployment files, and the pages that operators follow? |
-
-| testing and measuring | asks |
-| --- | --- |
-| [Bugs found](bugs-found.md) | What did the tests and the reviews catch? |
-| [Slow writes](slow-writes.md) | What did a frozen leader and a slow disk cost a write, and why? |
-| [Runs of the fault tests](fault-test-runs.md) | Which runs passed, and which failed? |
-| [Changed tests](changed-tests.md) | Did a second reader find any test made more lenient? |
-| [Testing the leases that ship](testing-default-leases.md) | Why do the cluster tests run twice, and what did adaptive leases reveal? |
-| [Runs of the benchmark](benchmark-runs.md) | What did earlier commits and other setups measure? |
-| [The simulation](simulation.md) | How does one seed run the production protocol? |
-| [The oracle](oracle.md) | How is every tool held to brute force, and what did that find? |
-| [Judging from outside](judging-from-outside.md) | What does "after the acknowledgement" mean with no common clock? |
-| [The benchmark's harness](benchmark-harness.md) | How are two million checks a second verified? |
-| [Real machines](real-machines.md) | What did a real network show that loopback hides? |
-| [The baseline](baseline.md) | What are later versions measured against? |
-| [Local fleets](local-fleets.md) | How do the demo, the tests and the benchmark share one way to start a cluster? |
-| [One build](one-build.md) | Why did each test command compile the dependencies anew? |
+Open it with a paragraph that begins `**Decision.**`, and one that begins `**Status: stands.**` Then list it above. When a later decision replaces it, change
+its status here and on the page, and leave its figures and failures as they are.

@@ -1,6 +1,11 @@
 # Administrators who are locked out, or hide
 
-A review of the code found three ways around the register, and each was then shown on a running cluster. A suspended
+**Decision.** An administrator who is locked out has no rights, and the tokens that they issued stop working. The nodes' own setting decides how long
+the audit trail must be kept. A node whose wall clock is far off uses the median of the nodes' clocks.
+
+**Status: stands.** The walk that looks for a lock-out [has since been bounded](bounded-entries.md#where-each-bound-is).
+
+A review of the code found three ways around the register of administrators, and each was then shown on a running cluster. A suspended
 administrator resumed himself. An operator issued a token in another's name, granted with it, trimmed the whole trail, and
 `audit verify` called the rest intact. And one entry stamped 30 years ahead stopped every later trim.
 Nothing on this page was timed: the options differ in what they let through.

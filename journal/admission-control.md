@@ -1,5 +1,10 @@
 # Admission control on the link port
 
+**Decision.** A node bounds the handshakes in progress, and evicts a silent one when it needs the place. Each server has a quota of links and of new
+incarnations, and one limit on how long all its caches may delay writes. Revoked certificates travel in the log.
+
+**Status: stands.** HTTP has since got [its own budgets](budgets.md), and handshakes between nodes [skip this queue](choosing-a-feeder.md#handshakes).
+
 **The problem.** A node accepted every connection. 2,300 silent ones, against a limit of 2,048 files, made it exit when the log
 next opened a file. One cache certificate could hold thousands of links, each woken by every range, and name any number of
 incarnations, each a record that every vouch scans. Revoking the certificate closed no idle link, and meant copying a file to
@@ -78,3 +83,4 @@ on 32 cores, 2 runs each. No healthy server refused a check in any run.
 
 **The impostor is not stopped, only bounded.** It behaves until it has leases, and then fails exactly as an honest server with a 700 ms stall does. Suppressing
 it sooner would suppress honest servers too, and few refusals matter more than short waits. `status` names it, and revoking its certificate ends it.
+Since then, [a server without credit cannot renew through a stall](suppression.md), which brought that p99 to about 300 ms.

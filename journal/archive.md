@@ -1,7 +1,10 @@
 # The archive, and a restore that lets nobody back in
 
-**Decision, which stands:** a process copies the log's committed entries off the nodes, and `restore` replays them. Every restore keeps servers
-refusing until root releases them, unless its replay reaches a seal.
+**Decision.** A process copies the log's committed entries off the nodes, and `restore` replays them. After a restore, servers refuse checks until
+root releases them, since the last revocations may be missing. The exception is a replay that reaches a *seal*, an entry after which the old cluster
+accepted no change.
+
+**Status: stands.**
 
 A restore brought back whoever had lost access since the backup, and servers answered before `restore` had even returned. The runbook said to
 keep the output of `watch` and repeat it by hand. `apply` could not read that output, and it lacked tokens, SCIM's records and idempotency keys.
@@ -45,7 +48,7 @@ Caches load, follow and renew as usual, so the release is an ordinary write: eac
 Only root can release, because the gap may hold the dismissal of any other administrator.
 
 At first the hold was a choice. `--replay` implied it, `--hold` asked for it, and a restore with neither printed a warning and served the
-backup at once. The review of a6aca4c pointed out that the shortest command was thus the one that gave revoked access back.
+backup at once. [The review of a6aca4c](review-of-a6aca4c.md) pointed out that the shortest command was thus the one that gave revoked access back.
 
 | option | verdict |
 | --- | --- |

@@ -1,5 +1,10 @@
 # An audit trail that outlives the log, and that no write waits for
 
+**Decision.** The audit trail is part of the replicated state. Every node derives the same hash-chained files from the log, on a thread that no write
+waits for, and fetches from a peer any file that it lacks.
+
+**Status: stands.** What this page calls a *volume* is now a *segment*, and its *spine* is its metadata.
+
 ## The problem
 
 The log is compacted within minutes, and a hospital keeps its trail for years. At 500 changes a second
@@ -26,8 +31,7 @@ for each volume, and a snapshot waits for it. The price is up to 8 MiB more in e
 ## What to record
 
 Recording only requests would answer "could she open it then?" by replaying from the beginning, which
-trimming destroys, or from daily copies of the state, 439 MB or more each by the design study that
-preceded the project. So a record also says what really changed: a flag for each change, and the facts
+trimming destroys, or from daily copies of the state, 439 MB or more each by [the design study](design-study.md#the-bare-work). So a record also says what really changed: a flag for each change, and the facts
 that no change spells out. The past is then the present with later records undone. It also lets a
 search by resource find the `revoke_all` that took a grant away.
 

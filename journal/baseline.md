@@ -1,5 +1,9 @@
 # The baseline
 
+**Decision.** Later versions are measured against the first one that did the whole job, by running its own binary under today's benchmark.
+
+**Status: stands.**
+
 Commit `d77fe92` is the first version in which the whole job works on real processes: the design as it was given, with no
 tuning at the fleet's full size. Later versions are measured against it, with its own binary:
 
@@ -11,7 +15,7 @@ The baseline's status has no `reaches_majority`, so that field has a default.
 ## Its figures
 
 At full size, on a 32-core virtual machine (AMD EPYC) that ran nothing else, three runs taking turns with `db47874`, or for the last three rows with `c1a6423`, whose
-drivers ran both. Waits are p50/p99 in ms; [benchmark-runs.md](benchmark-runs.md) has every scenario. It finished them all, with no stale or wrong answer.
+drivers ran both. Waits are p50/p99 in ms; [benchmark-runs.md](runs/benchmark-runs.md) has every scenario. It finished them all, with no stale or wrong answer.
 
 | | run 1 | run 2 | run 3 |
 | --- | --- | --- | --- |

@@ -1,5 +1,10 @@
 # Verifying two million checks a second without becoming the load
 
+**Decision.** The benchmark verifies every answer. The load announces acknowledged changes and their positions in a mapped file, and each worker
+judges its own answers against that file.
+
+**Status: stands.**
+
 **The problem.** The benchmark must judge every answer of 9,600 worker processes, on the same 32 cores as the fleet that
 it measures, with 20,000 open files in the driver. All figures here were measured, on a machine that was oversubscribed
 one to three times by other work.
@@ -24,7 +29,7 @@ crash are those one most wants to see. They are now in the mapped file too, and 
 
 ## What a worker costs
 
-The design study that preceded the project allowed 2 cores for the checks. The first run used what would be 14. With 400 workers and 83,000
+[The design study](design-study.md#the-bare-work) allowed 2 cores for the checks. The first run used what would be 14. With 400 workers and 83,000
 checks a second, one run each:
 
 | tick | 25 ms | 50 ms | 100 ms | 200 ms | 400 ms |

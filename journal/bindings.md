@@ -1,5 +1,10 @@
 # Five languages over one reader
 
+**Decision.** The SDKs for C, Go, Java, Node and Python are thin bindings over one Rust reader, so the lease is checked in one place. All but C write
+with their own language's HTTP client, and one suite of tests holds them to the same behaviour.
+
+**Status: stands.** A frozen node no longer costs those clients 3 s, since they [probe it](slow-writes.md#leaving-a-frozen-node).
+
 ## The problem
 
 Workers are written in whatever their teams chose, and the lease check must be written once. A binding should
@@ -22,7 +27,7 @@ oversubscribed two to three times. The state is small, so the Rust check is at i
 
 In its worst tenth of turns Node added up to 1,340 ns, and the others up to 860.
 
-The design study that preceded the project had ruled out ctypes (770 to 840 ns for the bare call) and the `jni`
+[The design study](design-study.md#bindings-and-identity-providers) had ruled out ctypes (770 to 840 ns for the bare call) and the `jni`
 crate's strings (870 to 1,450). These we tried ourselves, one run each, and did not keep:
 
 | tried | added | why not |
@@ -37,7 +42,7 @@ characters of it will take Node and Java past the microsecond.
 ## Every host wants to mend a name
 
 Node gives a lone surrogate to native code as U+FFFD, Java encodes it as `?`, and Go's JSON turns bad UTF-8 into
-U+FFFD. Each of those may be somebody else's name. The design study suggested `GetStringUTFRegion`, which spells
+U+FFFD. Each of those may be somebody else's name. [The design study](design-study.md#bindings-and-identity-providers) suggested `GetStringUTFRegion`, which spells
 😀 in six bytes, and so would deny its owner for ever. So Node and Java hand over UTF-16 for one strict decoder, and
 every client encodes strictly. The suite grants the mended names first, and then asks with the broken ones.
 
@@ -52,7 +57,8 @@ a frozen node. C has no such client, and borrows the Rust one behind a feature. 
 For the same reason a waiting check sleeps in its own language, and asks again every 2 ms.
 
 Our first clients cut the last attempt short to fit their patience. That turns "no node could be reached" into
-"unknown" for no reason but the clock, so now every attempt gets its 3 s.
+"unknown" for no reason but the clock, so for a while every attempt got its 3 s. But then a caller could not bound the call.
+Now the timeout ends an attempt again, and a client backs off only if 250 ms then remain for the next.
 
 ## Smaller choices
 

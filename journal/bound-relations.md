@@ -1,11 +1,15 @@
 # A bound relation is a view
 
-**Decision: a bound relation starts empty, only the directory changes it, and it ends empty. This stands.**
-[Relations](relations.md#following-the-directory) says why its tuples are real. Nothing on this page was timed.
+**Decision.** A relation that is bound to the directory's groups is a view of them. It must be empty when it is bound, only the directory changes it,
+and unbinding empties it. [Relations](relations.md#following-the-directory) says why its tuples are stored and not computed.
+
+**Status: stands.**
+
+Nothing on this page was timed.
 
 ## The problem
 
-The review of a6aca4c showed two ways in which the tuples and the directory came apart, each on a running cluster.
+[The review of a6aca4c](review-of-a6aca4c.md) showed two ways in which the tuples and the directory came apart, each on a running cluster.
 
 - An administrator deleted a membership's tuple, and was told that this was in force. The provider renamed the group, which joins every member again, and the access was back.
 - A nurse left a group while its store was unbound. The copy only added tuples, so she was still allowed once it was bound again.

@@ -1,5 +1,11 @@
 # Bounded entries
 
+**Decision.** The memory and time that one entry may cost a node are linear in its size, and a fuzzer holds every kind of entry to that budget. No
+request is refused for how much it removes.
+
+**Status: stands.** The section on large removals has been replaced by [a page of that name](large-removals.md), the fuzzer is now in `lab/fuzz`, and
+the first edition of the rules [is gone](versions.md#withdrawing-the-first-upgrade). [The largest request still delays expiries](#what-waits-behind-the-largest-request).
+
 Every node applies every entry, and applies it again after a restart. So one entry that is too costly stops the whole
 cluster, for good. A request of 3.5 MB did: 60 roles with names of 1 kB and 10,000 actions each took a node to 1,405 MB,
 because the audit record spelled out the role's name for each action. The limits on a request counted only changes and bytes.
@@ -44,7 +50,7 @@ thread's processor time, with slack enough that only work that grows faster than
 mapped memory, the reverse index's thread, or parsing.
 
 The generator found the search through users who share an email (292 ms for one new user among 250,000), and the scoped
-administrator's stall before that was fixed (2.0 s for 62,500 revocations). Reading the code found [the rest](bugs-found.md#by-asking-what-one-request-can-cost),
+administrator's stall before that was fixed (2.0 s for 62,500 revocations). Reading the code found [the rest](runs/bugs-found.md#by-asking-what-one-request-can-cost),
 and the oracle confirmed each. Our first fix for that search remembered answers within a request. The fuzzer then showed that one
 answer was already too slow, and the directory got an index of names.
 
@@ -85,3 +91,27 @@ Where 4 million names are freed, the next write takes 0.3 to 0.6 s to reclaim th
 
 - **A removal was still linear, with no bound.** [Ending edges, and sweeping them later](large-removals.md), has since closed most of that.
 - A SCIM rename of the first edition still costs what it did.
+
+## What waits behind the largest request
+
+A request applies at one position, so an expiry that falls due meanwhile waits until that request is in force. [The outside checker](runs/release-0.1.md#fault-tests) saw that break promise 15's 1 s on a busy machine.
+**It still does.** We timed the log's thread at `a39bf572`, in ms, on a machine with a load of about 30:
+
+| | decode | judge | look names up | make the delta | apply it | an agent's CPU time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 250,000 grants | 53 | 18 | 165 | 94 | 77 | |
+| 250,000 tuples | 59 | 156 | 292 | 113 | 86 | 140 |
+
+| option | verdict |
+| --- | --- |
+| Find a tuple's label once for its judging, and once for its step | Kept. Tuples take about a sixth less. |
+| [Let the agent's thread keep its share of the CPU](bursts.md#long-slices-in-place-of-a-low-priority) | Kept. Beside busy loops, the longest wait fell by about a third. |
+| Begin a new batch at each long command | Kept. An expiry no longer waits for two requests by being applied together with the second. |
+| A smaller table for new names, and lists that are sized in advance | No gain beyond the noise, but for 25 ms in decoding. Not committed. |
+| Never give freed memory back | No gain. We had guessed that page faults were the cost. Not committed. |
+| Run receipts, the audit trail and snapshots at the usual priority | No gain in the checker's 4 clusters: 44 late expiries against 40. Tried from outside, with no change to the code. |
+| Hold a large request back while an expiry is near | On paper. A steady stream of expiries would keep it out for ever. |
+| Refuse only the checks that rest on an overdue grant | On paper. It would turn a late expiry into a refusal under any load, but leases would have to carry the time, which changes the rules. |
+| Stage a large request in small entries, and show it with a last one | On paper. It is the only option that bounds every wait, and it needs a second kind of invisible edge in the index. |
+
+No constant factor can keep a promise about time under every load. The last option is the one to build, and until then [the guarantees](../docs/guarantees.md#known-defects) list the defect.

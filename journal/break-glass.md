@@ -1,5 +1,10 @@
 # Breaking the glass
 
+**Decision.** The right to take an action in an emergency is an ordinary grant, such as `break-glass:read`. Using it gives access that expires, and
+puts that access on a list for review.
+
+**Status: stands.**
+
 A nurse who needs a chart at 3 a.m. had to find somebody with `change`, or be given `change_under`, which lets her grant
 anything to anybody, for ever, unnoticed. Nothing on this page was timed: the options differ in what they let through.
 
@@ -28,7 +33,7 @@ sharing it would have let anybody flush out the key of an appointment.
 ## In a store
 
 **Under a model, the access is an expiring tuple, and the request is refused unless the check would then be allowed. This stands.**
-The review of a6aca4c found that the reply said "in force" while the store denied, since a plain grant was written and no store reads those.
+[The review of a6aca4c](review-of-a6aca4c.md) found that the reply said "in force" while the store denied, since a plain grant was written and no store reads those.
 
 | question | choice | why not the other way |
 | --- | --- | --- |

@@ -1,11 +1,13 @@
 # One budget for each caller
 
-**Decision: the HTTP server charges whatever a client makes it hold to that client's caller, in bytes, around the router. It stands.**
-[SECURITY.md](../SECURITY.md#one-budget-for-each-caller) has the limits.
+**Decision.** The HTTP server charges each caller for all the memory that their requests and replies hold, in bytes. It does so outside the router, so
+no route can forget to. [SECURITY.md](../SECURITY.md#one-budget-for-each-caller) has the limits.
+
+**Status: stands.** The write window that [a lock-out had to pass](#a-lock-out-behind-large-requests) has since been [removed](one-control-loop.md#what-each-mechanism-is-worth).
 
 ## The problem
 
-Three reviews in a row found ways to exhaust a node, because each fix had bounded one pool. By the review of a6aca4c, a stranger took a node to 3 GB with unread replies,
+Three reviews in a row found ways to exhaust a node, because each fix had bounded one pool. By [the review of a6aca4c](review-of-a6aca4c.md), a stranger took a node to 3 GB with unread replies,
 a suspended token counted as signed in, an auditor's unfinished bodies made 234 of 238 deactivations fail, and her exports kept `backup` out after her dismissal.
 A node had 4 pools for bodies, 2 for downloads, 1 for watchers, 1 for followers, and a count of anonymous replies. None knew who held what, and a route had to remember to use them.
 
@@ -33,6 +35,7 @@ A request is known to be protective only once its body has been read. So the res
 - **One suspension made a request urgent**, even beside 249,999 grants. Now every change must be protective, and the request small.
 - **No node can keep the log short alone.** A quota at each of 3 nodes still lets 3 huge entries in. So long commands wait at the leader, outside the log.
 - **A wrong guess: that an agent's workers are one caller**, since they share a token. The test of every route showed one hoarding worker turning the others' checks into 429s. Each connection is now a caller there.
+- **An HTTP/2 body can wait unread in the connection's window**, so it is charged that 1 MiB, which is more than the reserve. If its caller cannot pay, a body of up to 64 KiB is now read at once, and costs what has arrived.
 - **The code grew.** We expected one mechanism to be shorter than the pools that it replaced, but they had covered neither replies nor whose connection is whose.
 
 ## Measured
@@ -83,6 +86,25 @@ So the longest wait is about 1 s more than one large request takes alone, or les
 Reading for that cause found another way to wait. While the fleet lags, a large request fills [the write window](overload.md#slowing-the-writers) alone. A lock-out had a line of its own, but had to wait for the window
 to empty, and then raced the next large request for it. Lock-outs now have their own window, so that a flood of them is still slowed. A unit test shows the case. The figures above are from before that change.
 
+### One large request at a time
+
+The leader had let the next long command in as soon as it had applied the last one itself. Followers and agents were then still busy with that one, so a lock-out could wait for two or three.
+**The leader now keeps the room until the command is in force**, or for 2 s if a server is silent. A lock-out then waits for one. Waiting for none would take splitting a request, which must apply at one position.
+
+The test is the one above, granting and revoking in turn, with release builds. The load average was 53 to 100, and in the last four pairs the cluster had 24 of the 32 cores. Times are in seconds.
+
+| the sender has | before: one request alone | median | longest | after: one request alone | median | longest |
+| --- | --- | --- | --- | --- | --- | --- |
+| `change` | 1.1 | 1.2 | 1.9 | 2.6 | 0.9 | 1.5 |
+| a scope | 2.3 | 1.9 | 2.5 | 2.4 | 0.6 | 1.4 |
+| `change` | 1.4 | 0.5 | 2.2 | 3.3 | 0.9 | 3.1 |
+| a scope | 1.1 | 2.8 | 8.3, and a 503 | 2.0 | 1.3 | 2.4 |
+| `change` | 3.0 | 2.1 | 4.1 | 1.6 | 0.7 | 1.8 |
+| a scope | 1.3 | 1.0 | 4.2 | 1.3 | 0.4 | 0.9 |
+
+The longest wait is now about what one request takes alone, and no longer up to several times that. **It was under 1 s in only 1 run of 6**, and we have no figure from an idle machine.
+Fewer large requests get through: 58 in these runs, against 80. An import of 6 million grants took 11.7, 13.3 and 20.9 s, against 17.4, 10.9 and 19.1 s, so the noise hides any cost there.
+
 ### What budgets cost
 
 Three alternating runs of each build, with 3 nodes and 2 agents, at a load average of 70 to 100. Other work moved the elapsed times by a factor of 3, so **only the CPU times can be compared**. They show no difference beyond their scatter.
@@ -109,8 +131,26 @@ Each build ran its own attackers, so only 79d9c92 met the hoarders. Seeds 1 to 3
 | 5 | | | 11.5, **71** | 166 |
 
 No check was refused, stale or wrong in any run. But **the p99 missed in 3 runs of 5**, and where `steady` is over 20 ms, a pass says more about the machine than about the attack.
-In those 3 runs, the longest wait is 100 ms over the p99, as it would be if all writes had stalled once, for 130 to 170 ms. We have not found out what stalls them. In the first run, the hoarders took the 3 nodes from 239 to 1,440 MiB in all.
+In those 3 runs, the longest wait is 100 ms over the p99, as it would be if all writes had stalled once, for 130 to 170 ms. [The cause is below](#what-stalled-the-hostile-benchmark). In the first run, the hoarders took the 3 nodes from 239 to 1,440 MiB in all.
 Three more runs of `hostile` alone, meant to catch the stall, had p99s of 51, 28 and 20 ms, and longest waits of 121, 49 and 41 ms.
+
+### What stalled the hostile benchmark
+
+The stall came 8 to 9.5 s into the attack, and on a tmpfs too. `perf` showed the leader's Raft thread in `madvise` for 130 ms. The hoarders' unfinished bodies had timed out, and the allocator
+gives freed memory back on whichever thread next frees a page. **A node now does that on a thread of its own**, every 4 s. Agents do not, and we have not looked for the same stall there.
+
+Our first guess was another stall, which is real but shorter. Linux doubles a process's table of open files as it fills, and each time every thread that opens a file sleeps for 15 to 47 ms.
+That included the threads for leases, whenever many links arrived. A node now sizes the table when it starts. One run also had a sync of 150 ms, on a disk that others were using.
+
+These are alternate runs of the command above on a tmpfs, at a load average of 130 to 148. Waits are in ms.
+
+| seed | before: p99 of `steady`, `hostile` | its longest | sleeps for the table | after: p99 of `steady`, `hostile` | its longest | sleeps for the table |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 27, **75** | 157 | 23 | 33, 52 | 77 | 0 |
+| 4 | 24, **85** | 183 | 21 | 34, 53 | 73 | 0 |
+| 5 | 23, **60** | 89 | 24 | 7.3, **43** | 68 | 0 |
+
+The single stall is gone. The last run still missed its target, so that is not yet shown to hold on an idle machine.
 
 ## The allocator's delay
 

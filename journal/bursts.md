@@ -1,7 +1,12 @@
 # Getting a burst to every cache
 
+**Decision.** Changes travel as sorted differences of small ids, at about 4 bytes for a revocation. A cache receives and applies a large range on a
+spare thread with long time slices, 2,048 changes at a time, so that its renewals are not held up.
+
+**Status: stands.** How quickly a feeder sends a burst is now decided by [one control loop](one-control-loop.md).
+
 All figures here are ours, from `inforce-lab bench burst burst-large` with 450 agents on 12 cores of a busy machine,
-one run of two bursts each, unless said. [benchmark-runs.md](benchmark-runs.md) has the full fleet.
+one run of two bursts each, unless said. [benchmark-runs.md](runs/benchmark-runs.md) has the full fleet.
 
 ## Bytes
 
@@ -68,7 +73,7 @@ and a thousand did so at once. So a spare thread now has the feed link while a l
 | a spare thread at nice 5 | 117, 92 | 1,443, 1,614 | 22, 16 |
 | a spare thread at nice 10 | 4, 3 | 1,888, 1,602 | 9, 9 |
 
-The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows; [its figures](benchmark-runs.md) are the current ones.
+The more the burst gives way, the longer it takes, and at about 1,800 ms caches must refuse in any case. We took nice 7, between the last two rows, and [later replaced it](#long-slices-in-place-of-a-low-priority).
 
 ## The largest request on a starved machine
 
@@ -76,3 +81,26 @@ The more the burst gives way, the longer it takes, and at about 1,800 ms caches 
 Beside 5 busy loops to a core it failed 3 of 3, and 3 of 3 with the spare threads at nice 0. Applying the range takes an agent 0.25 s of CPU
 in a debug build, for which it waited 1.2 s more even at nice 0, and receiving took 0.7 to 1.6 s. That is past the 2 s in which a cache must
 receive and apply a request. The logs also showed caches that changed feeders in the middle of the range, which is mended.
+
+It also fails there by fencing a server, for the same reason. `recorders::records_that_were_made_apart…` failed twice on a starved machine, with no promise broken: its 5 s gave too little evidence,
+as no model was retired in time, and once the load was not offered. That is the test's need for CPU time, and no defect of the product. Neither test has been changed.
+
+## Long slices in place of a low priority
+
+The outside checker found expiries late and small writes slow behind large requests, on a busy machine. We first blamed the node alone, but it runs at nice -10.
+The agent's part takes only 0.14 s of CPU, but at nice 7 it got a fifth of a fair share, and every writer waits for it. We had tuned that value for 1,200 agents on one machine, and never tried it beside a busy application.
+
+What we wanted was for checks and renewals to go *first*, and not for the spare thread to get *less*. Since 6.12, Linux can say just that: a thread that asks for long time slices keeps its share, and yields to any thread that wakes.
+`fd54e04e` has all three variants. They took turns on 32 cores, three times. The host withheld 225, 67 and 4 CPU-seconds from the three rounds, so the first says little. Times are in ms.
+
+| | nice 7 | the usual priority | long slices |
+| --- | --- | --- | --- |
+| a small write behind 250,000 tuples, beside 2 busy loops to a core: the longest | 2,845, 2,519, 2,429 | 1,587, 1,874, 2,043 | 1,948, 1,811, 1,594 |
+| 1,200 agents: 20,000 revocations | 432, 300, 226 | 250, 247, 250 | 521, 271, 221 |
+| a check's p99 meanwhile, from when it was due | 16, 14, 8.9 | 27, 28, 29 | 18, 13, 6.8 |
+| 200,000 revocations | 2,972, 1,964, 1,809 | 1,742, 1,935, 1,587 | 1,953, 1,680, 1,568 |
+| a check's p99 meanwhile | 11, 8.1, 6.8 | 44, 44, 40 | 8.9, 8.9, 8.1 |
+| 300 servers killed, the wait's p99 | 1,151, 372, 600 | 410, 910, 366 | 1,188, 339, 808 |
+
+No variant refused a healthy check. We took long slices, which have the waits of the usual priority and the checks of nice 7. An older kernel should behave like the middle column, but we have not measured one.
+The last row shows no difference beyond its scatter.

@@ -1,9 +1,12 @@
 # Conditions: CEL in the worker
 
-**Decision (stands).** Workers evaluate CEL themselves, within a budget that uses no clock. Only the part of CEL that a test compares with OpenFGA is admitted, and whatever is in doubt is an error: see [Failing closed](#failing-closed).
+**Decision.** Workers evaluate conditions (CEL expressions) themselves, within a budget that counts work and not time. Only the part of CEL that a
+test compares with OpenFGA is admitted, and whatever is in doubt is an error: see [Failing closed](#failing-closed).
+
+**Status: stands.**
 
 **The problem.** 167 of the 363 assertions in OpenFGA's sample stores need a condition †. An expression and its context come from outside, and run inside an
-application's own threads. Neither may crash or stall one, and a worker that uses none must pay nothing. Figures marked † come from the design study.
+application's own threads. Neither may crash or stall one, and a worker that uses none must pay nothing. Figures marked † come from [the design study](design-study.md#relations).
 
 ## Where a tuple's context lives
 
@@ -35,7 +38,7 @@ The costliest of 13 hostile expressions spent a check's budget in 9.3 ms of CPU.
 
 ## Failing closed
 
-**The problem.** The review of a6aca4c found six ways in which a condition gave access that nobody meant, or failed every check. `duration('6months')` was 6 minutes, `timestamp()` kept its offset,
+**The problem.** [The review of a6aca4c](review-of-a6aca4c.md) found six ways in which a condition gave access that nobody meant, or failed every check. `duration('6months')` was 6 minutes, `timestamp()` kept its offset,
 a pattern that RE2 takes failed at each check, and a pattern of 8 KB cost 150 ms and 250 MB. A renamed parameter let the caller choose its value, and an ignored duplicate removed a condition.
 The first four had one cause: we exposed all of two libraries, and had never compared them with cel-go and RE2.
 

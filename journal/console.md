@@ -1,6 +1,11 @@
 # The console
 
-The screen has the product's one job, in small: say "done" only when it is true. All figures here are from debug builds on
+**Decision.** The console shows the stages of a write as the node streams them. It says "done" only when the write is in force, and "failed" only when
+no attempt can have applied. Names are searched in a packed copy that the first search builds.
+
+**Status: stands.**
+
+The console has the same job as the product: to say "done" only when it is true. All figures here are from debug builds on
 a busy machine (load 55 to 130 on 32 cores). The options that are not measured were weighed, and not built.
 
 ## Following one write
@@ -14,9 +19,9 @@ a busy machine (load 55 to 130 on 32 cores). The options that are not measured w
 - *Stream the write's own stages*, which we chose. It is the same code as any write, with a callback at the commit. The
   caches are only looked at, every 50 ms. Nothing that is shown decides anything: the last line comes from the vouches.
 
-## A false failure is the harder one
+## Never claiming a failure falsely
 
-Not claiming success is easy. But a node's `not_applied` is about one attempt, not about the write. If the first attempt applied,
+It is easy to avoid claiming a false success, and harder to avoid claiming a false failure. A node's `not_applied` is about one attempt, not about the write. If the first attempt applied,
 its reply was lost, and the administrator was then dismissed, the retry is told 403 `not_applied` while the firm is locked out.
 So only a first attempt can fail, and only for a reason that is final. A 503 is never shown as a failure, even at first,
 because a browser may silently send a POST again when a connection that it has reused is reset.

@@ -1,5 +1,10 @@
 # The decision log
 
+**Decision.** Each process records its checks in buffers of its own, which its own thread writes to its own file. A check never waits for the log:
+when the buffers are full, lines are dropped and counted.
+
+**Status: stands.**
+
 Auditors ask who was allowed to open a chart. The audit trail has only changes, and nearly every check is answered inside an application's
 process, where no server sees it. The record had to cost a check at most 1 µs, never block one, and admit what it loses.
 [The user's page](../docs/decision-log.md) has the format.

@@ -1,14 +1,16 @@
 # Direct links: what `roster` and `drain` wait for
 
-**Decision, which stands:** a change of roster or a drain relies on a node only if every cache has a link of its own to that node.
-A lease from the node is not enough.
+**Decision.** A change of roster or a drain relies on a node only if every cache has a link of its own to that node. A lease from the node is not
+enough, because it may have been relayed.
+
+**Status: stands.**
 
 ## The problem
 
 The commands used to compare how many caches held each node's leases. With a fixed length, a cache asks each node directly, so a lease
 proved a link. Adaptive leases are relayed by the feeder (N5), and a cache then holds leases from nodes that it cannot reach.
 
-The review of a6aca4c cut 2 servers off from 3 spare nodes, and ran `roster replace` 3 times with default flags. Every command succeeded.
+[The review of a6aca4c](review-of-a6aca4c.md) cut 2 servers off from 3 spare nodes, and ran `roster replace` 3 times with default flags. Every command succeeded.
 The last one took away the last node that the servers could reach, and both refused every check. `add`, `remove` and `drain` use the same
 function, and had the same flaw. A test covered the case, but like nearly all cluster tests it fixed the lease at 1 s.
 
@@ -24,7 +26,7 @@ We built only the last one. The others were rejected by reasoning, and have no f
 | **Count the leaseholders whose own link has carried a request within 12 s** | The keepalive exists already, and a cache asks as soon as a link opens, so a healthy command waits no longer. |
 
 A node notes each direct request in the cache's record, and forgets it when that link ends. The gossip carries 2 counts: the caches that
-hold the node's leases, and those of them that are linked. The first count, at a majority of nodes, is the size of the fleet. A node is fit once its second count reaches that.
+hold the node's leases, and those of them that are linked. The first count, at a majority of nodes, is the size of the fleet. A command may rely on a node once its second count reaches that size.
 
 ## A wrong guess, and what is left
 

@@ -1,11 +1,14 @@
 # Disks that come back empty or old
 
-**Chosen:** every start repairs the disk from the other nodes before Raft runs (D1 to D4).
+**Decision.** A node never trusts its own disk. At every start it repairs the disk from the other nodes before Raft runs ([rules](../docs/rules.md) D1
+to D4), so a disk that comes back empty or old loses no acknowledged write.
+
+**Status: stands.** [Starting without an operator](unattended-recovery.md) adds two ways to finish the repair while a node is absent.
 
 ## The problem
 
 Raft assumes that a disk forgets nothing. Operators restore machine snapshots and replace volumes all
-the same. The design study that preceded the project tried it: with one holder of the last writes down
+the same. [The design study](design-study.md#bad-disks) tried it: with one holder of the last writes down
 and the other wiped, the wiped one elected the third. 1,000 acknowledged writes vanished, and nothing
 said so. Here those writes would be revocations.
 
@@ -82,7 +85,7 @@ So 5,000 seeds miss the rare flaws, which is why those have scripts.
 
 ## When every disk is empty
 
-The review of a6aca4c found that `init` on emptied nodes turned every allow into a deny, in a fleet that looked healthy. Only the caches remember that there was
+[The review of a6aca4c](review-of-a6aca4c.md) found that `init` on emptied nodes turned every allow into a deny, in a fleet that looked healthy. Only the caches remember that there was
 a cluster, and they already tell a starting node their positions, for `excuse`. `init` now uses the same reports. We weighed these options, and built only the last:
 
 | option | why not, or why |

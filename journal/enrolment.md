@@ -1,5 +1,10 @@
 # Enrolment
 
+**Decision.** A server makes its own key, and trades an enrolment token for a certificate. The token is itself a short-lived certificate. Each node
+signs with an intermediate authority of its own, which can certify only servers.
+
+**Status: stands.**
+
 **The problem.** Each of 1,200 servers needed a key that was made elsewhere and copied to it, and again every year. Nothing here was measured for speed:
 the options were weighed on what each would let an attacker do, and only the chosen ones were built.
 

@@ -1,5 +1,11 @@
 # Which caches lose their leases, and who gets the processor
 
+**Decision.** A cache counts as late only in comparison with its peers, and never with the log, so a burst that slows everybody blames nobody. A cache
+that keeps being late is *suppressed*: the nodes withhold its leases for a while, so that writes stop waiting for it.
+
+**Status: partly replaced** by [suppression in proportion](suppression.md). The definition of lateness stands. The penalties for crashes and pauses,
+which this page calls absences and flap damping, are gone.
+
 ## The problem
 
 The rules bound one write's wait at 2 s. They do not stop a server that is slow, or that freezes every
@@ -38,10 +44,10 @@ cost the writers a lease each time, for ever. We weighed three ways, by reasonin
 - **A longer probation for lateness.** That is what failed below: a healthy cache is late whenever its feeder fails.
 - **Keep only *absences* by name**, which we took. An absence is a whole lease of silence, or a death, while the cache's peers went on. No feeder can cause one.
 
-An absence of a lease takes 16 s to live down, and at most 40 s are owed, so a name takes one small entry for 40 s at most. The first is free, the second earns
+Each absence adds a penalty that takes 16 s to decay. The total is capped at 40 s, so a node keeps one small entry for a name for 40 s at most. The first is free, the second earns
 about half the longest probation, and the third all of it. The probation falls on the cache that was absent and on newcomers, and not on a private sibling that has
 been there all along. Caches that die together count once. A node that was paused, or has no leaseholder left, blames nobody.
-Nor does one that hears under half of its servers, or did within 3 s: [its links come back one by one](fault-test-runs.md#by-a-second-independent-checker). If most servers are really dead, only the budgets hold the rest, for up to 10 minutes.
+Nor does a node blame anybody if it hears under half of its servers, or did within 3 s: [its links come back one by one](runs/fault-test-runs.md#by-a-second-independent-checker). If most servers are really dead, only the budgets hold the rest, for up to 10 minutes.
 
 A server must answer within 5 s of the end of its fault, and finding the nodes again can take three of those. So this probation counts from when the absence *began*,
 and lasts at most 4.75 s less half a lease. **That promise is the limit**: a server that fails less often than about every four seconds cannot be kept out.
@@ -71,9 +77,10 @@ into later lateness and was charged again.
 
 Both tests are strict again, as they were at `3aaeffb`. In the scripted case, pauses of 400 ms every 3 s delay no write after the fourth, and pauses of 200 ms none after the tenth.
 
-## A cache that is heard but deaf
+## A one-way partition
 
-It asks for a quarter of a lease after the cut, and those leases never reach it, so a write waited a lease and a quarter. Again by reasoning:
+A cache that can send but receives nothing goes on asking for leases, for a quarter of a lease after the cut. The nodes grant them, and cannot know that they never arrive.
+So a write waited a lease and a quarter. We weighed these cures, again by reasoning:
 
 - **A higher floor** for a cache that is behind would refuse checks whenever a feeder froze or a burst was slow.
 - **Letting it withdraw its request** fails on TCP, which sends nothing new while it hears no acknowledgement.
@@ -118,7 +125,7 @@ of the pace, so a long outage passed for a good spell. Only a report that is on 
 taken. With 112 of 450 agents restarted at once on 12 cores, each replaying its backlog, the nodes' lease
 threads got a fair share, which was too little: 6.6% of healthy checks were refused and the p99 wait was 1,678 ms.
 Three changes together brought that to no refusal and 80 ms (one run each): a cache joins the ranges that are
-waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10 ([now 7](bursts.md#refusals-that-were-not-the-bursts)); and a node asks
+waiting into one, so that catching up happens on a spare thread; spare threads run at nice 10 ([no longer](bursts.md#long-slices-in-place-of-a-low-priority)); and a node asks
 for nice -10, which it gets only if it is allowed to. We did not measure the three apart.
 
 **That a bound on memory is back-pressure enough.** A cache that falls 2 s behind must refuse (N2), however

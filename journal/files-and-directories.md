@@ -1,5 +1,10 @@
 # Files and directories
 
+**Decision.** One crate replaces files atomically and locks data directories. A checksum covers all the parts that must belong together. An abandoned
+region gives its memory back even while a worker still maps it.
+
+**Status: stands.**
+
 **The problem.** A review found that 2 agents with the same `--data` could leave a checkpoint whose head was newer than
 its state. The agent that loaded it never fetched the revocations in between. Three things had to go wrong together:
 no lock, a draft with a fixed name, and a separate checksum for each half. Write-then-rename existed in 7 copies,

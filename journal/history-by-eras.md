@@ -1,5 +1,10 @@
 # The running hash covers eras, not entries
 
+**Decision.** The hash that identifies a log's history moves on only when its author changes, that is, with each new leader or restart of the leader.
+The stretch that one author writes is an *era*. A cache can thus check any position against its own history, at about 12 bytes for each range.
+
+**Status: stands.**
+
 ## The problem
 
 After a restore, or with a checkpoint from another cluster, two logs have the same positions and

@@ -1,5 +1,11 @@
 # The HTTP API: a burst on one socket, a frozen node, and who may write
 
+**Decision.** The Rust client sends all its writes to a node over one HTTP/2 connection. The HTTP server only establishes who is calling. Whether they
+may do what they ask is judged in the log, at the write's own position.
+
+**Status: stands.** A client now finds a frozen node by [probing it](slow-writes.md#leaving-a-frozen-node), and the limits on connections are part of
+[one budget for each caller](budgets.md).
+
 ## 20,000 writes at once
 
 A write holds its connection until it is in force, and a process may have 20,000 files, of which a node

@@ -1,5 +1,10 @@
 # The index: immutable records, against one flat table of grants
 
+**Decision.** Each name has one immutable record in shared memory, with its sets sorted and bit-packed. A change writes a new version of the record,
+so workers read at one position without a lock, and never hold up the writer.
+
+**Status: stands.** [Large removals](large-removals.md) later gave each entry of a set a deadline.
+
 ## The problem
 
 Eight workers must read 60 million grants from 700 MB, in about a microsecond, while an agent changes them. A reader
@@ -75,5 +80,5 @@ twelve, against 45.1 MB freshly loaded.
   round to the freed record. It now asserts that the reuse happened. Our first repair raced four more batches and took 155 s.
 - **"Growth stalls nobody" is half true.** Checks go on, but the writer rehashes in one go: 46 to 101 ms at 1.5 million names,
   and up to a second at 30 million. It comes once for every 50% of growth, so we left it, and missed that
-  [it stopped a cache's renewals too](bugs-found.md#by-reading-what-the-documents-admitted). Now only writes wait. A table in
+  [it stopped a cache's renewals too](runs/bugs-found.md#by-reading-what-the-documents-admitted). Now only writes wait. A table in
   independently growing shards would remove it.

@@ -1,5 +1,10 @@
 # Judging a run from outside
 
+**Decision.** `inforce-lab verify` records what real clients send and get while processes fail. A checker that shares no code with the product judges
+the record. Workers are told of each acknowledged position, so "after the acknowledgement" needs no common clock.
+
+**Status: stands.**
+
 The checker and `inforce-lab verify` were written from the promises and the documents, without reading
 the implementation. Three problems shaped them.
 
@@ -114,4 +119,4 @@ The export is now parsed on a thread of its own. To be sure, we added a sleep of
 | in the task | 32, 51, 86 | 542, 541, 528 |
 | on another thread | 0, 0, 0 | 60, 76, 65 |
 
-No test keeps it so, since only some exports catch the connection in that slot. We have no evidence that it explains [the failure on separate machines](real-machines.md#faults).
+No test keeps it so, since only some exports catch the connection in that slot. We have no evidence that it explains [the failure on separate machines](runs/real-machines.md#faults).

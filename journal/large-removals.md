@@ -1,11 +1,14 @@
 # Large removals
 
-**Decision: every entry of a set's tree has a deadline, so that any number of edges can end by one assignment, and the sweep reclaims them later. It stands.**
-It covers the grants that `revoke_all` takes, every expiry, and the contexts of tuples. It does not cover the tuples that `revoke_all` takes: see [what is missed](#what-is-missed).
+**Decision.** A large removal only marks what has ended, at one position, and a background sweep reclaims the space later. Every entry of a set's tree
+has a deadline, so one assignment can end any number of them. That covers the grants and groups that `revoke_all` takes, every expiry, and the
+contexts of tuples. The tuples that `revoke_all` takes end by [one mark on their user](#departures).
+
+**Status: stands.**
 
 ## The problem
 
-A removal was linear, on every node and then on every cache, while the log waited. The review of a6aca4c found that `revoke_all` of 5 million grants held the log
+A removal was linear, on every node and then on every cache, while the log waited. [The review of a6aca4c](review-of-a6aca4c.md) found that `revoke_all` of 5 million grants held the log
 for 4.6 s, and that a million expiries ended 3.8 s late, where promise 15 says 1 s. We ran its two scenes again, on one node with real agents and a load of 75 to 87 on 32 cores:
 
 | | before | after |
@@ -35,7 +38,7 @@ A key ends at the earliest deadline on the path to it, and a branch's deadline f
 - **A reader** skips a whole subtree whose deadline has passed. The filter is in the one cursor that all checks, lists and exports use, so none of them changed.
 
 An ended edge stays in the index, so names, ids and snapshots need no new bookkeeping, and reclaiming it is an ordinary removal that no reader notices.
-The audit trail lists what ended on its own thread, from the states before and after. The reverse index follows the clock by itself, but not an ended set, so its holders are confirmed until the sweep is over.
+The audit trail lists what ended on its own thread, from the states before and after. The reverse index follows the clock by itself, but not an ended set, so until the sweep is over it shows only what the forward index confirms.
 
 The clock goes back to zero once all that it ended is swept. Otherwise one leader whose clock was a year ahead would end every expiring grant for a year.
 
@@ -75,12 +78,108 @@ Deadlines of 32 bits would halve that, but would have to round an expiry up by a
   `malloc`, which was tidying what the generator had freed. Nodes use mimalloc, and the fuzzer now does too. Its budgets are unchanged. What still failed then was ours: pieces of the sweep took
   51 to 57 ms, so they are now a quarter of the size.
 
+## Departures
+
+At first the tuples that name a subject were still removed one by one, and a million held the log for 0.46 to 0.67 s. They are not one set: a userset's tuples are in their objects'
+records, some have mirrors, and one that could deny must become a tombstone. Again we built only the last option.
+
+| option | verdict |
+| --- | --- |
+| Limit, when they are written, how many tuples and groups one name may be in | A group may well be the user of millions. Nor would it be enough, since one request may offboard 250,000 names. |
+| Give the name a fresh id | A group's own members hold the old id, and so do the blocks that must stay with the name. |
+| End the user's own set | That serves only plain users, and lifts their blocks. We do use it for memberships. |
+| A generation on every tuple | Every tuple grows, and every check reads a second record. |
+| Make every tuple a tombstone at once, and sweep those that cannot deny | Only one function of the evaluator changes. But undecided is not absent: a failing condition beyond it, or the limit on visits, could make an error of a denial. And each list would need a third state. |
+| **A mark on the user, and an exemption for each tuple that is written after it** | Chosen. |
+
+While the mark is there, a tuple of that user counts as a tombstone if its label can deny, and otherwise as absent. The sweep stores just that, and then removes the mark.
+
+- **One place applies the rule.** `View` does, so no list, export or judgement of a write knows of it. Neither does the evaluator: a worker tests one flag for each check, and reads through a `View` while it is up.
+- **What a label can do is frozen meanwhile.** A model that began to subtract a relation would turn its absent tuples into tombstones, so a change to a store's models or binding waits for the sweep.
+  It now waits after a mass expiry too. That ended two oddities: a binding was refused for tuples that had all expired, and a model's receipt warned of blocks that were gone.
+- **A receipt takes no short cut.** It runs beside the log, and spells out each tuple as before. So it is the same whichever way the log went.
+- **The reverse index is not told.** While any set is unswept, its pin asks the forward index. That replaced a filter which each reader of holders had to remember.
+
+### What a departure costs
+
+These are processor times of one thread, in a release build without link-time optimization, under a load of 75 to 100 on 32 cores. One run each:
+
+| `revoke_all` of | holds the log for | its receipt, beside the log |
+| --- | --- | --- |
+| a userset in a million tuples | 0.9 ms | 0.54 s |
+| a user in a million tuples | 2.1 ms | 1.3 s |
+| a member of a million groups | 89 ms, with the search for a lock-out to keep | 0.27 s |
+| 250,000 people, each with 4 tuples, 4 groups and 4 grants | 1.19 s | 2.2 s |
+
+Sweeping all that took 1,499 entries, of which the longest took 43 ms.
+
+For checks, two builds ran at once on the same core, on 3 cores: one as it is, and one in which a worker never tests the flag. Each figure is the best of 9 rounds, for a user who is in a team that a document names:
+
+| | without the test | with it | with it, during a sweep |
+| --- | --- | --- | --- |
+| from the processor's cache | 1.15, 1.14, 1.23 µs | 1.17, 1.19, 1.28 µs | 2.2, 2.2, 2.1 µs |
+| of any of 200,000 users | 1.73, 1.70, 1.79 µs | 1.81, 1.75, 1.83 µs | 3.8, 3.8, 4.1 µs |
+| the same, through a parent | 1.85, 2.03, 2.10 µs | 1.82, 2.06, 2.09 µs | 4.2, 4.2, 4.5 µs |
+
+So the flag costs a check under a model up to 4%, and such a check takes about twice as long until the sweep is over. A check of grants runs no new code.
+
+The oracle takes this path on its odd seeds, and no longer sweeps before a model changes. It passed 30,000 histories on an early version, and 25,000 on the last.
+
+### What we got wrong there
+
+- We took a wildcard's name to be nobody else's. But a type may contain `/`, so `a/b:*` and `a:b/*` are one subject. A label now says whether its user is a wildcard.
+- We first had a waiting model reuse the outcome of one that waits for a copy, which a dry run ignores. The oracle found a dry run that accepted an unbinding which the safeguard then refused.
+- Asking whether one tuple exists searched on to the next that counts. With thousands of departed usersets on one object that was quadratic, and the request fuzzer found it.
+  A test of existence is now one read, and a receipt's budget pays for each absent tuple that it passes.
+- The safeguard `lifts_lockout` refused a `revoke_all` of a name in over 100,000 groups, although that change keeps every lock-out by itself.
+- Whether a receipt found a wildcard depended on the order of ids, since it gave up at the first check that had a condition. It now tries the others.
+
+## The fuzzer at the limits
+
+It had failed on seeds 0 to 2, under a load of 90 to 160. It counts processor time, which still grows when other programs share a core and its caches. We ran each seed again, and profiled it:
+
+| failure | real? | now |
+| --- | --- | --- |
+| The receipt of 250,000 joins in bound stores took 2.8 to 3.5 s, where 2.8 s are allowed | Yes. Each join searched the same member's groups for a suspension, and a bound store tripled the search's budget. | It remembers who has none, and the budget counts changes. |
+| 30,000 tuples with conditions took 0.40 s | It did not recur. They took 0.27 to 0.35 s. | Unchanged. |
+| Seed 2 went on to fail because a join was told to wait for a copy | The fuzzer was wrong. | It sweeps and sends again, as a node does. |
+
+Seeds 0 to 2 now pass. Reading the code for the same claim, we found that writing a tuple again read its old context, which no limit counts. Now a context is read only if it must equal the new one, or ends the request.
+
+## An expiry behind large requests
+
+A check from outside found 3 of about 2,900 expiries stamped 1.0 to 1.5 s late, each right behind a request of 120,000 grants, at a load of 147 to 180 on 32 cores.
+The leader waited for one expiry to be applied before it proposed the next, and that one was behind the large request. By then the next large request could be in the log,
+so a grant that fell due meanwhile waited for both. A piece of the sweep held up expiries in the same way. Admission control and the ledger's lock played no part.
+
+| option | verdict |
+| --- | --- |
+| **Propose at every poll while something is due, without waiting for earlier entries** | Chosen. An entry that finds nothing due changes nothing, and makes no audit record. The sweep has its own task. |
+| Hold a long entry back while an expiry is about to fall due | Not built. With frequent expiries it either starves large requests, bursts of revocations among them, or gives up and gains nothing. |
+| Put the expiry ahead of the long entry | Not built. It would end the grant early. |
+
+We measured release builds, with a grant expiring every 50 ms for 10 s beside one or two writers of large requests. The two builds ran at the same time, at a load of 67 to 125. Each figure is one run's worst, in ms:
+
+| requests | stamped late, before | after | a check still allowed, before | after |
+| --- | --- | --- | --- | --- |
+| 120,000 grants, one writer | 180 | 51 | 245 | 209 |
+| 120,000 grants, two writers | 323 | 53 | 487 | 359 |
+| 250,000 tuples, one writer | 757, 739, 1,207 | 51, 51, 55 | 856, 1,019, 1,245 | 591, **1,743**, 690 |
+| 250,000 tuples, two writers | 600, 1,089, 1,334 | 51, 51, 54 | 1,508, 1,198, 1,472 | **1,184**, 899, **1,083** |
+
+One run of each build by itself, at a load of about 40, gave 643 and 1,068 ms before and 532 and 601 ms after, for a check beside one and two writers of tuples.
+
+So an expiry now enters the log on time. It still takes effect after the request that is ahead of it, and the figures in bold break promise 15.
+
 ## What is missed
 
-- **The tuples that name a subject, and the groups that it is in, are still removed one by one.** A million plain tuples held the log for 0.46 to 0.67 s, and those with mirrors, conditions or tombstones cost more.
-  They are not one set: a userset's tuples are in their objects' records, and a tuple that could deny must become a tombstone, and not end. Ending them needs a test of the far end in every check under a model.
-- **The fuzzer at the limits still fails on seeds 0 to 2**, under a load of 90 to 160, and on no removal. About 30,000 tuples with conditions took 0.40 s where it allows 0.36 to 0.38 s,
-  and the receipt of 250,000 joins in bound stores, which does not hold the log, took 5.6 s where it allows 2.8 s. Two writes of 250,000 changes held the log for 1.03 and 1.12 s.
+- An expiry is over 1 s late when the one request ahead of it takes that long to reach the servers, as 250,000 tuples did on a loaded machine. We have not measured that on an idle one.
+- The leader learns of an expiry by applying its grant. A grant that falls due while it is itself still behind a large request can therefore wait for the next one too.
+- Under a load of 75 to 100, three kinds of request at the limits held the log for 1.2 to 1.3 s: 250,000 joins with two bound stores, 250,000 offboardings, and a rename of 125,000 tuples.
+  The profiles that we took, of joins and of tuples, are flat. We have not measured them on an idle machine.
+- Until the sweep, a check passes over an object's absent usersets and links one by one, and its limit on work does not count them.
+- SCIM offboards the tuples *on* a deleted name 50,000 at a time, and each part reads past the tombstones that the earlier ones left.
+- A `revoke_all` of a name in over 125,000 groups also suspends it, since the search for a lock-out to keep gives up there. The receipt says so.
 - A group's memberships are in its members' records too. SCIM therefore takes 50,000 out at each position, which it may, since a provider's request is not one write.
 - A mass expiry is now one audit record, whose memory is linear in its size. Past 128 MiB a watcher gets only a count of its effects, as for `revoke_all`. Expiries used to be split so that this never happened.
 - Deleted stores and unbound relations keep their passes over all tuples. They never held the log, and no index lists tuples by label.

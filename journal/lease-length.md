@@ -1,5 +1,10 @@
 # How long a lease should be
 
+**Decision.** Every lease lasted 500 ms by default. That was the shortest fixed length that refused no check on a clean network.
+
+**Status: replaced** by [short leases](short-leases.md), and then by [one control loop](one-control-loop.md). Today a lease's length adapts, from
+100 ms to 1.5 s. The figures below still show what [a fixed `--lease`](fixed-leases.md) costs.
+
 ## The problem
 
 A write waits out the lease of a silent cache, so in a storm the lease *is* the p99. But a short lease must be renewed
@@ -26,12 +31,12 @@ every steady write took over 100 ms, and 1.4% of healthy checks were refused. We
 
 ## On 20 machines
 
-With 300 agents; [real-machines.md](real-machines.md) has every run. On a clean network neither 250 nor 500 ms refused anything (three runs each).
+With 300 agents; [real-machines.md](runs/real-machines.md) has every run. On a clean network neither 250 nor 500 ms refused anything (three runs each).
 With 1% of packets lost each way and 5 ms of jitter, 250 ms refused 380 to 633 in 100,000 (one run), 500 ms 0 to 111 (three), and 1 s none (one).
 TCP waits at least 200 ms before it sends a lost packet again, which a 250 ms lease cannot absorb.
 
-## The choice
+## The choice at the time
 
-500 ms: the shortest that refused nothing in every run on a clean network. 250 ms has no slack, for a lost packet or for a busy processor.
-Since links [resend early](packet-loss.md) it has refused nothing with 1% of packets lost either. On one machine nor has 250 ms, given that on every hop, which a default cannot count on.
+We chose 500 ms, the shortest that refused nothing in every run on a clean network. 250 ms has no slack, for a lost packet or for a busy processor.
+Since links [resend early](packet-loss.md) it has refused nothing with 1% of packets lost either. On one machine 250 ms refused nothing either, but only if every hop resent early, which a default cannot count on.
 With the whole fleet on separate machines, 250 ms refused 0.2 to 0.9 in 100,000, loss or no loss.

@@ -1,5 +1,10 @@
 # The nodes' state: ids, retries, the reverse index and the questions
 
+**Decision.** A new name takes the lowest free id, so every node arrives at the same ids. Idempotency keys age by the log's own timestamps, of which
+no step counts for more than a second. The reverse index has a thread of its own, and only proposes candidates, which the workers' evaluator decides.
+
+**Status: stands.** The search of names has been replaced by [the console's](console.md#finding-patel-among-three-million-names).
+
 Figures are from `cargo bench -p inforce-ledger` (last in `a6aca4c`) at 60 million grants, single runs unless said, on a 32-core machine
 that other work had oversubscribed about twice. Compare them with each other rather than with another machine.
 
@@ -53,7 +58,7 @@ A single grant or revocation took 5 µs with the reverse edge included, and 6.3 
 resource with 1.2 million holders.
 
 On a whole cluster, the import went from 218 s on a busy machine, where it also got a healthy server fenced out
-([bugs-found.md](bugs-found.md)), to 122 to 134 s on a quiet one. Those two figures are not comparable: we never ran the first version
+([bugs-found.md](runs/bugs-found.md)), to 122 to 134 s on a quiet one. Those two figures are not comparable: we never ran the first version
 on a quiet machine, so it may have met the target there too.
 
 ## The size of an import's batches

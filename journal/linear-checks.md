@@ -1,11 +1,14 @@
 # Linear checks
 
-**Decision: a check builds a circuit of three-valued gates, breadth-first, and evaluates each relation on each object once. It stands.**
-Cycles have the well-founded semantics. A tuple counts as its condition, *and* undecided if it is a [tombstone](tombstones.md), *and* whatever it leads to.
+**Decision.** A check under a model builds a circuit of gates, breadth-first, and evaluates each relation on each object once. A gate is yes, no or
+undecided. A cycle adds nobody by itself (the well-founded semantics). A tuple counts only if its condition holds and whatever it leads to holds, and
+a [tombstone](tombstones.md) is at best undecided.
+
+**Status: stands.**
 
 ## The problem
 
-The first evaluator walked depth-first, and remembered only goals that were `Yes` or `No`. The review of a6aca4c found three faults in it:
+The first evaluator walked depth-first, and remembered only goals that were `Yes` or `No`. [The review of a6aca4c](review-of-a6aca4c.md) found three faults in it:
 
 - A goal that met a cycle was never remembered, so every path was walked. 49 cyclic tuples from a scoped administrator made every check `too_complex`, even for a doctor with a direct tuple.
 - A model that admitted a condition on a group took that group off the quick path, although no tuple had one. Checks through 1,100 teams became errors.

@@ -1,5 +1,10 @@
 # Links: mutual TLS, and what it costs
 
+**Decision.** Every link between members uses mutual TLS, with P-256 keys and X25519. A member notices new certificates and revocation lists when it
+next uses them, and revoking a certificate also ends its open links.
+
+**Status: stands.** Revocations now [also travel in the log](admission-control.md#revocation), so the operator need not copy a list to each member.
+
 Leases and vouches count by proven name (C2), so every connection has had a certificate on both ends
 from the first version. A node holds thousands of links, and a node that comes back is dialed by the
 whole fleet at once.

@@ -1,11 +1,13 @@
 # Lists that cover stores
 
-**Decision, which stands.** `permissions` and `holders` go on from the grants through every store, and name each check or relation that they could not decide.
-Lists, previews and audit filters take a name in both of its spellings. One module of the command line prints, and it escapes everything.
+**Decision.** `permissions` and `holders` list the grants and then every store, and name each check or relation that they could not decide. Lists,
+previews and audit filters take a name in both of its spellings. One module of the command line does all the printing, and escapes control characters.
+
+**Status: stands.**
 
 ## The problem
 
-The review of a6aca4c showed four untrue answers, all from tools that were written before stores were.
+[The review of a6aca4c](review-of-a6aca4c.md) showed four untrue answers, all from tools that were written before stores were.
 
 | tool | said | although |
 | --- | --- | --- |

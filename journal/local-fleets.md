@@ -1,5 +1,10 @@
 # One way to run a cluster on one machine
 
+**Decision.** `inforce up`, the tests and the benchmark all start real processes through one crate, now called `local`. Network faults are made by TCP
+proxies, which need no root.
+
+**Status: stands.** The tests no longer fix the lease at 1 s: see [testing the leases that ship](testing-default-leases.md).
+
 `inforce up`, the end-to-end tests, the benchmark and the fault tests all need real processes that
 they can freeze, kill and cut off. They share the `fleet` crate, so the demo's start-up path is the
 most tested code there is. It knows inforce only by its command line, and so can run an older binary.

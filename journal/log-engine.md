@@ -1,7 +1,10 @@
 # The log's engine
 
-**Chosen:** openraft 0.10.2 for consensus and raft-log 0.4.6 for the files, with the whole log also
-in memory, three threads, and one kind of connection.
+**Decision.** We use openraft 0.10.2 for consensus and raft-log 0.4.6 for the files. The whole log is also kept in memory, Raft's thread never touches
+the disk, and all of Raft's messages use one kind of connection.
+
+**Status: stands.** [Slow writes](slow-writes.md) later shortened elections, and [starting](starting.md#bounding-the-replays-work) added a reason to
+take a snapshot.
 
 ## The problem
 
@@ -11,7 +14,7 @@ without an election. Elections refuse no check, but every writer waits for them.
 
 ## Which engine
 
-These figures are from the design study that preceded the project: three processes on loopback,
+These figures are from [the design study](design-study.md#the-logs-engine): three processes on loopback,
 100-byte writes, in milliseconds.
 
 | | openraft 0.10.2 | etcd 3.7.1 |

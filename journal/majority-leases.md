@@ -1,10 +1,16 @@
 # Leases from a majority, not from the leader
 
+**Decision.** A cache may answer only while it holds leases from a majority of the nodes, whichever of them leads. A write is acknowledged once a
+majority vouches that every cache has applied it or has run out of lease. An election therefore refuses no check, and a lease can be shorter than an
+election.
+
+**Status: stands.**
+
 ## The problem
 
 A write must wait for every cache that might still answer from before it. A cache that has fallen silent
 can only be waited out, so the lease's length *is* the administrator's worst wait. With 1,200 servers one
-is nearly always silent, which makes it the p99 as well. The design study that preceded the project
+is nearly always silent, which makes it the p99 as well. [The design study](design-study.md#the-bare-work)
 simulated one cache falling silent each second, for a median of 1 s (its figures, not ours):
 
 | lease | writes delayed | p50 | p99 |
@@ -32,7 +38,7 @@ vouches from a majority, so one node has seen both. Nothing in that mentions a l
 renewal to each node, and a node that restarts must keep from vouching for 2 s, which the others cover.
 
 We built only the last. The first cannot meet "no refused check when the leader dies" at any lease
-below an election's length, so there was nothing to measure it against; [benchmark-runs.md](benchmark-runs.md) has the
+below an election's length, so there was nothing to measure it against; [benchmark-runs.md](runs/benchmark-runs.md) has the
 run in which the leader is killed at peak.
 
 ## What we took from earlier work
@@ -51,8 +57,8 @@ run in which the leader is killed at peak.
 
 ## What it leaves
 
-A cache that is heard but hears nothing can collect one lease after the cut, since it has only one
+Behind a one-way partition, a cache can send but receives nothing. It can be granted one more lease after the cut, since it has only one
 request outstanding. A write can then wait a lease and a quarter, and never more than 2 s. Raising the
 floor for such a cache would close that gap, but a node cannot tell it from a healthy cache that is
-still receiving a burst, and that one would have to refuse. We chose the nurse.
-Later we closed most of it by [shortening the lease instead](fencing.md#a-cache-that-is-heard-but-deaf).
+still receiving a burst, and that one would have to refuse. We chose the longer wait over a refused check.
+Later we closed most of it by [shortening the lease instead](fencing.md#a-one-way-partition).

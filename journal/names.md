@@ -1,11 +1,15 @@
 # One name
 
-**Decision: a lock-out of a typed name covers the subject that it stands for, by an edge of its own. A store's name that is ambiguous is an error. Both stand.**
+**Decision.** A lock-out of a typed name, such as `user:ana`, also covers the subject `ana` that it stands for. A name that two stores share is an
+error.
+
+**Status: stands.**
+
 Only the chosen options were built, and nothing on this page was timed.
 
 ## Lock-outs
 
-A tuple's `user:ana` is the subject `ana`. The review of a6aca4c sent `suspend` and `revoke_all` of `user:ana` over HTTP, as an application would. Each got a 200, and she was still allowed.
+A tuple's `user:ana` is the subject `ana`. [The review of a6aca4c](review-of-a6aca4c.md) sent `suspend` and `revoke_all` of `user:ana` over HTTP, as an application would. Each got a 200, and she was still allowed.
 The safeguard against an unknown name would have caught it, but it is off unless a caller asks for it.
 
 | option | verdict |

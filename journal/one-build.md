@@ -1,12 +1,14 @@
 # One build of the dependencies
 
-**Decision, which stands:** a `workspace-hack` that is only ever a dev-dependency makes every `cargo test` share one build of the
-dependencies. `cargo build` and `cargo xtask` each keep a few crates of their own.
+**Decision.** A crate called `workspace-hack` names every feature of every dependency that tests use, so each `cargo test` shares one build of them.
+It is only ever a dev-dependency, so what ships is unchanged. `cargo build` and `cargo xtask` each still compile a few crates of their own.
+
+**Status: stands.**
 
 ## The problem
 
 Cargo gives a dependency the features that the selected packages ask for. One more feature in `syn` means another `serde_derive`, and
-another build of all that uses it. The review of a6aca4c timed a first `cargo test -p inforce-ledger` at 3 minutes and the cluster tests at 8, both after a full build.
+another build of all that uses it. [The review of a6aca4c](review-of-a6aca4c.md) timed a first `cargo test -p inforce-ledger` at 3 minutes and the cluster tests at 8, both after a full build.
 
 We counted the crates from outside the workspace that each command compiles once `cargo xtask test --quick` has run. The counts come from nightly's `--unit-graph`,
 where two units are the same if their features, profiles and dependencies are. We did not time them, since the machine was busy.

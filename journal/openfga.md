@@ -1,5 +1,10 @@
 # OpenFGA's API
 
+**Decision.** We serve OpenFGA's HTTP API. A write whose outcome is unknown gets status 424, which none of its SDKs retries, so a repeated grant
+cannot undo a later revocation. A list is made by finding candidates and checking each, and is either whole or an error.
+
+**Status: stands.**
+
 **Problem.** OpenFGA's users have models, tools and SDKs. To try inforce they should need a new URL, and nothing else. But its API was not made for our
 promise: writes have no id, clients retry by themselves, and lists are cut short without a word. [docs/openfga.md](../docs/openfga.md) says what was built.
 
@@ -26,7 +31,7 @@ From Python on loopback, 500 checks took 4.1 ms each at a node and 0.25 ms at an
 
 ## Lists
 
-The design study thought ListUsers the hardest part, for its rules about wildcards. OpenFGA evaluates sets with exceptions, operator by operator.
+[The design study](design-study.md#relations) thought ListUsers the hardest part, for its rules about wildcards. OpenFGA evaluates sets with exceptions, operator by operator.
 We only **propose and check**: a walk that knows nothing of conditions, exclusions or suspensions finds candidates, and the workers' evaluator decides each.
 The rules about wildcards shrank to one: a user whom only the subtracted side names is not listed. It passed all of OpenFGA's assertions about wildcards at the first run.
 

@@ -1,4 +1,9 @@
-# Deployment files that cannot be run here
+# Testing the deployment files and the runbook
+
+**Decision.** `inforce setup` writes the files for each kind of machine. Tests run the units, the alerts and every command of the runbook against the
+real program, so that none of them can drift from it.
+
+**Status: stands.** Backups no longer need `rsync` for the audit trail: [`backup` copies it](audit-trail.md#in-backups).
 
 ## The problem
 
@@ -62,7 +67,7 @@ Writing them out showed that the units gave an agent no writable place for its c
 
 ## Repeated lines
 
-The review of a6aca4c found one failure logged 1,115 times. The log's client remembered its last failure, but Raft makes a new client for each pre-vote, and libraries have no such memory.
+[The review of a6aca4c](review-of-a6aca4c.md) found one failure logged 1,115 times. The log's client remembered its last failure, but Raft makes a new client for each pre-vote, and libraries have no such memory.
 One layer of the subscriber now counts repeats for the whole process, and the client's memory is gone. A limit for each statement alone would have let one dead node
 hide the death of a second, and a limit for each text alone would miss a text with a port in it, so there are both. The first 5 repeats pass, because lines
 such as "no leader is known" are needed in their order to read an election.

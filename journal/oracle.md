@@ -1,11 +1,13 @@
 # The oracle
 
-**Decision: one randomized test holds every tool to a brute-force reference model, and drives the node's state machine on its own thread. It stands.**
-[docs/testing.md](../docs/testing.md#the-oracle) says what it demands.
+**Decision.** One randomized test holds checks, lists, receipts and every other tool to a brute-force reference model. It drives the node's state
+machine directly, with no network or log. [docs/testing.md](../docs/testing.md#the-oracle) says what it demands.
+
+**Status: stands.**
 
 ## The problem
 
-The review of a6aca4c found 21 ways in which somebody had access that they should not, or a tool said something false. The evaluator was sound in nearly all of them.
+[The review of a6aca4c](review-of-a6aca4c.md) found 21 ways in which somebody had access that they should not, or a tool said something false. The evaluator was sound in nearly all of them.
 The tools around it had been built for grants, and each had been tested against its author's own idea of it. Our random tests were split in the same way: one for grants, one for
 models, one for SCIM and one for the audit trail. The defects lay where two of those met, such as a provider's deletion under a model that separates duties.
 
@@ -22,7 +24,7 @@ The price is about 150 lines in the node's crate, and that a mistake in a handle
 
 ## How it knows the truth
 
-The reference model was written from the documents and from the rules that were announced for this round, while the fixes were being written. Its author also read the product's code
+The reference model was written from the documents and from the rules that had been agreed for the fixes, while the fixes were being written. Its author also read the product's code
 around SCIM and receipts, so it is less independent than [the checker](judging-from-outside.md). Two things make up for that:
 
 - The invariants are judged on the answers alone. They would catch a rule that the product and the reference model have wrong in the same way.

@@ -1,7 +1,11 @@
 # Overload: why starved nodes refused checks, and what stopped it
 
-**Chosen:** a rescue asks only a majority and then waits, feeds and writes yield to a wave of rescues, and [writers are slowed](#slowing-the-writers) while the fleet is 500 ms behind.
-That cut the refusals to about a quarter, but **starved nodes are only on the edge of their target, and starved links miss it**, badly so if the changes alone fill the link.
+**Decision.** A cache whose lease is about to lapse asks only a majority of the nodes directly (a *rescue*), and then waits for the answers. Feeds and
+writes gave way to a wave of rescues. [Writers were slowed](#slowing-the-writers) while the fleet was 500 ms behind. That cut the refusals to about a
+quarter, but **starved nodes were only on the edge of their target, and starved links missed it**, badly so if the changes alone filled the link.
+
+**Status: partly replaced** by [one control loop](one-control-loop.md), which says what is left of these mechanisms. The window that slowed the
+writers is gone, a rescue [asks all nodes but the feeder](#a-majority-was-one-too-few), feeds and writes no longer give way to rescues, and feeders no longer wait for each other between ordinary ranges. These figures were taken when a check waited 300 ms for a lease, and it now waits 1 s.
 
 Unless it says otherwise, every figure is a **single run** with 1,200 agents and 9,600 workers on a 32-core virtual machine. The variants were switches in a throwaway build with extra
 counters, so they have no commits, and their faults lasted 2 to 10 s. Refusals are per 100,000 healthy checks. The targets are 1,000 in the first 2 s, and 1 afterwards.
@@ -80,11 +84,11 @@ last had arrived, and yielded to a single rescue. We had tried all that only on 
 | 300 servers killed | 144 to 187 | 515 |
 
 By our reading, distance and loss lift the peaks above 50 ms all the time, so every rescue got 16 times that. We did not bisect it. The peaks and the stricter hold are gone,
-and feeds yield only to 32 servers or more. That is `0167cd2`. Across machines it mended loss but not distance, which took [one more rule](real-machines.md#distance-is-not-congestion). On one noisy machine, with faults of 4 s, starved nodes
+and feeds yield only to 32 servers or more. That is `0167cd2`. Across machines it mended loss but not distance, which took [one more rule](runs/real-machines.md#distance-is-not-congestion). On one noisy machine, with faults of 4 s, starved nodes
 refused 1,060 and 520 in the first 2 s, then 0. Starved links refused 2,003, then 16.
 
 **9,600 private caches gave no result.** With `36f9ed1` a run did not end in 130 s, and with `0167cd2` the workers did not all answer within 85 s.
-Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open. [Later runs](benchmark-runs.md#overload-and-more-caches) with default flags all started, and refused nothing.
+Earlier builds have both started and failed to, and we did not run one beside these, so the cause is open. [Later runs](runs/benchmark-runs.md#overload-and-more-caches) with default flags all started, and refused nothing.
 
 ## Slowing the writers
 
@@ -131,3 +135,19 @@ The target is a p50/p99 of 22/35 ms on 13 cores, and **we miss it**. Latency and
 
 A node cuts 40 ranges a second, and each costs 120 µs of a node and 160 µs of an agent for every cache. A write waits for the last of 3 feeders, so on average for 75% of an interval.
 By that arithmetic, 22 ms needs an interval of about 16 ms, and 20 cores. Cutting together should save 25% of an interval, but on one machine the 3 fan-outs then compete for its cores.
+
+## A majority was one too few
+
+A run of `verify` with 5 nodes failed `Available` at `a39bf572` (seed 3041501314, on a busy machine). A healthy server kept a check waiting for 604 ms, just as 2 nodes became 150 ms slow. No check was refused.
+
+We first guessed that its links to 2 other nodes, which had been cut 1.5 s earlier, were still down. Traces of caches under only those two faults showed another cause. One slow node was the feeder, and the rescue's majority included the other.
+The third good node was asked 84 ms later. By then the cache's lease there had run out and the node had vouched for later writes, so its new lease was of no use until the cache had left the slow feeder.
+
+A rescue now asks all nodes but the feeder. With 3 nodes that is the same, and with 5 it is a third more requests.
+
+| 5 nodes, of which 2 are cut off or slow by turns, for 70 s | caches | lapses of over 200 ms | the longest |
+| --- | --- | --- | --- |
+| a majority, 1 run | 12 | 19 | 360 ms |
+| all but the feeder, 4 runs | 32 | 0 | 117 ms |
+
+We did not reproduce a lapse as long as 604 ms, nor measure what the extra request costs 5 starved nodes.

@@ -1,7 +1,13 @@
 # How often to send a range
 
+**Decision.** A feeder sent each range of changes to all its subscribers at once. It then paused for five times as long as they had queued behind each
+other.
+
+**Status: replaced** by [one control loop](one-control-loop.md), in which subscribers take turns. The main finding still holds: the feed's cost is the
+number of times that caches are woken.
+
 All figures here are ours, from `inforce-lab bench steady`, **one run each** of 5 to 8 s, taken to choose a
-direction. [benchmark-runs.md](benchmark-runs.md) has the repeated runs. *Full* is 1,200 agents and 9,600 workers on a
+direction. [benchmark-runs.md](runs/benchmark-runs.md) has the repeated runs. *Full* is 1,200 agents and 9,600 workers on a
 32-core virtual machine of its own. *Part* is 450 agents on 12 cores of a busy one. Waits are p50/p99 in ms.
 
 ## The problem

@@ -1,5 +1,10 @@
 # Packages, and tests that install nothing
 
+**Decision.** The program ships as one binary that links glibc statically, in a Debian package, an archive and a container image. The tests unpack the
+tools that they need, and install nothing on the machine.
+
+**Status: stands.**
+
 ## The problem
 
 A new user found nothing to install: each server and each application's build needed Rust and a clone. The Dockerfile had never been built, and

@@ -1,8 +1,13 @@
 # A network that loses packets
 
+**Decision.** Every link sets TCP's least retransmission timeout to 20 ms, where Linux would wait 200 ms. A dial that has had no answer for 100 ms is
+raced by a second one.
+
+**Status: stands.** The figures are for fixed leases, which were then the default.
+
 ## The problem
 
-On [20 machines](real-machines.md) with 1% of packets lost each way, the median write took 230 ms, a 250 ms lease refused 380 to 633 healthy
+On [20 machines](runs/real-machines.md) with 1% of packets lost each way, the median write took 230 ms, a 250 ms lease refused 380 to 633 healthy
 checks in 100,000, and a 500 ms lease up to 111. The bound is 1. Every write waits for the unluckiest of 300 caches, so what is rare on one
 link is the rule for a write.
 

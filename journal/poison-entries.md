@@ -1,5 +1,10 @@
 # Poison entries
 
+**Decision.** If one committed entry crashes every node, the nodes stop retrying it and wait (they *park*). An operator runs `inforce skip`, which
+founds the cluster anew from one node's log, without that entry's effect.
+
+**Status: stands.**
+
 **Problem.** Every node applies the same entries, so an entry that crashes one node crashes all, and again at each start.
 A `define_role` request of a few megabytes did so by using up the memory. That cause is fixed, but the next will be one that nobody
 has thought of. The only way out was a restore, which loses every change since the backup.
@@ -22,8 +27,8 @@ The price is that the state is copied to every node and cache. They are all refu
 
 ## Why nothing else is lost
 
-Nodes on hold take no part in Raft, so their logs stand still, and the highest of them holds every committed entry. The founder
-stops answering D1 *before* it checks that the others are on hold. A peer whose hold then ends cannot finish its repair until the
+Parked nodes take no part in Raft, so their logs stand still, and the highest of them holds every committed entry. The founder
+stops answering D1 *before* it checks that the others are parked. A peer that is then unparked cannot finish its repair until the
 founder has swapped in the new log, or has crashed and changed nothing. **A change to D1 that stops waiting for every voter must keep this.**
 [D5 and D6 do](unattended-recovery.md#what-the-model-lacked).
 
@@ -33,7 +38,7 @@ Around each batch a node overwrites a small file, unsynced: 2 writes to the page
 leaves this file. The next run takes that batch one entry at a time. The `define_role` crash came later, on the audit trail's thread.
 So after 3 runs in a row that get no further, a node takes every entry alone and waits for that thread each time.
 
-At first every run that got no further counted, even one that was stopped with SIGTERM. The review of a6aca4c found that 3 such stops made the next replay 30 times slower.
+At first every run that got no further counted, even one that was stopped with SIGTERM. [The review of a6aca4c](review-of-a6aca4c.md) found that 3 such stops made the next replay 30 times slower.
 A run that is asked to stop now says so in the file, and the next run blames no entry for its end. The process does not wait for the batch in hand, which may hang.
 
 The file also holds the highest position replied to, written before the reply. If that is below the entry on every voter, no client
@@ -43,5 +48,5 @@ The command then refuses without `--accept-loss`, and the audit trail records wh
 ## Limits
 
 - With `--accept-loss`, later entries are judged again, and may be turned down. The trail shows their new outcome; nothing lists the differences.
-- A snapshot that crashes on loading, or an entry that hangs without crashing, is not covered. Killing a node 3 times during the hang does put it on hold.
+- A snapshot that crashes on loading, or an entry that hangs without crashing, is not covered. Killing a node 3 times during the hang does park it.
 - The record of a skip bears the skipped entry's time, not the operator's.

@@ -1,7 +1,10 @@
 # Receipts
 
-**Decision: every node works out each receipt from a pin of the state before the write.** That stands. [verdicts.md](verdicts.md) has since replaced
-the second reading of each change, and what a caller without `read` learns.
+**Decision.** A write's *receipt* says what it changed, and what access remains. Every node works it out from a read-only view (a *pin*) of the state
+before the write, so a retry through any node gets the same receipt.
+
+**Status: partly replaced** by [verdicts](verdicts.md). Receipts no longer have their own copy of the rules for each change, and a caller without
+`read` gets none. The rest stands.
 
 **The problem.** Three writes were answered "in force", and each time the person kept the chart: revoking a grant that did not
 exist, revoking one that a group also conferred, and suspending a name after the identity provider had renamed its user.

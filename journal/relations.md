@@ -1,8 +1,14 @@
 # Relations: OpenFGA's models on our index
 
+**Decision.** OpenFGA's models and tuples are stored in the same index as grants, with no new format, and a second evaluator reads them. A tuple lives
+in the record of its user or of its object, depending on the kind of user, and is copied to the other end only where a model needs that.
+
+**Status: partly replaced** by [linear checks](linear-checks.md), for the evaluator, and by [tombstones](tombstones.md), for offboarding. The storage
+stands.
+
 **The problem.** The hospital could not state "treats the patient *and* is a clinician", or "the patient has blocked this nurse". Translated generously,
 grants express 437 of the 1,579 assertions in OpenFGA's tests. An application can combine checks itself, but then `revoke_all` erases the block.
-Figures marked † come from the design study's prototype. The others were measured on this code, on a shared and busy machine.
+Figures marked † come from [the design study](design-study.md#relations)'s prototype. The others were measured on this code, on a shared and busy machine.
 
 ## Where a tuple lives
 
@@ -35,7 +41,7 @@ A worker from before this change refuses, as `damaged`, a check whose subject ha
 
 ## The evaluator
 
-The first two points no longer stand: see [linear checks](linear-checks.md).
+The first two points have been replaced by [linear checks](linear-checks.md).
 
 - It keeps its own stack of 256 small frames, and reads a record again after a return. Recursion would take a thread's stack in proportion to the model's nesting times the graph's depth.
 - A cycle is Kleene's *unknown*. `Yes` and `No` then hold whatever the path, so only those are remembered. Too deep is a fourth value, which only a decisive operand overrules.

@@ -1,9 +1,15 @@
 # Renewing with one node at a time
 
+**Decision.** A cache that asks the nodes for leases directly asks one node at a time, in turn. A write then waits less for a silent cache, and the
+cache survives as long a stall as before.
+
+**Status: stands.** It now applies only to [fixed leases](fixed-leases.md), and to a cache whose feed has gone quiet. Otherwise
+[renewals travel with the feed](short-leases.md).
+
 ## The problem
 
 In a storm the wait's p99 is what is left of a silent cache's lease. A cache used to renew with every node at once, four times a lease.
-So one that fell silent just after a renewal was waited for for a whole lease, while one that stalled just *before* a renewal had only 315 ms of its 500 in hand.
+If it fell silent just after a renewal, writes waited a whole lease for it. If it stalled just *before* a renewal, it had only 315 ms of its 500 left.
 The first case sets the wait and the second sets the refusals, and the 125 ms between them bought nothing.
 
 Leases were also a quarter of all the processor time: with no changes at all, 1,200 agents used 2.6 cores and their nodes 1.6 (one run).

@@ -1,5 +1,9 @@
 # How reports reach the nodes
 
+**Decision.** A cache reports its position only to its feeder, which passes many reports on to the other nodes in one message.
+
+**Status: stands.**
+
 ## The problem
 
 Every node must learn how far every cache has got, but only one node feeds each cache. A cache can tell all three, which is

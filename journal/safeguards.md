@@ -1,5 +1,10 @@
 # Safeguards
 
+**Decision.** A request can name *safeguards*: mistakes for which it wants to be refused, such as suspending a name that nobody has, or lifting a
+lock-out. They are judged at the request's own position.
+
+**Status: stands.** `revoke_all` [now keeps a lock-out by itself](oracle.md#an-offboarding-ends-no-lock-out), and needs no safeguard for that.
+
 **The problem.** Two ordinary mistakes let a locked-out person in, and both were answered "in force". Each was
 reproduced on a running cluster. `suspend nortwind` suspended a name that nobody had. `revoke-all days` took a team out of
 its suspended firm, and so gave the team's members their own grants back.

@@ -1,9 +1,14 @@
 # How SCIM's state maps onto the model
 
+**Decision.** An identity provider's deactivation makes the user a member of the suspended group `scim/deactivated`, so the provider cannot lift an
+administrator's suspension. Its requests are judged in the log, which turns down a delayed one that would restore access.
+
+**Status: stands.** A very large group is now emptied [in parts](large-removals.md#what-is-missed).
+
 An identity provider is a second writer, and an unusual one. It sends states rather than decisions, sends them again on
 a schedule, has no ids for its requests, and knows nothing of what administrators have done. Okta updates a user by a
 GET and then a whole PUT, so `active: true` arrives with every change of surname. None of that may let anybody back in.
-What the two providers send comes from the design study that preceded the project; we have not run against either.
+What the two providers send comes from [the design study](design-study.md#bindings-and-identity-providers); we have not run against either.
 
 ## Deactivation
 
@@ -87,8 +92,8 @@ that sat in a paused node undid a deactivation. These options were weighed by ar
 | the node's position when it reads the request | Our first idea, and wrong twice. A paused node can catch up *before* it reads what lay in its socket. And a healthy follower may lack a deactivation that another node has just acknowledged, and would turn down the activation that follows. |
 | **a position from before the request can have arrived, judged in the log** | Chosen. |
 
-A node notes its position every 50 ms. A request that it reads within ten beats of a gap of 250 ms gets the position from
-before the gap. Any other gets a barrier, if one comes within 250 ms, which costs it one more commit.
+A node notes its position every 50 ms, so a gap of 250 ms between two notes shows that it was paused. A request that it reads within ten notes
+of such a gap gets the position from before the gap. Any other gets a barrier, if one comes within 250 ms, which costs it one more commit.
 
 What must not have changed since that position? With a version for each resource, two requests that add different people
 to one group would turn each other down, and so might a deactivation be. So the directory remembers only when each *door*

@@ -1,7 +1,9 @@
 # The cost of a seek
 
-**Decision: a node's shape stays one word, and a seek keeps its cursor in registers. It stands.**
-With one change to the ledger, that won back most of what checks and bursts had lost since a6aca4c. Bursts of grants may still be slower.
+**Decision.** The layout (*shape*) of a node of a set's tree is packed into one word, and a search within a set (a *seek*) keeps its cursor in
+registers. With one change to the ledger, that won back most of what checks and bursts had lost since a6aca4c.
+
+**Status: stands.** Bursts were still slower than at a6aca4c when [last measured here](#on-a-quiet-machine).
 
 ## The problem
 

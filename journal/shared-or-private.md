@@ -1,5 +1,10 @@
 # One cache for a server, or one for each worker
 
+**Decision.** By default a server has one cache, which an agent keeps in shared memory for all its workers. A frozen worker then delays no write. A
+private cache in each worker remains for programs that cannot have an agent.
+
+**Status: stands.**
+
 ## The problem
 
 A private cache needs no agent and no shared file. But then every worker holds leases, takes every range, and is waited for.
@@ -54,7 +59,7 @@ raises the nodes' priority above 1,200 caches, for the baseline too. What that g
 | processor-seconds that the host withheld, with the deep run that followed | 43, 23, 17 | 143, 52, 122 |
 
 The nodes got twice the cores that they had, so we concluded that starving them was not the whole cause. **It was, but of two threads**: those for leases never rested, and vouches queued behind renewals.
-[With more threads and cheaper wake-ups](waking.md), `043294a` holds at full size: a steady p99 of 373, 381 and 858 ms, and no refusal outside a burst. [benchmark-runs.md](benchmark-runs.md#private-caches) has every scenario.
+[With more threads and cheaper wake-ups](waking.md), `043294a` holds at full size: a steady p99 of 373, 381 and 858 ms, and no refusal outside a burst. [benchmark-runs.md](runs/benchmark-runs.md#private-caches) has every scenario.
 
 ## The choice
 

@@ -1,5 +1,10 @@
 # Sharing snapshots
 
+**Decision.** With `--share`, servers that load a snapshot at the same time pass it down a binary tree, and check each frame against a hash from the
+node. The node sends one copy, so snapshots do not crowd the log off its link.
+
+**Status: stands.**
+
 An agent with an empty disk downloads 357 MB. On one machine three of them took 1.3 s, and loopback has no bandwidth to run out of.
 So we tried 96 agents on 16 virtual machines of 4 cores, with 60 million grants and 500 changes a second, and emptied the disks of 24 at once.
 Then again with each of the three nodes held to 1 Gbit/s. All figures are measured; no answer was stale or wrong.
@@ -37,7 +42,7 @@ A node now sends one copy (`08dc938`): the log shares its link, and the median s
 one slow server can now hold up all who came to its node, not half. The chain did as well, but with 300 servers it would be a hundred long.
 
 The slowest servers were on machines that had four or five in the wave, or loaded from one whose host was taking half its cores: in the 8.7 s, that one sent 70 to 97 MB/s in all.
-[The runs that followed](benchmark-runs.md#on-separate-machines) were *worse*, 7 s or more in every wave. One machine of that set got 46 MB/s from any other, by a bare TCP transfer, where two others got 250 to 310.
+[The runs that followed](runs/benchmark-runs.md#on-separate-machines) were *worse*, 7 s or more in every wave. One machine of that set got 46 MB/s from any other, by a bare TCP transfer, where two others got 250 to 310.
 It was among the last in every wave, and up to five servers on other machines waited with it. Without it, eleven waves of twelve met the 5 s.
 
 Not built: leaving a source that is merely slow, and compression. LZ4 took 35% off this snapshot of 320 MB in 0.6 s of processor time, but the benchmark's names are regular, and we did not try UUIDs.
@@ -71,7 +76,7 @@ The first version guarded the state's integrity and little else. All four are me
 - A slow reader could keep a snapshot in an agent's memory for hours.
 - A cache could send a node frames of 1 MiB rather than 16 KiB.
 
-A second review, of those fixes, found no way to a wrong answer or to a snapshot that a node had not offered, and [three defects that cost memory or time](bugs-found.md#by-reviewing-how-snapshots-are-shared).
+A second review, of those fixes, found no way to a wrong answer or to a snapshot that a node had not offered, and [three defects that cost memory or time](runs/bugs-found.md#by-reviewing-how-snapshots-are-shared).
 One was older than sharing: each slow reader could keep a snapshot of its own on a *node*. Three cures were weighed, and the last was built.
 
 | option | why not, or why |

@@ -1,13 +1,19 @@
 # Short leases that ride on the feed
 
-Figures are ours unless they are said to come from the design study. They are **single runs** of 5 to 8 s, taken to choose a direction, mostly on
+**Decision.** A cache's report of its progress doubles as a lease request. Its feeder relays the request to the other nodes, and their grants return
+with the next range of changes. A renewal then costs no packet of its own, so a lease can be as short as 100 ms.
+
+**Status: partly replaced** by [one control loop](one-control-loop.md). The relaying stands. The three rules for a lease's length are gone: today the
+feeder sets the length, from the time that it takes to serve all its subscribers once.
+
+Figures are ours unless they are said to come from [the design study](design-study.md#short-leases). They are **single runs** of 5 to 8 s, taken to choose a direction, mostly on
 builds with extra counters. *Full* is 1,200 agents and 9,600 workers on a 32-core virtual machine, whose host stole 1 to 164 CPU-seconds a run.
-[docs/performance.md](../docs/performance.md) has the repeated runs, and [real machines](real-machines.md#short-leases) the runs across a network. Waits are in ms.
+[docs/performance.md](../docs/performance.md) has the repeated runs, and [real machines](runs/real-machines.md#short-leases) the runs across a network. Waits are in ms.
 
 ## The problem
 
 With a server failing every second, the wait's p99 was 416 ms, because a write waits out a silent server's 500 ms lease. A shorter fixed lease
-is no answer. In the design study, 100 ms leases made 1,200 agents on 17 machines refuse 20 to 29% of checks, since renewals took 5 times the packets.
+is no answer. In [the design study](design-study.md#short-leases), 100 ms leases made 1,200 agents on 17 machines refuse 20 to 29% of checks, since renewals took 5 times the packets.
 
 ## The design
 
@@ -43,7 +49,7 @@ A shorter interval buys nothing: the fan-out slows by what the interval saves. A
 
 **Grants sent at once**, and not with the next range, is commit `88af7cd`, removed in `f69c5e1`. It allows a lease of 3 intervals instead of 4.5, and wakes each
 cache twice. On 21 machines its first 2 storms gave a p99 of 362 and 314, against 430 and 154, and neither variant refused a check. Stolen CPU time swamped
-that difference, and the variant's agents used 10 to 20% more CPU, so it went. [Real machines](real-machines.md#short-leases) has every round.
+that difference, and the variant's agents used 10 to 20% more CPU, so it went. [Real machines](runs/real-machines.md#short-leases) has every round.
 
 ## Overload
 

@@ -1,9 +1,11 @@
 # Silent failures
 
-**Decision: whatever can stop without refusing a check shows in the metrics that Prometheus already scrapes, and has an alert.** No new port
-or scrape job is added. This stands.
+**Decision.** Whatever can stop without refusing a check, such as a token, a probe or a backup, shows in the metrics that Prometheus already scrapes,
+and has an alert. No new port or scrape job is added.
 
-The review of a6aca4c found that an identity provider's token could expire with no sign, that no alert covered a probe, a backup or a clock, that an agent never logged
+**Status: stands.**
+
+[The review of a6aca4c](review-of-a6aca4c.md) found that an identity provider's token could expire with no sign, that no alert covered a probe, a backup or a clock, that an agent never logged
 its refusals, and that a reply counted a rebuilt server as fenced for 10 minutes. None of the options below was measured: we chose by what each would miss.
 
 ## Tokens
@@ -49,7 +51,7 @@ The record stays in the table, so the rules and the policy see what they saw bef
 | --- | --- | --- |
 | A restore beside an empty or absent archive used up no seal. A second restore then served at once, without the revocations in between. | `a_seal_beside_an_empty_archive_is_used_up_too` | Fixed: the backup's own history is marked too, beside the archive as well as in it. |
 | `setup` kept a certificate that lacked the node's new host. | `a_node_that_moves_to_another_host_gets_a_certificate_for_that_host` | Fixed. |
-| With the claim `sub`, a deactivation does not end an administrator's rights. | `a_deactivation_ends_an_administrators_rights_only_if_the_claim_is_the_user_name` | True, and in SECURITY.md. SCIM's `externalId` is the `sub` at only some providers, so matching on it would be a guess. |
+| With the claim `sub`, a deactivation does not end an administrator's rights. | `a_deactivation_ends_an_administrators_rights_by_user_name_or_external_id` | Fixed where the provider sends its `sub` as the `externalId`: that administrator is deactivated with the user. We first called that a guess, but a wrong one only locks out somebody who bears another's id. Emails are not matched, since users can often set or share them. Dismissing her instead would have let one mistake of the provider's end every appointment for good. |
 | Backups and the archive are not authenticated. | Restoring another cluster's backup under the real one's name | True, and in SECURITY.md. A key would have to outlive every node, and yet be out of reach of whoever can write the backups. |
 | An ended enrolment token can take a valid one's place. | `any_token_for_a_name_takes_that_names_one_valid_invitation` | True, and stays in SECURITY.md. |
 | After a restore that lacks its use, an enrolment token works once more. | Enrolling, restoring an earlier backup, and enrolling again | True, and stays in SECURITY.md. |

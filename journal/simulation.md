@@ -1,8 +1,13 @@
 # Simulating the production protocol
 
+**Decision.** The product's own lease protocol runs in a deterministic simulation, in which one seed decides every fault. After each step a judge asks
+whether any check could be stale. Raft is not simulated: its committed log is taken as given.
+
+**Status: stands.** [The log of runs](runs/fault-test-runs.md#the-simulation) has the later runs of a million seeds.
+
 ## The problem
 
-The design study that preceded the project checked a model of the lease rules exhaustively. That says
+[The design study](design-study.md#the-lease-rules) checked a model of the lease rules exhaustively. That says
 nothing about the code, and the model left out clock drift, restored histories and all of the policy:
 choosing a feeder, fencing out slow caches, reloading. Real processes cover those, but a few hundred
 faults in a run of minutes will not hit a race that needs three of them within a millisecond.
@@ -39,7 +44,7 @@ names, whose ids are reused all the time. After each range, all 120 possible che
 files that most need to be read, one flag away from a release. Patch files break whenever a nearby line
 changes. A find-and-replace that ignores white space breaks only when its own line does, and a test
 says so at once. Those in the protocol must be caught by the simulation itself, although a script or a
-twin catches many of them too: the point is to measure the simulation.
+reference model catches many of them too: the point is to measure the simulation.
 
 ## A million by one command
 
@@ -57,7 +62,7 @@ At that pace a million take 22 minutes. The ordinary test run keeps to threads, 
 ## What it found
 
 No stale answer. It found five ways to be stuck or slow, all in the policy that the model had left out. They
-are in [bugs-found.md](bugs-found.md). Four came within the first 8,000 seeds, and one of those hid another: a cache that
+are in [bugs-found.md](runs/bugs-found.md). Four came within the first 8,000 seeds, and one of those hid another: a cache that
 reloaded shed its probation, and so was back in time, however slow it had been to leave a dead feed. The fifth,
 half a fix of the same bug, came at seed 126,493.
 

@@ -1,7 +1,12 @@
 # Slow writes: a frozen leader, a slow disk and a stray stall
 
-**Chosen:** followers replace a silent leader after 200 ms, clients probe a node before they give it up,
-and the replication window is counted in bytes. Unless it says otherwise, each figure below is from a
+**Decision.** Followers replace a silent leader after 200 ms. A client whose write is slow probes the node, and moves on only if another node answers
+and this one does not. The leader counts its replication window in bytes, so a follower with a slow disk is still sent entries.
+
+**Status: stands.** A client now also leaves a node that [says that it is slow](choosing-a-feeder.md), and [retry budgets](retry-budgets.md) keep it
+from taking a busy node for a silent one.
+
+Unless it says otherwise, each figure below is from a
 debug build on a shared machine at a load of 100 or more on 32 cores, and so is rough.
 
 ## A frozen leader

@@ -1,5 +1,10 @@
 # Starting after a power cut
 
+**Decision.** A node grants no lease until it has loaded its state, because a lease is useless to a cache that cannot be fed. We made the start
+shorter instead: a snapshot holds more, its parts load side by side, and the log to replay is bounded in entries, bytes and CPU time.
+
+**Status: stands.** With 60 million grants and the longest log, checks still missed their target of 4 s when last measured.
+
 Every second that a node spends starting is a second without charts. At 60 million grants, checks were back 7.3 s after the processes had started, on a quiet machine.
 The target is 4 s with the longest log, and the usual wait 2 s later. `inforce-lab bench power-cut` measures both.
 
@@ -24,7 +29,7 @@ Measured with `perf` and timers on a machine that was busy with other work, so t
 | waiting for a leader that cannot exist | up to 0.7 s | a node begins with a pre-vote |
 
 The shorter log doubles the snapshots at 500 changes a second, and an import writes up to 8 times as many.
-A snapshot of the first release lacks the counts, so the start after an upgrade is still slow.
+A snapshot of `b708eb6` lacked the counts, so the start after that upgrade, [since withdrawn](versions.md#withdrawing-the-first-upgrade), was still slow.
 
 ## Two things that the benchmark found
 
@@ -80,3 +85,28 @@ The sync may cost a little where 200 agents share the nodes' disk. In 6 pairs of
 
 Then 5 nodes of 4 cores and 2 servers lost power with 60 million grants, 500,000 idempotency keys and empty page caches, under 100 writes a second. The logs held 125,000 to 205,000 entries, which is more than a node keeps.
 In 3 cuts checks were back after 5.7, 5.5 and 4.8 s, and writes 0.2 to 0.5 s sooner; no server downloaded. So cores of its own do not bring a node under 4 s: it reads its log for up to 1 s, and then loads and replays for about 3 to 4 s.
+
+## Bounding the replay's work
+
+**A node also takes a snapshot once heavy entries have cost it 0.3 to 1 s of CPU time.** The [third outside checker](runs/fault-test-runs.md#by-a-third-checker-after-tombstones-budgets-and-large-removals) had found servers refusing for up to 6.4 s
+after a power cut, with a small state. Its log was under 32 MiB, but held large grants with short names, and removals and expiries of a few bytes each that undid them. The profile of a replay had no hot spot:
+42% was the state machine, 23% receipts and 21% the audit trail. So the replay had to be shorter.
+
+| measure of the work | verdict |
+| --- | --- |
+| Edges changed | Not built. It misses whatever is slow and changes little, such as a refused request. |
+| Elapsed time | Not built. A starved node would write more snapshots, and starve further. |
+| CPU time, with a fixed limit of 1 s (294132bb) | It left no slack: see the table below. |
+| **CPU time, up to what the last snapshot took, from 0.3 to 1 s** | Chosen. A small state is cheap to write often, and a large one is not. Batches under 2 ms do not count, so single changes cause no more snapshots than before. |
+
+These are runs of that checker's driver with 5 nodes, on a tmpfs and on 8 cores that other work also used, at a load average of 50 to 120 on 32. The short runs have only its 3 faults that kill every process. Seconds until all were ready:
+
+| build | run | after those 3 faults | the checker's verdict |
+| --- | --- | --- | --- |
+| 9aaba77 | short | 10.2, 3.6, 10.5 | **failed** promise 18 |
+| a limit of 1 s | short | 2.9, 5.1, 3.5 | **failed** promise 18 by 0.1 s, and 1 expiry was 1.2 s late |
+| the chosen rule | whole | 2.1, 2.4, 2.1 | promise 18 held. But it **failed** on 6 writes that waited about 2.5 s behind one request of 120,000 grants, and on an expiry that was 1.4 s late |
+| the same | whole | 2.0, 3.3, 3.3 | passed |
+
+The cause of the third run's failure is not proved. The other 13 requests of that size took 0.5 to 1.4 s. During this one, the checker's own readers ran at half their rate, and we were loading the other 24 cores with
+another test. The fourth run left that test out, and is no evidence that the failure cannot recur. The extra snapshots raised the nodes' CPU time for an import of 6 million grants from 50 to 61 s to 66 to 68 s.

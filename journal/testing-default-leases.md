@@ -1,11 +1,13 @@
 # Testing the leases that ship
 
-**Decision: tests use adaptive leases by default, and the tests that inject faults run again with fixed ones.** It stands.
+**Decision.** Tests use adaptive leases by default, as users do. The cluster tests then run again with [fixed ones](fixed-leases.md).
+
+**Status: stands.**
 
 ## The problem
 
 All but about 10 of the 262 cluster tests fixed the lease at 1 s, so that a busy machine would not make a healthy server refuse. So did the SDKs' tests, and the console's fixed it at 2 s.
-Users get adaptive leases, which are renewed through the feeder. The review of a6aca4c ran 59 tests with adaptive leases, and one of them showed that `roster replace` could stop the whole fleet.
+Users get adaptive leases, which are renewed through the feeder. [The review of a6aca4c](review-of-a6aca4c.md) ran 59 tests with adaptive leases, and one of them showed that `roster replace` could stop the whole fleet.
 
 ## The options
 

@@ -1,5 +1,10 @@
 # The fake
 
+**Decision.** Each SDK has a fake for applications' unit tests. It is the real ledger, feeding a real region in ordinary memory, which the ordinary
+handle reads. It needs no cluster, and does not need Linux.
+
+**Status: stands.**
+
 ## The problem
 
 Tried as a new user would, inforce offered no way to unit-test an application: every check needed an agent, a cluster and Linux.

@@ -1,12 +1,15 @@
 # Tombstones
 
-**Decision: an offboarding turns each tuple that could deny into a tombstone, and removes the rest. It stands.** A check counts a tombstone as undecided, so it
-blocks those whom it blocked and grants nothing. It replaces [a bounded search](relations.md#a-tuple-that-both-grants-and-denies-at-an-offboarding) for the tuples that a block depends on.
+**Decision.** An offboarding turns each tuple that could deny into a *tombstone*, and removes the rest. A check counts a tombstone as undecided, so it
+still blocks those whom it blocked, and grants nothing.
+
+**Status: stands.** It replaces [a bounded search](relations.md#a-tuple-that-both-grants-and-denies-at-an-offboarding) for the tuples that a block
+depends on.
 
 ## The problem
 
 Under `but not`, one tuple can both grant and deny. The search kept such a tuple whole, and we relied on receipts and on guards in SCIM to make up for what it still granted.
-The review of a6aca4c broke both, with `may_verify: pharmacist but not may_prescribe`:
+[The review of a6aca4c](review-of-a6aca4c.md) broke both, with `may_verify: pharmacist but not may_prescribe`:
 
 - The provider deleted the prescribers' group and got a 204, and its members went on prescribing. SCIM has no receipt in which to say so.
 - The provider deleted a prescriber and created a porter with the same `userName`, who could then prescribe. The guard looked only at tuples that "can grant",

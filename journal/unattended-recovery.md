@@ -1,7 +1,10 @@
 # Starting without an operator
 
-**Chosen:** a watermark in memory for a process that restarts (D5), a majority of *other* nodes for a machine that reboots (D6),
-and terms that lapse (D7).
+**Decision.** A node can finish its [disk's repair](disk-repair.md) while another node is absent. A process that restarts compares its disk with a
+*watermark*, its last synced position, which it kept in memory ([rule](../docs/rules.md) D5). A machine that reboots asks a majority of the *other*
+nodes (D6). That is safe because a leader or candidate gives up its term when no majority answers it (D7).
+
+**Status: stands.** What this page calls `skip`'s hold is now called *parking*.
 
 ## The problem
 
@@ -10,7 +13,7 @@ somebody ran `excuse`. So too with 1 of 3 dead, if another process merely restar
 
 ## The options
 
-The figures are from the design study's model, a toy Raft: runs of 100,000 that lost a commit or had two leaders in a term.
+The figures are from [the design study](design-study.md#bad-disks)'s model, a toy Raft: runs of 100,000 that lost a commit or had two leaders in a term.
 
 | option | failed runs |
 | --- | --- |

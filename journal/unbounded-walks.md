@@ -1,5 +1,10 @@
 # Walks with no bound
 
+**Decision.** A check of grants follows any number of groups, roles and parents, and searches roles from both ends. The limits are on what a scoped
+administrator may write, so that one ward cannot slow another's checks.
+
+**Status: stands.** The first edition of the rules, which this page mentions, [is gone](versions.md#withdrawing-the-first-upgrade).
+
 A check stopped at 1,024 groups, 256 roles or 256 ancestors and answered `too_complex`, but no write knew of those bounds.
 So a 256th role that included `read` broke every check of `read`, and one ward's administrator broke a doctor's access from
 another ward by giving her own 300 parents. Judging her requests walked the hierarchy once for each change, while the log

@@ -1,11 +1,13 @@
 # Verdicts
 
-**Decision: a receipt reads the steps of the ledger's own batch, and a change is unchecked until a search has settled all that it claims.** Every reply has one
-`verdict`, and a caller without `read` gets no receipt. This stands.
+**Decision.** A receipt reads the steps that the ledger itself takes for a write. A change counts as *unchecked* until a search has proved all that it
+claims, so a case that nobody thought of never reads as success. Every reply has one `verdict`, and a caller without `read` gets no receipt.
+
+**Status: stands.**
 
 ## The problem
 
-A receipt started empty, and each search added what it knew of. So a case that nobody had thought of read as success. The review of a6aca4c found that 11 of
+A receipt started empty, and each search added what it knew of. So a case that nobody had thought of read as success. [The review of a6aca4c](review-of-a6aca4c.md) found that 11 of
 260 deletions which gave access were reported nowhere. Scripts on real nodes showed 4 faults:
 
 - Revoking a relation that takes no such tuple exited with 0, while that very check was allowed.

@@ -1,14 +1,18 @@
 # Versions
 
-**Decision: compatibility begins with release 0.1, and the leader raises the cluster version from its own links. Both stand.** The upgrade from b708eb6, and from
-every commit since, is withdrawn. Their files are refused with a clear error, and are left untouched.
+**Decision.** Compatibility begins with release 0.1. Neighbouring releases run side by side, and the leader raises the cluster's version once all its
+links speak the newer one. Every entry is judged by one set of rules. [CHANGELOG.md](../CHANGELOG.md#compatibility) says what is promised.
 
-**The problem.** A member spoke one wire version, and that number has risen since b708eb6. So every upgrade would have been a downtime of the
+**Status: stands.** The three *editions* of the rules are withdrawn, and so is the upgrade from b708eb6 and from every later commit before 0.1. Their
+files are refused with a clear error, and are left untouched.
+
+**The problem.** Each member used to speak only one wire version, and that number has risen since b708eb6. So every upgrade would have been a downtime of the
 whole fleet. Nothing tested that an old disk still loads, and postcard encodes by order alone, so swapping 2 fields of one type compiles and passes every other test.
 
 ## Withdrawing the first upgrade
 
-The last round kept every old disk readable, although no release had been tagged and nobody ran one. The review of a6aca4c counted `Edition` on 217 lines in 44 files,
+A node replays its log after a restart, and must reach the outcomes that clients were told. So each entry names the *edition* of the rules that judge it.
+Until a6aca4c we kept every old edition and every old disk readable, although no release had been tagged and nobody ran one. [The review of a6aca4c](review-of-a6aca4c.md) counted `Edition` on 217 lines in 44 files,
 with 27 branches. The second of the 3 editions began and ended between two commits that were never released, and the first kept known holes open: under it, a suspended administrator kept their rights.
 
 | option | for | against |
@@ -26,8 +30,9 @@ log has no snapshot. So the log's `format` file, which has a checksum, was raise
 opened the audit trail and the feed; now it reads it first. An archive file of another version used to count as torn, and the archiver would have appended after it. Now both
 `archive` and `restore` refuse it. The audit trail's segments did not change format, and only a snapshot names them, so they need no check of their own.
 
-**The wire versions were not renumbered.** The benchmark's hostile scenarios dial nodes themselves, and must still reach a6aca4c. So a member of a6aca4c is not turned away at the
-handshake, and must not be mixed with newer ones. For the same driver, `Status` keeps the defaults for the fields that [the baseline](baseline.md) lacks.
+**The wire versions were renumbered, from 5 and 6 to 7 and 8.** Builds from before 0.1 use the old numbers for other formats, and are now turned away at the handshake.
+At first we kept the numbers, because the benchmark's hostile scenarios dial nodes themselves. That is the price: to play those against a6aca4c, build the driver from a commit
+before the renumbering. For that driver's sake, `Status` still keeps the defaults for the fields that [the baseline](baseline.md) lacks.
 
 ## Who raises the cluster version
 
@@ -53,17 +58,32 @@ values up until it has been asked for every variant. That reaches into openraft'
 but keys types by their serde name, and our messages hold several different `Result`s. What is encoded by hand (deltas, snapshots, audit segments, archives,
 the region) has a sample of bytes.
 
-Not held by a golden file: the framing that `raft-log` puts around our records, which only the fixture covers; the JSON of a SCIM operation in the log, likewise;
-and a checkpoint's framing, which has a checksum and can be thrown away.
+Not held by a golden file: the framing that `raft-log` puts around our records, and the JSON of a SCIM operation in the log. Only [a recorded disk](#the-fixture) can cover those.
+A checkpoint's framing has no golden file either, but it has a checksum, and a checkpoint can be thrown away.
 
 ## The fixture
 
-`record.sh` ran b708eb6 through each kind of change, once before a snapshot and once after it, and kept 3 disks, a backup and the old build's own answers: 15 kB.
+`record.sh` runs a release through the changes below, once before a backup and once after it. It keeps 3 disks, the backup, the archive and the release's own answers, which for 0.1.0 is 243 kB.
+One disk has a snapshot, and the other two have only their logs. `releases.rs` starts today's build on the disks and compares the answers. It then loses every disk, restores the backup with the archive, and compares again.
+
+| area | what the fixture holds |
+| --- | --- |
+| grants | roles, parents, groups, expiries, a suspension, an offboarding and idempotency keys |
+| stores | a model, a bound relation, and tuples with a wildcard, a userset, a condition and an expiry; tombstones |
+| the sweep | an offboarding of 30,001 tuples, which the snapshot and the backup catch half swept |
+| people | administrators and their tokens; SCIM users and groups; emergency accesses, reviewed and not |
+| the audit trail | a sealed segment and the open one |
+
+It leaves out changes to the set of nodes, enrolments, revoked certificates, deleted stores, retired models and a seal.
+
 Tokens last a year at most and idempotency keys an hour, so both the script and the test preload a clock that says January 2026. Certificates are issued afresh.
-The test found nothing lost. The fixture and the test went with the upgrade. The script stays, to record 0.1 for its successor, and the test that reads such a fixture is
-in a6aca4c, in `crates/cli/tests/cluster/upgrades.rs`.
+
+Nothing can pause the sweep, so the script races it, and fails unless the backup's position shows that it won. Asking for the backup once the offboarding was visible lost that race in 3 of 5 runs on a loaded machine.
+Sending both requests at once has won every time so far.
+
+An earlier fixture, of b708eb6, found nothing lost, and went with the upgrade from that commit.
 
 ## What is not tested
 
-Versions 5 and 6 were born in one release, and differ only in enrolment. So the rolling test runs one binary, whose members announce different ranges and
+Versions 7 and 8 were born in one release, and differ only in enrolment. So the rolling test runs one binary, whose members announce different ranges and
 really refuse each other's versions. Two *builds* have never run side by side: b708eb6 speaks only version 3.

@@ -1,5 +1,10 @@
 # Waiting and neighbours
 
+**Decision.** A check whose cache has just lost its lease waits for the renewal, for a *grace period* that counts from the lapse. If the application
+has named other servers as *neighbours*, the check can ask one of them.
+
+**Status: stands.** The grace period was 300 ms when this page was written, and is now 1 s: see [one control loop](one-control-loop.md).
+
 A cache without a lease must refuse. This page is about what the *check* does next.
 
 ## The problems
@@ -42,7 +47,7 @@ A dead agent cannot say why its lease lapsed. But it holds its region's lock whi
 ## Believing a neighbour
 
 **A neighbour is asked only while the own cache has no lease, must be of the same cluster, and is dropped if its position proves false. This stands.**
-The review of a6aca4c showed 3 defects with scripts. One lie about a position made a worker prefer the liar to its own healthy cache for good. A neighbour of another cluster was believed, and then barred the right one.
+[The review of a6aca4c](review-of-a6aca4c.md) showed 3 defects with scripts. One lie about a position made a worker prefer the liar to its own healthy cache for good. A neighbour of another cluster was believed, and then barred the right one.
 After `excuse --force`, running workers refused until the log had regained its length. We reasoned about the options below, and built only the chosen ones.
 
 | question | choice | why not the other way |

@@ -1,7 +1,12 @@
 # What waking a cache costs, and why a crowd of them collapsed
 
+**Decision.** A node has one thread for vouches and up to four for renewals, so that a write never queues behind a fleet's renewals. Thin link-time
+optimization and a `timerfd` make each wake-up of a cache cheaper.
+
+**Status: stands.** The pause between ranges that this page mentions has been replaced by [one control loop](one-control-loop.md), which also gives the feed 2 threads.
+
 All figures are ours, from 20 cores of a virtual machine (Intel Xeon) whose other cores and host were busy. Its speed changed by half within the hour, so compare only within a
-table. Each cell is **one run** of 4 to 8 s. Waits are p50/p99 in ms. [benchmark-runs.md](benchmark-runs.md) has the repeated runs.
+table. Each cell is **one run** of 4 to 8 s. Waits are p50/p99 in ms. [benchmark-runs.md](runs/benchmark-runs.md) has the repeated runs.
 
     inforce-lab bench steady --shape private --lease 2s --servers 850    # 6,800 private caches; 600 for 4,800
     inforce-lab bench steady --servers 750 --grants 100000               # 750 agents

@@ -1,12 +1,13 @@
 # What lasts
 
-**The decision.** Each administrator has an account in the replicated state, and every entry of the log is charged to it in one
-place, `State::execute`. The state has a ceiling that an operator sets. It stands.
-[docs/administrators.md](../docs/administrators.md#what-each-administrator-may-add) has the rules.
+**Decision.** Each administrator has an account in the replicated state, and every entry of the log is charged to it in one place, `State::execute`.
+The state has a ceiling that an operator sets. [docs/administrators.md](../docs/administrators.md#what-each-administrator-may-add) has the rules.
+
+**Status: stands.**
 
 ## The problem
 
-Every earlier limit bounded what is in flight, and none bounded what stays. The review of a6aca4c showed 3 ways to use that. These figures are the review's.
+Every earlier limit bounded what is in flight, and none bounded what stays. [The review of a6aca4c](review-of-a6aca4c.md) showed 3 ways to use that. These figures are the review's.
 
 | who | did | with the result that |
 | --- | --- | --- |
@@ -58,3 +59,8 @@ The estimate against an agent's region, after grants in requests of 10,000. One 
 
 The region was up to 14% larger than the estimate, which the advice to stay within 75% of shared memory covers.
 We have not compared the two at 60 million grants.
+
+## The defaults admit the hospital
+
+A unit test imports a thousandth of 60 million grants, with emails for subjects and 20 million charts named by UUID, and multiplies. The state comes to 2.6 of the ceiling's 4 GB, and the log to 5.0 of an administrator's daily 24 GB.
+Root has no allowance. A name costs 48 bytes and its length, so 60 million such grants on over about 35 million different charts need a higher ceiling. An administrator with only a scope cannot import them, with a share of 109 MB a day.

@@ -28,9 +28,11 @@ LEASE_FLAGS = LEASES[os.environ.get("INFORCE_TEST_LEASES", "adaptive")]
 
 
 class Cluster:
-    """Three nodes and one server."""
+    """Three nodes, and the first of the servers."""
 
-    def __init__(self, description, stack):
+    def __init__(self, file, stack):
+        self.directory = file.parent
+        description = json.loads(file.read_text())
         self.token, self.nodes = description["token"], description["nodes"]
         self.urls = [node["url"] for node in self.nodes]
         self.agent = description["servers"][0]
@@ -94,14 +96,14 @@ class Cluster:
 
 
 @contextmanager
-def running():
+def running(inforce=(BINARY,), servers=1):
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
-        argv = [BINARY, "up", "--dir", directory, "--servers", "1", *LEASE_FLAGS]
+        argv = [*inforce, "up", "--dir", directory, "--servers", str(servers), *LEASE_FLAGS]
         up = stack.enter_context(started(argv, stdout=subprocess.DEVNULL))
         file = Path(directory, "cluster.json")
         eventually(lambda: file.exists() or up.poll() is not None)
-        yield Cluster(json.loads(file.read_text()), stack)
+        yield Cluster(file, stack)
 
 
 @pytest.fixture(scope="session")

@@ -7,6 +7,8 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     check TOKEN WAIT_MS S A R            allow POSITION, or deny POSITION
     many TOKEN WAIT_MS (S A R)...        the same for each question, between spaces
     write TIMEOUT_MS BEARER URL,... ID (OP S A R)...      in_force POSITION TOKEN [CREATED]
+    burst TIMEOUT_MS BEARER URL,... CLIENTS AT_ONCE COUNT PREFIX      how many are in force, and the
+                                         milliseconds they took. Each revokes PREFIX<number>
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
     receipt dry|real BEARER URL ID (OP S A R)...          the receipt, as JSON
@@ -37,6 +39,7 @@ import sys
 import uuid
 from contextlib import contextmanager
 from subprocess import PIPE
+from typing import NamedTuple
 
 from cluster import ROOT, TIMEOUT, eventually, started
 
@@ -60,6 +63,15 @@ DRIVERS = {
 # elsewhere.sh sets this.
 if WINE := os.environ.get("INFORCE_WINE"):
     DRIVERS = {"windows": [WINE, BUILT / "go-driver.exe"]}
+
+
+# C makes a client for each write, so the Rust client that it borrows has a driver for bursts alone.
+RUST = [ROOT / "target/debug/examples/burst"]
+
+
+class Burst(NamedTuple):
+    in_force: int
+    milliseconds: int
 
 
 class Driver:
@@ -103,6 +115,10 @@ class Driver:
     def write(self, urls, bearer, id, *changes, timeout_ms=30_000):
         words = itertools.chain(*(change.values() for change in changes))
         return self.ask("write", timeout_ms, bearer, ",".join(urls), id, *words).split()
+
+    def burst(self, urls, bearer, prefix, count, *, at_once=None, clients=1, timeout_ms=30_000):
+        words = timeout_ms, bearer, ",".join(urls), clients, at_once or count, count, prefix
+        return Burst(*map(int, self.ask("burst", *words).split()))
 
     def receipt(self, url, bearer, *changes, mode="real"):
         """Each change is an OP and its three names."""

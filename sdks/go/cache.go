@@ -64,7 +64,7 @@ type Token string
 
 // Options are a handle's settings. Zero stands for each one's default.
 type Options struct {
-	// Grace is how long after a lapse checks wait for the renewal: 300 ms, or never if negative.
+	// Grace is how long after a lapse checks wait for the renewal: 1 s, or never if negative.
 	Grace time.Duration
 	// Fallback lists agents to ask at once when the cache refuses: https, except on loopback.
 	Fallback []string

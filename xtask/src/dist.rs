@@ -64,12 +64,13 @@ pub(crate) const PAGES: Stage = Stage {
 pub(crate) fn run() -> Result<()> {
     needs::announce(NEEDS);
     needs::meet(NEEDS)?;
-    build()?;
+    // One part at a time, so that each prints to the terminal as it goes.
+    build(usize::MAX)?;
     sh(&format!("ls -sh1 {DIST}"))
 }
 
 fn build_once() -> Result<()> {
-    static BUILT: LazyLock<Result<()>> = LazyLock::new(build);
+    static BUILT: LazyLock<Result<()>> = LazyLock::new(|| build(jobs::CORES_FOR_A_BUILD));
     outcome(&BUILT)
 }
 
@@ -78,13 +79,13 @@ fn outcome(shared: &Result<()>) -> Result<()> {
     shared.as_ref().copied().map_err(|error| anyhow!("{error:#}"))
 }
 
-fn build() -> Result<()> {
+fn build(cores_each: usize) -> Result<()> {
     sh(&format!("rm -rf {DIST} {WORK} && mkdir -p {DIST} {WORK}"))?;
     let parts = vec![
         Job { name: "server packages".into(), work: Box::new(server) },
         Job { name: "SDK packages".into(), work: Box::new(|| sdks::in_turn(libraries)) },
     ];
-    jobs::run(parts, jobs::CORES_FOR_A_BUILD).into_iter().try_for_each(|done| done.result)?;
+    jobs::run(parts, cores_each).into_iter().try_for_each(|done| done.result)?;
     sh(&format!("cd {DIST} && sha256sum * >SHA256SUMS"))
 }
 
@@ -94,7 +95,7 @@ fn server() -> Result<()> {
         "resolver=target/static/resolver-$(cksum <deploy/packages/resolver.c | cut -d' ' -f1).o
         mkdir -p target/static
         cc -O2 -fPIC -c -o $resolver deploy/packages/resolver.c
-        cargo rustc --quiet --release --locked --target-dir target/static --package inforce \
+        cargo rustc --release --locked --target-dir target/static --package inforce \
             --bin inforce -- -C strip=symbols -C target-feature=+crt-static -C link-arg=$PWD/$resolver
         deploy/packages/deb.sh {BINARY} {DIST}
         deploy/packages/image.sh {BINARY} {DIST}/inforce-{VERSION}-{ARCH}-oci.tar"
@@ -115,7 +116,7 @@ fn libraries() -> Result<()> {
 /// maturin reads the library's symbols, and tags the wheel with the oldest glibc that has them.
 fn python() -> Result<()> {
     sh(&format!(
-        "target/tools/maturin/bin/maturin build --quiet --release --locked --out {DIST} \
+        "target/tools/maturin/bin/maturin build --release --locked --out {DIST} \
             --manifest-path sdks/python/Cargo.toml"
     ))?;
     bill("python", "inforce-python")
@@ -152,7 +153,7 @@ fn go() -> Result<()> {
 }
 
 fn c() -> Result<()> {
-    sh("cargo build --quiet --release --locked --package inforce-c --features admin")?;
+    sh("cargo build --release --locked --package inforce-c --features admin")?;
     let libraries =
         "install -D -m 644 -t $to/lib target/release/libinforce_c.so target/release/libinforce_c.a";
     archive("inforce-c", &format!("cp -r sdks/c/include $to; {libraries}"))?;

@@ -33,6 +33,8 @@ enum Chore {
     Advisories,
     /// Measure what each SDK adds to a check in Rust
     Overhead,
+    /// Measure 20,000 single revocations through the Go, Node and Rust clients
+    Bursts,
     /// Mutation testing: break the product in each listed way, and demand that a test fails
     #[command(alias = "weaken")]
     Mutants(mutants::Args),
@@ -51,6 +53,7 @@ fn run(chore: Chore) -> Result<()> {
         Chore::Dist => dist::run(),
         Chore::Tidy => tidy::run(),
         Chore::Advisories => dependencies::advisories(),
+        Chore::Bursts => sdks::bursts(),
         Chore::Overhead => sdks::overhead(),
         Chore::Mutants(args) => mutants::run(&args),
     }

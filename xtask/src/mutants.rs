@@ -148,11 +148,13 @@ fn replace_once(text: &str, find: &str, replace: &str) -> Result<String> {
     let solid = |text: &str| -> (Vec<usize>, Vec<u8>) {
         text.bytes().enumerate().filter(|(_, byte)| !byte.is_ascii_whitespace()).unzip()
     };
-    let ((places, bytes), (_, wanted)) = (solid(text), solid(find));
+    let (places, bytes) = solid(text);
+    let (_, wanted) = solid(find);
     let starts = bytes.windows(wanted.len()).enumerate().filter(|(_, found)| *found == wanted);
     match starts.map(|(start, _)| start).collect::<Vec<_>>()[..] {
         [start] => {
-            let (first, last) = (places[start], places[start + wanted.len() - 1]);
+            let first = places[start];
+            let last = places[start + wanted.len() - 1];
             Ok(format!("{}{replace}{}", &text[..first], &text[last + 1..]))
         }
         ref starts => bail!("it has `{find}` {} times instead of once", starts.len()),

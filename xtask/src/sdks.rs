@@ -12,6 +12,7 @@ use crate::stages::{Stage, build_binaries};
 const VENV: &str = "target/sdks/venv";
 pub(crate) const BIN: &str = "target/sdks/venv/bin";
 const CC: &str = "cc -std=c99 -O2 -Wall -Wextra -Werror -I sdks/c/include";
+const RUST_DRIVER: &str = "--package inforce --package inforce-api --example burst";
 
 /// The suite itself is written in Python.
 pub(crate) const SUITE: Need =
@@ -60,7 +61,11 @@ pub(crate) const JAVA: Stage = Stage {
 /// Built with the server, the administrator's client costs no second build of TLS and the runtime.
 pub(crate) const C: Stage = Stage {
     needs: &[NAMESPACES, OPENSSL, SUITE],
-    build: || build_c("--package inforce", "debug").and_then(|()| build_binaries()),
+    build: || {
+        build_c("--package inforce", "debug")?;
+        sh(&format!("cargo build --quiet {RUST_DRIVER}"))?;
+        build_binaries()
+    },
     ..Stage::new("c", || conform("c99"))
 };
 
@@ -100,6 +105,17 @@ pub(crate) fn overhead() -> Result<()> {
     build_c("--release", "release")?;
     sh("cargo build --quiet && cargo build --quiet --release -p inforce-edge --example baseline")?;
     sh(&format!("{BIN}/python sdks/conformance/overhead.py"))
+}
+
+/// `cargo xtask bursts`.
+pub(crate) fn bursts() -> Result<()> {
+    let needs = [NODE, GO].map(|stage| stage.needs).concat();
+    needs::announce(&needs);
+    needs::meet(&needs)?;
+    build_node()?;
+    build_go()?;
+    sh(&format!("cargo build --quiet --release --bin inforce {RUST_DRIVER}"))?;
+    sh(&format!("{BIN}/python sdks/conformance/bursts.py"))
 }
 
 fn build_python() -> Result<()> {

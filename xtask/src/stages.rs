@@ -128,7 +128,7 @@ const UNIT: Stage = Stage {
 };
 
 const INTEGRATION: Stage = Stage {
-    needs: &[OPENSSL, CURL],
+    needs: &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }],
     build: || sh("cargo test --quiet --workspace --test '*' --no-run"),
     ..Stage::new("integration", || sh("cargo test --workspace --test '*' --no-fail-fast"))
 };
@@ -156,7 +156,7 @@ const CONSOLE: Stage = Stage {
         let test = "npm --prefix crates/console test --silent";
         sh(&format!("cargo build --quiet && {test}"))?;
         // These two files inject the faults.
-        sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js offboard.test.js"))
+        sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js suspend.test.js"))
     })
 };
 

@@ -92,14 +92,16 @@ fn run_stages<'a>(due: impl Iterator<Item = &'a mut Progress>, cores_each: usize
     };
     let (due, jobs): (Vec<_>, _) = due.filter_map(with_job).unzip();
     for (progress, done) in due.into_iter().zip(jobs::run(jobs, cores_each)) {
-        (progress.outcome, progress.running) = (Outcome::of(&done.result), done.took);
+        progress.outcome = Outcome::of(&done.result);
+        progress.running = done.took;
     }
 }
 
 fn report(progress: &[Progress], took: Duration) -> Result<()> {
     println!("\n{:28} {:>6} {:>6}", format!("{} s in all", took.as_secs()), "build", "run");
     for Progress { stage, outcome, building, running } in progress {
-        let (building, running) = (building.as_secs(), running.as_secs());
+        let building = building.as_secs();
+        let running = running.as_secs();
         println!("{:20} {:7} {building:4} s {running:4} s", stage.name, outcome.word());
     }
     let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]

@@ -24,12 +24,13 @@ const NOT_OURS: [&str; 4] = ["target", "node_modules", "build", "demo"];
 /// Says what is wrong with a file, given its path from the root and its text.
 type Rule = fn(&str, &str) -> Option<String>;
 
-const RULES: [(&str, Rule); 7] = [
+const RULES: [(&str, Rule); 8] = [
     (".rs", opens_with_its_purpose),
     (".rs", is_short),
     (".rs", keeps_unsafe_in_its_place),
     (".rs", says_why_a_test_is_ignored),
     (".rs", keeps_the_protocol_pure),
+    (".rs", binds_one_name_at_a_time),
     ("Cargo.toml", is_linted_and_on_the_map),
     (".md", links_to_files_that_exist),
 ];
@@ -87,6 +88,36 @@ fn keeps_the_protocol_pure(path: &str, text: &str) -> Option<String> {
     Some(format!("the protocol takes time, chance and I/O from its caller, not from {impurity}"))
 }
 
+fn binds_one_name_at_a_time(_: &str, text: &str) -> Option<String> {
+    let assignments = text.match_indices(") =").map(|(at, _)| at + 1);
+    let offenders = assignments.filter(|&at| unpacks_a_new_tuple(&text[..at], &text[at + 2..]));
+    let lines = Vec::from_iter(offenders.map(|at| text[..at].lines().count()));
+    (!lines.is_empty()).then(|| format!("give each binding its own statement, on lines {lines:?}"))
+}
+
+/// Whether the text on the two sides of an `=` makes a tuple only to take it apart. A pattern that
+/// can fail, such as `(Some(a), Some(b))`, is a test of both values, and so it is allowed.
+fn unpacks_a_new_tuple(left: &str, right: &str) -> bool {
+    let Some((before, pattern)) = left.rsplit_once('(') else { return false };
+    let line = before.rsplit('\n').next().unwrap_or_default().trim();
+    let opens_a_statement = matches!(line, "" | "let") || line.ends_with(['|', '>']);
+    let is_names = pattern.contains(',') && pattern.matches(')').count() == 1;
+    let can_fail = pattern.contains(char::is_uppercase);
+    let right = right.trim_start();
+    let is_new = right.starts_with("Default::default()") || is_tuple(right);
+    opens_a_statement && is_names && !can_fail && is_new
+}
+
+/// Whether `text` opens with parentheses that are a whole expression, unlike `(0..n).unzip()`.
+fn is_tuple(text: &str) -> bool {
+    let mut depth = 0;
+    let end = text.find(|letter| {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        depth == 0
+    });
+    text.starts_with('(') && end.is_some_and(|end| !text[end + 1..].trim_start().starts_with('.'))
+}
+
 fn is_linted_and_on_the_map(path: &str, text: &str) -> Option<String> {
     let package = path.strip_suffix("/Cargo.toml")?;
     let name = package.strip_prefix("crates/").or(package.strip_prefix("lab/"))?;
@@ -113,4 +144,24 @@ fn worker_is_light() -> Result<Option<String>> {
     let heavy =
         tree.lines().filter_map(|line| line.split(' ').next()).find(|it| HEAVY.contains(it));
     Ok(heavy.map(|name| format!("inforce-worker depends on {name} by default")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tuple_that_is_made_only_to_be_unpacked_is_found() {
+        let is_found = |left: &str, right: &str| {
+            binds_one_name_at_a_time("", &format!("{{\n    {left} ={right}\n}}")).is_some()
+        };
+        assert!(is_found("let (a, mut b)", " (x(), y);"));
+        assert!(is_found("(self.a, self.b)", "\n        (x, y);"));
+        assert!(is_found("let (a, b)", " Default::default();"));
+        assert!(is_found("start(|it| (it.a, it.b)", " (x, y));"));
+        assert!(!is_found("let (a, b)", " channel();"));
+        assert!(!is_found("let (a, b)", " (0..n).map(pair).unzip();"));
+        assert!(!is_found("let (Some(a), Some(b))", " (x, y) else { return };"));
+        assert!(!is_found("(a, b)", "> (b, a),"));
+    }
 }

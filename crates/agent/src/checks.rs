@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use inforce_api::{
-    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Given, Grant, Problem,
-    ProblemKind, Verdict,
+    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Given, Problem, ProblemKind,
+    Verdict,
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, Caller, Shared};
 
+pub(crate) const CHECK: &str = "check";
 const FALLBACK: &str = "fallback";
 
 const MAX_WAIT: Duration = Duration::from_secs(30);
@@ -37,21 +38,9 @@ pub(crate) async fn one(
     _: Caller,
     body: Body,
 ) -> Result<Json<CheckReply>, Problem> {
-    let request = api.bodies.json(body).await?;
-    let CheckRequest {
-        subject,
-        action,
-        resource,
-        store,
-        model,
-        context,
-        contextual_tuples,
-        at_least,
-        wait_ms,
-    } = request;
-    let checks =
-        vec![Check { subject, action, resource, store, model, context, contextual_tuples }];
-    let reply = api.decide(&ChecksRequest { checks, at_least, wait_ms }).await?;
+    let request @ CheckRequest { at_least, wait_ms, .. } = api.bodies.json(body).await?;
+    let checks = vec![request.into()];
+    let reply = api.decide(CHECK, &ChecksRequest { checks, at_least, wait_ms }).await?;
     Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
 }
 
@@ -70,21 +59,13 @@ pub(crate) async fn many(
 ) -> Result<Json<ChecksReply>, Problem> {
     let request = api.bodies.json(body).await?;
     // The worker that falls back records the check. No header may hide a request altogether.
-    let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { "check" };
-    api.decide_as(event, &request).await.map(Json)
+    let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { CHECK };
+    api.decide(event, &request).await.map(Json)
 }
 
 impl Api {
-    /// Answers every check at one position, or none.
-    pub(crate) async fn decide(&self, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
-        self.decide_as("check", request).await
-    }
-
-    async fn decide_as(
-        &self,
-        event: &str,
-        request: &ChecksRequest,
-    ) -> Result<ChecksReply, Problem> {
+    /// Answers every check at one position, or none. `event` names them in the decision log.
+    async fn decide(&self, event: &str, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
         let given = Vec::from_iter(request.checks.iter().map(given));
         let questions = request.checks.iter().zip(&given).map(question);
         let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
@@ -117,9 +98,8 @@ impl Api {
     }
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.
-    pub(crate) async fn decide_plain(&self, checks: Vec<Grant>) -> Result<ChecksReply, Problem> {
-        let checks = checks.into_iter().map(Check::from).collect();
-        self.decide(&ChecksRequest { checks, at_least: None, wait_ms: None }).await
+    pub(crate) async fn decide_plain(&self, checks: Vec<Check>) -> Result<ChecksReply, Problem> {
+        self.decide(CHECK, &ChecksRequest { checks, at_least: None, wait_ms: None }).await
     }
 
     /// Asks, and enters the outcome in the decision log and the metrics.
@@ -155,8 +135,10 @@ impl Api {
         at_least: Option<Token>,
         wait: Option<Duration>,
     ) -> Result<Answered, CheckError> {
-        let (began, demand) = (Instant::now(), Demand { at_least, wait: Wait::NonBlocking });
-        let (mut waited, mut place) = (false, None);
+        let began = Instant::now();
+        let demand = Demand { at_least, wait: Wait::NonBlocking };
+        let mut waited = false;
+        let mut place = None;
         loop {
             let answer = self.cache.check_many(questions, allowed, demand);
             let Err(CheckError::NotCurrent(refusal)) = answer else {
@@ -191,7 +173,8 @@ fn given(check: &Check) -> Given {
 fn question<'a>(
     (Check { subject, action, resource, store, model, .. }, given): (&'a Check, &'a Given),
 ) -> Result<Question<'a>, Problem> {
-    let (model, given) = (model.as_deref(), Some(given).filter(|it| !it.is_empty()));
+    let model = model.as_deref();
+    let given = Some(given).filter(|it| !it.is_empty());
     if (model.is_some() || given.is_some()) && store.is_none() {
         let detail = "`model`, `context` and `contextual_tuples` need a `store`";
         return Err(Problem::bad_request(detail));

@@ -38,7 +38,7 @@ pub(crate) async fn forward_auth(
         action: name(&headers, "Inforce-Action")?,
         resource: name(&headers, "Inforce-Resource")?,
     };
-    let reply = api.decide_plain(vec![check]).await?;
+    let reply = api.decide_plain(vec![check.into()]).await?;
     let status = match reply.decisions[0] {
         Verdict::Allow => StatusCode::OK,
         Verdict::Deny => StatusCode::FORBIDDEN,

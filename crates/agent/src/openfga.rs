@@ -14,7 +14,7 @@ use inforce_worker::{CheckError, Question};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::api::{Api, Caller, Shared};
-use crate::checks::problem;
+use crate::checks::{CHECK, problem};
 
 pub(crate) fn routes() -> OpenApiRouter<Arc<Api>> {
     let elsewhere = async || Code::Unimplemented.because("an agent serves only checks: ask a node");
@@ -32,7 +32,8 @@ async fn check(
     store: Result<Path<StoreName>, Problem>,
     body: Body,
 ) -> Result<Json<Allowed>, Failure> {
-    let (_, Path(store)) = (caller?, store?);
+    caller?;
+    let Path(store) = store?;
     let check = api.bodies.json(body).await?;
     allows(&api, &store, check).await.map(|allowed| Json(Allowed { allowed }))
 }
@@ -44,7 +45,8 @@ async fn batch_check(
     store: Result<Path<StoreName>, Problem>,
     body: Body,
 ) -> Result<Json<BatchReply>, Failure> {
-    let (_, Path(store)) = (caller?, store?);
+    caller?;
+    let Path(store) = store?;
     let batch = api.bodies.json::<BatchCheck>(body).await?;
     let mut reply = BatchReply::default();
     for (id, check) in batch.into_checks()? {
@@ -56,11 +58,12 @@ async fn batch_check(
 }
 
 async fn allows(api: &Api, store: &str, check: Check) -> Result<bool, Failure> {
-    let ((key, scope), mut allowed) = (check.into_question(), [false]);
+    let (key, scope) = check.into_question();
+    let mut allowed = [false];
     let scope = Some(scope.within(store));
     let question =
         Question { subject: &key.user, action: &key.relation, resource: &key.object, scope };
-    match api.ask_and_record("check", &[question], &mut allowed, None, None).await {
+    match api.ask_and_record(CHECK, &[question], &mut allowed, None, None).await {
         Ok(_) => Ok(allowed[0]),
         Err(CheckError::Unanswerable(why)) => Err(why.into()),
         Err(error) => Err(problem(error).into()),

@@ -1,5 +1,6 @@
 //! `/v1/audit`: who changed what, when and why, and who could do what at a past time.
 
+use inforce_model::Tuple;
 use inforce_protocol::Position;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -13,14 +14,11 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuditEntry {
     /// Its place in the log.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// When the leader put it there, by the leader's clock.
-    #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
     /// When a node had seen it in force. It is absent until the log says so, and then never changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub in_force_by: Option<Timestamp>,
     /// The administrator; `root` for the root token, and `inforce` for expiries.
     pub actor: Name,
@@ -71,6 +69,19 @@ pub struct Effect {
     pub names: Vec<Name>,
 }
 
+impl Effect {
+    /// The store's id and the tuple, if the fact is a tuple or a tombstone.
+    pub fn tuple(&self) -> Option<(&str, Tuple<'_>)> {
+        let (FactKind::Tuple | FactKind::Tombstone, [user, label, object]) =
+            (self.fact, &self.names[..])
+        else {
+            return None;
+        };
+        let (store, label) = label.split_once(':')?;
+        Some((store, Tuple::of_label(label, user, object)?))
+    }
+}
+
 /// `GET /v1/audit`: the entries that match every filter given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -86,13 +97,10 @@ pub struct AuditQuery {
     /// This administrator asked for it.
     pub actor: Option<Name>,
     /// At this time or later.
-    #[param(value_type = Option<String>, format = DateTime)]
     pub since: Option<Timestamp>,
     /// Before this time.
-    #[param(value_type = Option<String>, format = DateTime)]
     pub until: Option<Timestamp>,
     /// The `next` of the page before: only entries past this position, in the order asked for.
-    #[param(value_type = Option<u64>)]
     pub after: Option<Position>,
     /// Lists the oldest first, instead of the newest.
     pub oldest_first: bool,
@@ -120,7 +128,6 @@ pub struct AuditPage {
     pub resources: Vec<Name>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u64>)]
     pub next: Option<Position>,
 }
 
@@ -136,13 +143,10 @@ pub struct PastQuery {
     /// What they do it to.
     pub resource: Name,
     /// The store whose tuples answer, by its id or by the name that it had then.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<crate::StoreName>,
     /// The id of one of its models. By default, the newest at that time.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<crate::Ulid>,
     /// The answer is for the last entry whose `time` is no later.
-    #[param(value_type = String, format = DateTime)]
     pub at: Timestamp,
 }
 
@@ -152,10 +156,8 @@ pub struct PastQuery {
 #[into_params(parameter_in = Query)]
 pub struct VerifyQuery {
     /// The `next` of the reply before.
-    #[param(value_type = Option<u64>)]
     pub after: Option<Position>,
     /// Stops here, so that the hash can be compared with another node's, or one noted earlier.
-    #[param(value_type = Option<u64>)]
     pub through: Option<Position>,
 }
 
@@ -165,10 +167,8 @@ pub struct Verification {
     /// The entries that were read and found to be in the chain.
     pub entries: u64,
     /// The last position of the part that has been trimmed, or 0.
-    #[schema(value_type = u64)]
     pub trimmed_through: Position,
     /// The last entry's position.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The last entry's hash.
     pub hash: String,
@@ -176,7 +176,6 @@ pub struct Verification {
     pub faults: Vec<String>,
     /// A long trail takes many requests: pass this as `after` to go on. The last reply has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u64>)]
     pub next: Option<Position>,
 }
 
@@ -202,10 +201,8 @@ pub struct SegmentQuery {
 #[serde(deny_unknown_fields)]
 pub struct TrimRequest {
     /// No entry from this time on is deleted. It must be at least the minimum retention ago.
-    #[schema(value_type = String, format = DateTime)]
     pub before: Timestamp,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }
 
@@ -217,6 +214,5 @@ pub struct TrimRequest {
 pub struct WatchQuery {
     /// Starts right after this position, such as an export's or the last one seen. Unless given,
     /// it starts now. Either way the header `Inforce-Position` says where.
-    #[param(value_type = Option<u64>)]
     pub after: Option<Position>,
 }

@@ -119,7 +119,6 @@ impl Decision {
 #[serde(rename_all = "snake_case")]
 pub enum Context {
     /// It was made at this position.
-    #[schema(value_type = u64)]
     Position(Position),
     /// One of many evaluations was malformed or has no answer, which makes it `false`.
     Error {
@@ -264,7 +263,8 @@ impl Evaluation {
             ("", self.context.as_deref().or(defaults.context.as_deref())),
         ];
         let context = merge(sources).map_err(|error| malformed("context and properties", error))?;
-        let (subject, resource) = (subject.object("subject")?, resource.object("resource")?);
+        let subject = subject.object("subject")?;
+        let resource = resource.object("resource")?;
         Ok(Check { context, ..Grant { subject, action: action.action()?, resource }.into() })
     }
 

@@ -28,15 +28,12 @@ pub struct BreakGlassRequest {
     pub resource: Name,
     /// The store in which the application checks. Without it, the one store whose newest model has
     /// that relation for the object's type. If none has, the access is a grant.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreName>,
     /// In a store, the relation of the tuple to write, if that is not the `action`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub via: Option<Name>,
     /// Why, for the reviewer. It cannot be blank.
     pub reason: Reason,
     /// For how long, from the request's own position. 1 hour, unless given.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1, maximum = 14_400)]
     pub seconds: Option<u32>,
 }
@@ -50,7 +47,6 @@ pub struct BreakGlassReply {
     /// The store whose checks allow it. Null if checks of grants do.
     pub store: Option<StoreName>,
     /// When it ends. A longer grant or tuple of your own stays as it is.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
 }
 
@@ -62,7 +58,6 @@ pub struct ReviewQuery {
     /// Lists those that have been reviewed, instead of those that wait.
     pub reviewed: bool,
     /// The `next` of the page before.
-    #[param(value_type = Option<u64>)]
     pub after: Option<Position>,
     /// The most accesses on the page: 1 to 10,000.
     #[param(value_type = Option<u32>, default = 100)]
@@ -76,7 +71,6 @@ pub struct ReviewPage {
     pub accesses: Vec<EmergencyAccess>,
     /// Pass this as `after` for the next page. The last page has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<u64>)]
     pub next: Option<Position>,
 }
 
@@ -85,9 +79,10 @@ pub struct ReviewPage {
 #[serde(deny_unknown_fields)]
 pub struct ReviewRequest {
     /// The position of the emergency access.
-    #[schema(value_type = u64)]
     pub position: Position,
+    /// Whether the access should not have been taken.
+    #[serde(default)]
+    pub unjustified: bool,
     /// What the reviewer found.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Reason>,
 }

@@ -1,4 +1,4 @@
-//! The changes that an administrator can make, and the conditions that a batch can depend on.
+//! The changes that an administrator can make, and the preconditions that a batch can depend on.
 
 use inforce_model::TupleCondition;
 use jiff::Timestamp;
@@ -56,7 +56,6 @@ pub enum Change {
         action: Name,
         resource: Name,
         #[serde(skip_serializing_if = "Option::is_none")]
-        #[schema(value_type = Option<String>, format = DateTime)]
         expires_at: Option<Timestamp>,
     },
     /// Takes exactly that grant away.
@@ -115,7 +114,6 @@ pub enum Change {
         #[serde(skip_serializing_if = "Option::is_none")]
         model: Option<Ulid>,
         #[serde(skip_serializing_if = "Option::is_none")]
-        #[schema(value_type = Option<String>, format = DateTime)]
         expires_at: Option<Timestamp>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         strict: bool,
@@ -146,6 +144,33 @@ pub enum Change {
 }
 
 impl Change {
+    /// Writes the tuple of this user, relation and object, with no condition, under the newest model.
+    pub fn write_tuple(store: StoreName, names: [Name; 3], expires_at: Option<Timestamp>) -> Self {
+        Self::write_tuple_if(store, names, expires_at, None, OldCondition::Replace)
+    }
+
+    /// The same, with a `condition` if given, in place of any that `old_condition` gives up.
+    pub fn write_tuple_if(
+        store: StoreName,
+        [user, relation, object]: [Name; 3],
+        expires_at: Option<Timestamp>,
+        condition: Option<TupleCondition>,
+        old_condition: OldCondition,
+    ) -> Self {
+        Self::WriteTuple {
+            store,
+            user,
+            relation,
+            object,
+            model: None,
+            expires_at,
+            strict: false,
+            condition,
+            old_condition,
+            tombstone: false,
+        }
+    }
+
     /// Whether it is a lock-out or a revocation. Capacity is reserved for requests of only these.
     pub fn is_protective(&self) -> bool {
         matches!(
@@ -199,10 +224,10 @@ impl OldCondition {
 
 /// A change as JSON spells it. Serde's own reading of a tagged enum first copies the whole object,
 /// whatever it holds, which lets a hostile body take many times its size in memory.
-#[derive(Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a change")]
 struct Fields {
-    op: Op,
+    op: Option<Op>,
     subject: Option<Name>,
     action: Option<Name>,
     resource: Option<Name>,
@@ -227,7 +252,7 @@ struct Fields {
     tombstone: Option<bool>,
 }
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Op {
     Grant,
@@ -256,31 +281,13 @@ fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::E
 impl Fields {
     /// A field that the op did not take. Ignoring it could widen the change: a `revoke_all` with a
     /// `resource` would revoke far more than its sender meant.
-    fn left_over(&self) -> Option<&'static str> {
-        let fields = [
-            ("subject", self.subject.is_some()),
-            ("action", self.action.is_some()),
-            ("resource", self.resource.is_some()),
-            ("expires_at", self.expires_at.is_some()),
-            ("group", self.group.is_some()),
-            ("role", self.role.is_some()),
-            ("actions", self.actions.is_some()),
-            ("parent", self.parent.is_some()),
-            ("store", self.store.is_some()),
-            ("name", self.name.is_some()),
-            ("id", self.id.is_some()),
-            ("allow_same_name", self.allow_same_name.is_some()),
-            ("definition", self.definition.is_some()),
-            ("model", self.model.is_some()),
-            ("user", self.user.is_some()),
-            ("relation", self.relation.is_some()),
-            ("object", self.object.is_some()),
-            ("strict", self.strict.is_some()),
-            ("condition", self.condition.is_some()),
-            ("old_condition", self.old_condition.is_some()),
-            ("tombstone", self.tombstone.is_some()),
-        ];
-        fields.into_iter().find_map(|(name, given)| given.then_some(name))
+    fn left_over(&self) -> Option<String> {
+        if *self == Self::default() {
+            return None;
+        }
+        let fields = serde_json::to_value(self).unwrap_or_default();
+        let given = fields.as_object().into_iter().flatten().find(|(_, value)| !value.is_null());
+        Some(given.map(|(name, _)| name.clone()).unwrap_or_default())
     }
 }
 
@@ -300,7 +307,7 @@ impl TryFrom<Fields> for Change {
                 }
             };
         }
-        let change = match fields.op {
+        let change = match fields.op.take().ok_or("missing field `op`")? {
             Op::Grant => take!(Grant { subject, action, resource; expires_at }),
             Op::Revoke => take!(Revoke { subject, action, resource }),
             Op::RevokeAll => take!(RevokeAll { subject }),

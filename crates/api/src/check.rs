@@ -40,24 +40,23 @@ pub struct CheckRequest {
     #[schema(value_type = Option<String>)]
     pub at_least: Option<Token>,
     /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
-    /// Without it, a check waits only for a lease that lapsed less than 300 ms ago.
+    /// Without it, a check waits only for a lease that lapsed less than 1 s ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_ms: Option<u32>,
 }
 
 impl From<Grant> for CheckRequest {
     fn from(Grant { subject, action, resource }: Grant) -> Self {
-        let (store, model, context, contextual_tuples, at_least, wait_ms) = Default::default();
         Self {
             subject,
             action,
             resource,
-            store,
-            model,
-            context,
-            contextual_tuples,
-            at_least,
-            wait_ms,
+            store: None,
+            model: None,
+            context: Context::default(),
+            contextual_tuples: Vec::new(),
+            at_least: None,
+            wait_ms: None,
         }
     }
 }
@@ -89,10 +88,25 @@ pub struct Check {
     pub contextual_tuples: Vec<ContextualTuple>,
 }
 
-impl From<Grant> for Check {
-    fn from(Grant { subject, action, resource }: Grant) -> Self {
-        let (store, model, context, contextual_tuples) = Default::default();
+impl From<CheckRequest> for Check {
+    fn from(request: CheckRequest) -> Self {
+        let CheckRequest {
+            subject,
+            action,
+            resource,
+            store,
+            model,
+            context,
+            contextual_tuples,
+            ..
+        } = request;
         Self { subject, action, resource, store, model, context, contextual_tuples }
+    }
+}
+
+impl From<Grant> for Check {
+    fn from(grant: Grant) -> Self {
+        CheckRequest::from(grant).into()
     }
 }
 
@@ -109,7 +123,7 @@ pub struct ChecksRequest {
     #[schema(value_type = Option<String>)]
     pub at_least: Option<Token>,
     /// How long to wait for the cache to become current before refusing; at most 30 s is honoured.
-    /// Without it, a check waits only for a lease that lapsed less than 300 ms ago.
+    /// Without it, a check waits only for a lease that lapsed less than 1 s ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wait_ms: Option<u32>,
 }
@@ -137,7 +151,6 @@ pub struct CheckReply {
     /// The answer.
     pub decision: Verdict,
     /// The position that it was answered at.
-    #[schema(value_type = u64)]
     pub position: Position,
 }
 
@@ -147,7 +160,6 @@ pub struct ChecksReply {
     /// The answers, in the order of the checks.
     pub decisions: Vec<Verdict>,
     /// The position that all of them were answered at.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The same as a token, so that a client of several agents can pass it on as `at_least`.
     #[schema(value_type = String)]

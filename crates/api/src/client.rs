@@ -1,21 +1,19 @@
 //! An administrator's HTTP client: failover, and retries with backoff under one idempotency key.
 //!
-//! All requests to a node share one HTTP/2 connection, so tens of thousands can be in flight. A
-//! write may rightly wait for a whole lease, so a late reply says nothing about its node. An
-//! unanswered HTTP/2 ping does: that is how the client leaves a frozen node within 1 s. A small
-//! write leaves sooner, by [`hedging`].
+//! A write may rightly wait for a whole lease, so a late reply says nothing about its node. Small
+//! writes share one HTTP/2 connection to it, and leave it by its [`liveness`]. All other requests
+//! share a second, and leave a frozen node within 1 s because it answers no HTTP/2 ping.
+//! The [`budget`] bounds what the client sends. Every SDK follows the same rules.
 
-mod archive;
 mod audit;
-mod break_glass;
+mod budget;
+mod calls;
 mod error;
-mod hedging;
-mod queries;
+mod liveness;
 mod reads;
-mod rights;
-mod roster;
 mod transport;
 
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -26,32 +24,56 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::audit::Watch;
+use self::budget::{RetryBudget, WINDOW};
 pub use self::error::{BadConfig, Error};
-use self::hedging::{Hedging, MAX_HEDGED_BYTES};
+use self::liveness::Liveness;
 pub use self::reads::Export;
-use self::transport::to_nodes;
+use self::transport::{SILENCE, SILENCE_BEHIND_WRITES, to_nodes};
 pub use self::transport::{secure_url, trusting};
-use crate::{ChangesReply, Outcome, WriteReply, WriteRequest};
+use crate::{ChangesReply, Outcome, Problem, ProblemKind, SLOW_HEADER, WriteReply, WriteRequest};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_BACKOFF);
 
-/// A client of one cluster. Clones share its connections.
+/// A larger request costs too much to send again on a suspicion.
+const MAX_HEDGED_BYTES: usize = 64 << 10;
+
+/// A client of one cluster. Clones share its connections, its window and its budget.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    /// For the writes that are small enough to be hedged.
+    hedged_http: reqwest::Client,
     nodes: Arc<[Url]>,
     /// The node to try first. Requests that saw it fail agree on the next one.
     preferred: Arc<AtomicUsize>,
     /// The last value of `preferred` whose node timed out. Requests queued for that node watch
     /// this, or each would find out on a connection of its own, 100 at a time.
     silent: watch::Sender<Option<usize>>,
-    hedging: Arc<Hedging>,
+    /// One for each node, unless this is a client of [`only`](Self::only) one.
+    liveness: Arc<[Liveness]>,
+    window: Arc<Semaphore>,
+    budget: Arc<RetryBudget>,
     timeout: Duration,
+}
+
+/// One call, through all its attempts.
+struct Call {
+    deadline: Instant,
+    /// Whether an attempt may leave a silent node before the connection has failed.
+    hedges: bool,
+}
+
+/// An attempt that did not succeed.
+struct Failure {
+    error: Error,
+    /// Whether a token has been taken for the next attempt already.
+    is_paid_for: bool,
 }
 
 impl Client {
@@ -71,10 +93,18 @@ impl Client {
         if nodes.is_empty() {
             return Err(BadConfig::NoNodes);
         }
-        let http = to_nodes(trusting(&nodes, pem)?, token)?.build()?;
-        let hedging = Arc::new(Hedging::new(trusting(&nodes, pem)?.no_proxy().build()?));
-        let (preferred, silent) = Default::default();
-        Ok(Self { http, nodes, preferred, silent, hedging, timeout: DEFAULT_TIMEOUT })
+        let probes = trusting(&nodes, pem)?.no_proxy().http1_only().build()?;
+        Ok(Self {
+            http: to_nodes(trusting(&nodes, pem)?, token, SILENCE)?.build()?,
+            hedged_http: to_nodes(trusting(&nodes, pem)?, token, SILENCE_BEHIND_WRITES)?.build()?,
+            preferred: Arc::default(),
+            silent: watch::Sender::default(),
+            liveness: Liveness::of(&nodes, &probes).collect(),
+            nodes,
+            window: Arc::new(Semaphore::new(WINDOW)),
+            budget: Arc::new(RetryBudget::full()),
+            timeout: DEFAULT_TIMEOUT,
+        })
     }
 
     /// Gives up on a call after `timeout`, retries included, instead of after 30 s.
@@ -91,8 +121,15 @@ impl Client {
     /// A client that talks only to the node at this index in `urls`, modulo their number.
     #[must_use]
     pub fn only(&self, node: usize) -> Self {
-        let (preferred, silent) = Default::default();
-        Self { nodes: Arc::new([self.node(node).clone()]), preferred, silent, ..self.clone() }
+        Self {
+            nodes: Arc::new([self.node(node).clone()]),
+            preferred: Arc::default(),
+            silent: watch::Sender::default(),
+            liveness: Arc::default(),
+            window: Arc::new(Semaphore::new(WINDOW)),
+            budget: Arc::new(RetryBudget::full()),
+            ..self.clone()
+        }
     }
 
     /// Makes the changes, and returns once they are in force.
@@ -113,26 +150,20 @@ impl Client {
         request: &WriteRequest,
     ) -> Result<WriteReply, Error> {
         let deadline = Instant::now() + self.timeout;
-        within(deadline, self.post_to(node, "/v1/changes", json(request))).await
+        within(deadline, self.post_to(&self.http, node, "/v1/changes", json(request))).await
     }
 
     async fn post_changes<T: DeserializeOwned>(&self, request: &WriteRequest) -> Result<T, Error> {
         let body = json(request);
-        let hedges = body.len() <= MAX_HEDGED_BYTES && self.nodes.len() > 1;
-        self.retry(|node| {
-            let attempt = self.post_to(node, "/v1/changes", body.clone());
-            async move {
-                if !hedges {
-                    return attempt.await;
-                }
-                tokio::select! {
-                    biased;
-                    reply = attempt => reply.inspect(|_| self.hedging.note_reply()),
-                    () = self.hedging.until_silent(&self.nodes, node) => Err(Error::TimedOut),
-                }
-            }
-        })
-        .await
+        let deadline = Instant::now() + self.timeout;
+        let Ok(_place) = timeout_at(deadline, self.window.acquire()).await else {
+            let detail = "this client's earlier writes took all the time";
+            return Err(Error::Problem(Problem::new(ProblemKind::Overloaded, detail)));
+        };
+        let is_small = body.len() <= MAX_HEDGED_BYTES;
+        let http = if is_small { &self.hedged_http } else { &self.http };
+        let call = Call { deadline, hedges: is_small && self.nodes.len() > 1 };
+        self.carry_out(call, |node| self.post_to(http, node, "/v1/changes", body.clone())).await
     }
 
     async fn post<T: DeserializeOwned>(
@@ -141,44 +172,97 @@ impl Client {
         request: &impl Serialize,
     ) -> Result<T, Error> {
         let body = json(request);
-        self.retry(|node| self.post_to(node, path, body.clone())).await
+        self.retry(|node| self.post_to(&self.http, node, path, body.clone())).await
     }
 
     async fn post_to<T: DeserializeOwned>(
         &self,
+        http: &reqwest::Client,
         node: usize,
         path: &str,
         body: Bytes,
     ) -> Result<T, Error> {
-        let request = self.request(node, Method::POST, path);
-        Ok(send(request.header(CONTENT_TYPE, "application/json").body(body)).await?.json().await?)
+        let request = http.post(self.url(node, path));
+        let response = send(request.header(CONTENT_TYPE, "application/json").body(body)).await?;
+        if response.headers().contains_key(SLOW_HEADER) && node == self.preferred() {
+            self.pass_over(node);
+        }
+        Ok(response.json().await?)
     }
 
-    /// Tries node after node until one gives a final answer, or the timeout expires.
     async fn retry<T, F>(&self, attempt: impl Fn(usize) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let deadline = Instant::now() + self.timeout;
-        let (mut backoffs, mut in_doubt, mut failures) = (0, false, 0);
-        loop {
+        let call = Call { deadline: Instant::now() + self.timeout, hedges: false };
+        self.carry_out(call, attempt).await
+    }
+
+    /// Tries node after node until one gives a final answer, or the deadline has passed.
+    async fn carry_out<T, F>(&self, call: Call, attempt: impl Fn(usize) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut in_doubt = false;
+        let mut waited_for_token = false;
+        let mut failures = 0;
+        let error = 'attempts: loop {
             let node = self.preferred();
-            let error = match within(deadline, self.unless_silent(node, attempt(node))).await {
-                Ok(reply) => return Ok(reply),
-                Err(error) => error,
+            let Failure { error, is_paid_for } = match self.hedge(&call, node, attempt(node)).await
+            {
+                Ok(reply) => {
+                    self.budget.deposit(waited_for_token);
+                    return Ok(reply);
+                }
+                Err(failure) => failure,
             };
             in_doubt |= error.outcome() == Outcome::Unknown;
-            let delay = BACKOFF.delay(backoffs);
-            if !error.is_retryable() || Instant::now() + delay >= deadline {
-                return Err(if in_doubt { error.after_doubt() } else { error });
+            failures += 1;
+            let backoffs = usize::checked_sub(failures, self.nodes.len());
+            let delay = backoffs.map_or(Duration::ZERO, |it| BACKOFF.delay(it as u32));
+            if !error.is_retryable() || !call.has_time_for(delay) {
+                break error;
             }
             self.pass_over(node);
-            failures += 1;
-            if failures >= self.nodes.len() {
-                sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-                backoffs += 1;
+            back_off(delay).await;
+            while !is_paid_for && !self.budget.withdraw() {
+                waited_for_token = true;
+                if !call.has_time_for(MAX_BACKOFF) {
+                    break 'attempts error;
+                }
+                back_off(MAX_BACKOFF).await;
             }
+        };
+        Err(if in_doubt { error.after_doubt() } else { error })
+    }
+
+    /// Runs `attempt`, unless `node` falls silent and the budget pays for another.
+    async fn hedge<T>(
+        &self,
+        call: &Call,
+        node: usize,
+        attempt: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Failure> {
+        let liveness = self.liveness.get(node % self.nodes.len());
+        let leave = async {
+            let Some(liveness) = liveness.filter(|_| call.hedges) else { return pending().await };
+            loop {
+                liveness.until_silent().await;
+                self.pass_over(node);
+                if self.budget.withdraw() {
+                    return Failure { error: Error::TimedOut, is_paid_for: true };
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = within(call.deadline, self.unless_silent(node, attempt)) => outcome,
+            failure = leave => return Err(failure),
+        };
+        if let (Some(liveness), Ok(_) | Err(Error::Problem(_))) = (liveness, &outcome) {
+            liveness.heard();
         }
+        outcome.map_err(|error| Failure { error, is_paid_for: false })
     }
 
     /// Gives up `attempt` as soon as any request finds that `node` does not answer.
@@ -209,13 +293,29 @@ impl Client {
     }
 
     fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, self.url(node, path))
+    }
+
+    fn url(&self, node: usize, path: &str) -> Url {
         let mut url = self.node(node).clone();
         url.set_path(path);
-        self.http.request(method, url)
+        url
     }
 
     fn node(&self, node: usize) -> &Url {
         &self.nodes[node % self.nodes.len()]
+    }
+}
+
+impl Call {
+    fn has_time_for(&self, delay: Duration) -> bool {
+        Instant::now() + delay < self.deadline
+    }
+}
+
+async fn back_off(delay: Duration) {
+    if !delay.is_zero() {
+        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }
 

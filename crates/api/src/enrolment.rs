@@ -18,13 +18,11 @@ pub const MAX_SERVERS: usize = 2_000;
 pub struct EnrolmentRequest {
     /// Their names: lowercase letters, digits and inner hyphens.
     #[serde(deserialize_with = "bounded::list::<MAX_SERVERS, _, _>")]
-    #[schema(value_type = Vec<String>, max_items = 2000)]
+    #[schema(max_items = 2000)]
     pub servers: Vec<CacheName>,
     /// When the tokens stop working: within 7 days.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }
 
@@ -41,9 +39,7 @@ pub struct EnrolmentTokens {
 #[serde(deny_unknown_fields)]
 pub struct RevokeServerRequest {
     /// Its name.
-    #[schema(value_type = String)]
     pub server: CacheName,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }

@@ -18,13 +18,10 @@ pub struct ExplainQuery {
     /// What they do it to. With a `store`, an object such as `patient:17`.
     pub resource: Name,
     /// The id or name of the store whose tuples answer, in place of the grants.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreName>,
     /// The id of one of its models. By default, the newest.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<Ulid>,
     /// A JSON object, for the conditions of tuples.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub context: Option<String>,
 }
 
@@ -46,7 +43,6 @@ impl From<Grant> for ExplainQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// The position that this is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// What a check at that position answers.
     pub decision: Verdict,
@@ -127,7 +123,6 @@ pub struct HeldTuple {
     pub object: String,
     /// When it will be deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     /// The condition under which it counts.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "condition")]

@@ -58,7 +58,7 @@ pub use profile::{
 };
 pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, LeftOut, NameKind, NamesPage, NamesQuery,
-    PermissionsQuery, TOO_LONG,
+    PeopleRequest, PermissionsQuery, Person, TOO_LONG,
 };
 pub use receipt::{ChangesReply, Covered, Finding, Receipt, WriteVerdict};
 pub use rights::{
@@ -88,3 +88,6 @@ pub use write::{
 
 /// The header that carries the position of an export, or the one that a watch starts after.
 pub const POSITION_HEADER: &str = "inforce-position";
+
+/// The header by which a node says that it is much slower than the others, so that clients leave it.
+pub const SLOW_HEADER: &str = "inforce-slow";

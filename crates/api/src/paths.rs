@@ -33,7 +33,6 @@ pub struct Link {
     pub names: Vec<Name>,
     /// When a grant will be revoked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     /// Absent if that entry has been trimmed, or 1 s of searching the trail did not find it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -44,10 +43,8 @@ pub struct Link {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Provenance {
     /// Its place in the log.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// When, by the leader's clock.
-    #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
     /// The administrator.
     pub actor: Name,

@@ -57,7 +57,6 @@ pub enum ProfileKind {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Profile {
     /// The position that this is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The subject itself, or else the nearest group of it, that is suspended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -74,7 +73,6 @@ pub struct Profile {
     /// The same grants, grouped. Suspensions are not taken into account.
     pub reach: Sample<Reach>,
     /// The tuples of every store that have this subject as their user. Those that can deny are first.
-    #[serde(default)]
     pub tuples: Sample<ListedTuple>,
 }
 
@@ -107,7 +105,6 @@ pub struct ImpactRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Impact {
     /// The position that this is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// Those who would be locked out, however deeply nested, and have no members of their own.
     pub people: Sample<Name>,
@@ -120,13 +117,10 @@ pub struct Impact {
     /// What those grants are on.
     pub resources: Sample<Name>,
     /// How many tuples, in all stores, have one of them or of their groups as the user.
-    #[serde(default)]
     pub tuples: usize,
     /// The objects of those tuples, by their names as subjects.
-    #[serde(default)]
     pub objects: Sample<Name>,
     /// Those of them that tuples give members, whom a suspension does not reach.
-    #[serde(default)]
     pub teams: Sample<Name>,
     /// The subjects asked about that nothing mentions, as a misspelled one would be.
     pub unknown: Sample<Name>,

@@ -60,16 +60,13 @@ pub struct HoldersQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccessPage {
     /// The position that this page is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The name asked about, and its other spelling: `user:ana` and `ana` cover each other.
-    #[serde(default)]
     pub covers: Vec<Name>,
     /// Among the grants' rows and each store's, sorted by resource for a subject and by subject for
     /// a resource, and then by action.
     pub access: Vec<Access>,
     /// What may be allowed too. A list is complete only if this is empty on all its pages.
-    #[serde(default)]
     pub left_out: Vec<LeftOut>,
     /// The stores of this page that have older models too. Only the newest was asked, so a check
     /// that pins another may differ.
@@ -130,7 +127,6 @@ pub struct HeldGrant {
     pub resource: Name,
     /// When it will be revoked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
 }
 
@@ -156,6 +152,25 @@ pub struct NamesQuery {
     pub limit: PageSize,
 }
 
+/// `POST /v1/people`: what does the identity provider call these people, and who is called this?
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeopleRequest {
+    /// The subjects to look up.
+    pub subjects: Vec<Name>,
+    /// Adds the first 100 people whose display name holds this, in upper or lower case.
+    pub contains: Option<Name>,
+}
+
+/// Somebody who has a display name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Person {
+    /// The name that applications check.
+    pub subject: Name,
+    /// SCIM's `displayName`. Two people may have the same.
+    pub display_name: String,
+}
+
 /// What a name is used as. A name exists only while something mentions it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -176,7 +191,6 @@ pub enum NameKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NamesPage {
     /// The position that this page is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The names.
     pub names: Vec<Name>,

@@ -35,7 +35,6 @@ pub struct RightsRequest {
     /// The idempotency key. A repeat applies nothing, so a late retry cannot undo a dismissal.
     pub id: RequestId,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
     /// The change.
     pub change: RightsChange,
@@ -49,10 +48,8 @@ pub struct TokenRequest {
     /// The administrator that it stands for.
     pub name: Name,
     /// When it stops working.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }
 
@@ -63,7 +60,6 @@ pub struct RevokeCertificateRequest {
     /// The certificate, in PEM.
     pub certificate: String,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }
 
@@ -71,7 +67,6 @@ pub struct RevokeCertificateRequest {
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct TokenReply {
     /// What to revoke it by.
-    #[schema(value_type = u64)]
     pub id: Position,
     /// The bearer token, shown this once.
     pub token: String,

@@ -13,7 +13,6 @@ use utoipa::ToSchema;
 #[serde(deny_unknown_fields)]
 pub struct Drain {
     /// The node.
-    #[schema(value_type = String)]
     pub node: NodeName,
     /// Settles for a bare majority of other nodes, whether or not every cache reaches them.
     #[serde(default)]
@@ -26,6 +25,5 @@ pub struct Progress {
     /// What the next step waits for, or nothing if the operation is complete.
     pub waiting_for: Option<String>,
     /// The nodes whose leases and vouches count now.
-    #[schema(value_type = Vec<String>)]
     pub roster: Vec<NodeName>,
 }

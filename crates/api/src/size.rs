@@ -35,6 +35,5 @@ pub struct CeilingRequest {
     /// The ceiling, which is at least 1 MB.
     pub bytes: u64,
     /// Kept in the audit trail.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
 }

@@ -10,31 +10,23 @@ use crate::{Name, Timestamp};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// The node that answered.
-    #[schema(value_type = String)]
     pub node: NodeName,
     /// What that node is doing.
     pub state: NodeState,
     /// The nodes that it must hear from before its disk counts as repaired (D4).
-    #[schema(value_type = Vec<String>)]
     pub waiting_for: Vec<NodeName>,
     /// Whether it hears from a majority of the roster. If not, the positions here may be long out
     /// of date.
-    // Earlier builds do not say, and the benchmark must be able to drive them.
-    #[serde(default)]
-    #[schema(required)]
     pub reaches_majority: bool,
     /// What is wrong, if no server seems able to answer checks.
     pub outage: Option<Outage>,
     /// The leader, if it knows one.
-    #[schema(value_type = Option<String>)]
     pub leader: Option<NodeName>,
     /// The leader's term.
     pub term: u64,
     /// The last position that is durable on a majority.
-    #[schema(value_type = u64)]
     pub committed: Position,
     /// The last position that every check reflects.
-    #[schema(value_type = u64)]
     pub in_force: Position,
     /// Every node, the answering one included.
     pub nodes: Vec<NodeStatus>,
@@ -45,15 +37,13 @@ pub struct Status {
     /// The lengths of the leases that it has granted. Null if none of them is still running.
     pub leases: Option<LeaseLengths>,
     /// The cluster version, which the log is written in.
-    #[serde(default)]
-    #[schema(value_type = u32, required)]
+    #[schema(value_type = u32)]
     pub version: Version,
     /// If the answering node's release has a newer version: up to 12 members that lack it, or are
     /// nodes that it cannot reach. The version rises once there are none.
-    #[serde(default)]
-    #[schema(required)]
     pub upgrade_waits_for: Vec<String>,
     /// The API tokens that need replacing, soonest first. Without `operate`, only your own.
+    // Earlier builds do not say, and the benchmark must be able to drive them.
     #[serde(default)]
     #[schema(required)]
     pub token_warnings: Vec<TokenWarning>,
@@ -77,7 +67,8 @@ impl LeaseLengths {
     pub fn of(lengths: impl IntoIterator<Item = u64>) -> Option<Self> {
         let mut all = Vec::from_iter(lengths);
         all.sort_unstable();
-        let (&shortest_ms, &longest_ms) = (all.first()?, all.last()?);
+        let &shortest_ms = all.first()?;
+        let &longest_ms = all.last()?;
         Some(Self { shortest_ms, median_ms: all[all.len() / 2], longest_ms })
     }
 }
@@ -88,16 +79,13 @@ pub struct TokenWarning {
     /// The administrator that it stands for.
     pub name: Name,
     /// What to revoke it by.
-    #[schema(value_type = u64)]
     pub id: Position,
     /// When it stops working.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// Whether that has passed. It is then listed only if its holder has the right `provision`, or
     /// if it has been refused lately.
     pub expired: bool,
     /// When the answering node last refused it for having expired, if within 1 hour.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub refused_at: Option<Timestamp>,
 }
 
@@ -114,7 +102,6 @@ pub struct Outage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     /// Its name.
-    #[schema(value_type = String)]
     pub name: NodeName,
     /// Where nodes and caches reach it.
     pub address: String,
@@ -123,7 +110,6 @@ pub struct NodeStatus {
     /// What it is doing.
     pub state: NodeState,
     /// The last position that it has vouched for.
-    #[schema(value_type = u64)]
     pub vouched: Position,
 }
 
@@ -147,16 +133,12 @@ pub enum NodeState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CacheStatus {
     /// The server that it runs on. Private caches on one server share the name.
-    #[schema(value_type = String)]
     pub name: CacheName,
     /// Whether it answers checks.
     pub state: CacheState,
     /// The last position that it has reported.
-    #[schema(value_type = u64)]
     pub applied: Position,
     /// The length of its latest lease from the answering node.
-    #[serde(default)]
-    #[schema(required)]
     pub lease_ms: u64,
     /// The time left on its longest lease from the answering node.
     pub lease_left_ms: u64,
@@ -178,10 +160,8 @@ pub enum CacheState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delay {
     /// The server that it runs on.
-    #[schema(value_type = String)]
     pub name: CacheName,
     /// The last position that it has reported.
-    #[schema(value_type = u64)]
     pub applied: Position,
     /// The longest that it can still delay the change: after that, it is fenced out.
     pub lease_left_ms: u64,

@@ -57,16 +57,9 @@ pub enum Administration {
     /// A change to who may administer.
     Rights(RightsChange),
     /// A token for `name`. Its id is the entry's position.
-    IssueToken {
-        name: Name,
-        #[schema(value_type = String, format = DateTime)]
-        expires_at: Timestamp,
-    },
+    IssueToken { name: Name, expires_at: Timestamp },
     /// The removal of the trail's segments that end `before` this time.
-    Trim {
-        #[schema(value_type = String, format = DateTime)]
-        before: Timestamp,
-    },
+    Trim { before: Timestamp },
     /// A change of the roster was begun, or taken up again after a wait.
     Roster(RosterChange),
     /// A backup was begun. It holds this entry.
@@ -91,28 +84,17 @@ pub enum Administration {
         store: Option<StoreName>,
         via: Option<Name>,
     },
-    /// The actor reviewed the emergency access at this position.
-    Review {
-        #[schema(value_type = u64)]
-        position: Position,
-    },
+    /// The actor reviewed the emergency access at this position, and may have found it unjustified.
+    Review { position: Position, unjustified: bool },
     /// An enrolment token for each of these servers.
-    IssueEnrolmentTokens {
-        #[schema(value_type = Vec<String>)]
-        servers: Vec<CacheName>,
-        #[schema(value_type = String, format = DateTime)]
-        expires_at: Timestamp,
-    },
+    IssueEnrolmentTokens { servers: Vec<CacheName>, expires_at: Timestamp },
     /// The actor, a server, traded the `token` of this id for a certificate. `key` is a digest of
     /// its public key, and `issuer` the node that signed.
     Enrol { token: String, key: String, issuer: String },
     /// The actor, a server, got its next certificate.
     RenewCertificate { key: String, issuer: String },
     /// The end of every certificate and enrolment token that this server has had so far.
-    RevokeServer {
-        #[schema(value_type = String)]
-        server: CacheName,
-    },
+    RevokeServer { server: CacheName },
     /// A new ceiling on the size of the state.
     SetCeiling { bytes: u64 },
 }
@@ -164,14 +146,11 @@ pub struct Rights {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApiToken {
     /// The position that it was issued at, which the token spells out.
-    #[schema(value_type = u64)]
     pub id: Position,
     /// When it stops working.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// Who issued it, then who issued the token that they did that with, and so on. Dismissing any
-    /// of them ends it. Empty if it was issued before issuers were recorded.
-    #[serde(default)]
+    /// of them ends it.
     pub issued_by: Vec<Name>,
 }
 
@@ -185,11 +164,7 @@ pub enum RightsChange {
     /// Takes all rights and tokens from `name`, and ends every token with `name` in its `issued_by`.
     Dismiss { name: Name },
     /// Stops the token of `name` that has this `id` from working.
-    RevokeToken {
-        name: Name,
-        #[schema(value_type = u64)]
-        id: Position,
-    },
+    RevokeToken { name: Name, id: Position },
 }
 
 /// Adds a node, removes one, or replaces one by another in a single step.
@@ -201,7 +176,6 @@ pub struct RosterChange {
     #[schema(value_type = Option<Object>)]
     pub add: Option<NodeAddress>,
     /// A member, running or not.
-    #[schema(value_type = Option<String>)]
     pub remove: Option<NodeName>,
     /// Goes on although some caches do not reach the nodes that will count. Those may refuse.
     #[serde(default)]
@@ -222,12 +196,10 @@ pub enum Safeguard {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EmergencyAccess {
     /// Its place in the log and in the audit trail.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The request's idempotency key.
     pub id: RequestId,
     /// When, by the leader's clock.
-    #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
     /// Who took the access.
     pub subject: Name,
@@ -240,7 +212,6 @@ pub struct EmergencyAccess {
     /// The relation of their tuple, if that is not the `action`.
     pub via: Option<Name>,
     /// Until when, unless it was revoked sooner.
-    #[schema(value_type = String, format = DateTime)]
     pub expires_at: Timestamp,
     /// Why, in their words.
     pub reason: Reason,
@@ -259,13 +230,13 @@ impl EmergencyAccess {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Review {
     /// Its place in the log and in the audit trail.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// When, by the leader's clock.
-    #[schema(value_type = String, format = DateTime)]
     pub time: Timestamp,
     /// The reviewer.
     pub by: Name,
+    /// Whether the access should not have been taken.
+    pub unjustified: bool,
     /// What they found.
     pub note: Option<Reason>,
 }

@@ -75,13 +75,28 @@ impl fmt::Display for Ulid {
 #[schema(value_type = Object)]
 pub struct ModelJson(Box<str>);
 
+impl ModelJson {
+    /// The `error` of parsing `text` as JSON, or advice if that is a model in FGA's own language.
+    pub fn advise(text: &[u8], error: serde_json::Error) -> serde_json::Error {
+        let is_object = text.trim_ascii_start().starts_with(b"{");
+        if is_object || memchr::memmem::find(text, b"schema 1.").is_none() {
+            return error;
+        }
+        Error::custom(
+            "a model must be JSON, and this one is in FGA's own language: \
+             convert it with `fga model transform --file model.fga > model.json`",
+        )
+    }
+}
+
 impl FromStr for ModelJson {
     type Err = serde_json::Error;
 
     fn from_str(json: &str) -> Result<Self, Self::Err> {
         let too_long = || Error::custom(format!("a model may take {MAX_SENT_BYTES} bytes"));
         let sent = (json.len() <= MAX_SENT_BYTES).then_some(json).ok_or_else(too_long)?;
-        let json = canonical_json(serde_json::Value::Object(serde_json::from_str(sent)?))?;
+        let fields = serde_json::from_str(sent).map_err(|it| Self::advise(sent.as_bytes(), it))?;
+        let json = canonical_json(serde_json::Value::Object(fields))?;
         // A number can grow, and the audit trail must be able to read this again.
         (json.len() <= MAX_SENT_BYTES).then(|| Self(json.into())).ok_or_else(too_long)
     }
@@ -114,10 +129,8 @@ impl<'de> Deserialize<'de> for ModelJson {
 #[into_params(parameter_in = Query)]
 pub struct StoresQuery {
     /// Only the store that answers to this id or name.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreName>,
     /// The `next` of the page before.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<Ulid>,
     /// The most stores to list.
     #[serde(default)]
@@ -129,7 +142,6 @@ pub struct StoresQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoresPage {
     /// The position that the page is as of.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The stores.
     pub stores: Vec<StoreInfo>,
@@ -148,7 +160,6 @@ pub struct StoreInfo {
     /// never if another had it first.
     pub answers_to_name: bool,
     /// When it was created, by the leader's clock.
-    #[schema(value_type = String, format = DateTime)]
     pub created_at: Timestamp,
     /// The models that answer, the newest first.
     pub models: Vec<Ulid>,
@@ -175,7 +186,6 @@ pub struct BoundGroups {
 #[into_params(parameter_in = Query)]
 pub struct ExportQuery {
     /// Export the store that has this id or name, in place of the grants.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreName>,
 }
 
@@ -187,7 +197,6 @@ pub struct ModelQuery {
     /// A store's id or name.
     pub store: StoreName,
     /// The id of a model that answers. By default, the newest.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub model: Option<Ulid>,
 }
 
@@ -208,13 +217,11 @@ pub struct TuplesQuery {
     /// A store's id or name.
     pub store: StoreName,
     /// Only the tuples on this object, such as `patient:17`.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub object: Option<Name>,
     /// List the tombstones, in place of the live tuples.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tombstones: bool,
     /// The `next` of the page before.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<String>,
     /// The most tuples to list.
     #[serde(default)]

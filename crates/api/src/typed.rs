@@ -74,21 +74,22 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// A mapping with an inverse has no collisions.
-        #[test]
-        fn a_name_leads_back_to_its_typed_id(kind in "(user|a|/){0,2}", id in "(user|a|/){0,4}") {
-            let typed = TypedId { kind: &kind, id: &id };
-            let is_valid = !kind.is_empty() && !id.is_empty() && !kind.contains('/');
-            let (subject, resource) = (typed.subject().ok(), typed.resource().ok());
-            assert_eq!(subject.as_deref().and_then(TypedId::of_subject), is_valid.then_some(typed));
-            assert_eq!(resource.as_deref().and_then(TypedId::of_resource), is_valid.then_some(typed));
-        }
+            /// A mapping with an inverse has no collisions.
+            #[test]
+            fn a_name_leads_back_to_its_typed_id(kind in "(user|a|/){0,2}", id in "(user|a|/){0,4}") {
+                let typed = TypedId { kind: &kind, id: &id };
+                let is_valid = !kind.is_empty() && !id.is_empty() && !kind.contains('/');
+    let subject = typed.subject().ok();
+    let resource = typed.resource().ok();
+                assert_eq!(subject.as_deref().and_then(TypedId::of_subject), is_valid.then_some(typed));
+                assert_eq!(resource.as_deref().and_then(TypedId::of_resource), is_valid.then_some(typed));
+            }
 
-        #[test]
-        fn a_typed_id_leads_back_to_its_name(name in "(user|a|/){1,5}") {
-            if let Some(typed) = TypedId::of_subject(&name) {
-                assert_eq!(typed.subject().unwrap().as_str(), name);
+            #[test]
+            fn a_typed_id_leads_back_to_its_name(name in "(user|a|/){1,5}") {
+                if let Some(typed) = TypedId::of_subject(&name) {
+                    assert_eq!(typed.subject().unwrap().as_str(), name);
+                }
             }
         }
-    }
 }

@@ -64,10 +64,16 @@ impl WriteRequest {
         self.changes.iter().map(|change| 1 + change.listed_actions()).sum()
     }
 
-    /// An unconditional request under a fresh idempotency key.
+    /// A request with no preconditions, under a fresh idempotency key.
     pub fn new(changes: Vec<Change>) -> Self {
-        let (reason, preconditions, refuse, dry_run) = Default::default();
-        Self { id: RequestId::random(), reason, preconditions, refuse, dry_run, changes }
+        Self {
+            id: RequestId::random(),
+            reason: None,
+            preconditions: Vec::new(),
+            refuse: BTreeSet::new(),
+            dry_run: false,
+            changes,
+        }
     }
 }
 
@@ -75,7 +81,6 @@ impl WriteRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteReply {
     /// The changes' place in the log.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// What a check can demand with `at_least`.
     #[schema(value_type = String)]
@@ -106,7 +111,6 @@ pub enum Stage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spread {
     /// The position.
-    #[schema(value_type = u64)]
     pub position: Position,
     /// The caches that have applied it.
     pub confirmed: usize,

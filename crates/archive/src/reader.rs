@@ -54,8 +54,15 @@ impl Reader {
         let first = files.iter().rposition(precedes);
         let first = first.or(files.iter().position(|it| it.origin == backup.origin()));
         let files = files.split_off(first.unwrap_or(files.len().saturating_sub(1))).into();
-        let (open, reached, entries, end) = Default::default();
-        Ok(Self { dir: dir.to_owned(), files, open, backup, reached, entries, end })
+        Ok(Self {
+            dir: dir.to_owned(),
+            files,
+            open: None,
+            backup,
+            reached: None,
+            entries: VecDeque::new(),
+            end: None,
+        })
     }
 
     /// The next entry, or why there is none. It fails if records were rewritten, checksums and
@@ -115,7 +122,8 @@ impl Reader {
                 let follows =
                     |it: Point| (it.origin, it.mark.position) == (name.origin, name.after);
                 if self.reached.is_some_and(follows) {
-                    let (previous, path) = (previous.display(), path.display());
+                    let previous = previous.display();
+                    let path = path.display();
                     let what = format!("the hash chain breaks between {previous} and {path}");
                     return Err(io::Error::new(io::ErrorKind::InvalidData, what));
                 }

@@ -41,7 +41,8 @@ impl Log {
 
 /// The position that a replay reaches, and why it stops.
 fn replay(dir: &TempDir, backup: History) -> std::io::Result<(u64, End)> {
-    let (mut position, mut reader) = (backup.position(), Reader::open(dir.path(), backup)?);
+    let mut position = backup.position();
+    let mut reader = Reader::open(dir.path(), backup)?;
     loop {
         match reader.peek()? {
             Ok(entry) => assert_eq!(entry.position, position.next()),
@@ -54,7 +55,8 @@ fn replay(dir: &TempDir, backup: History) -> std::io::Result<(u64, End)> {
 
 #[test]
 fn a_writer_goes_on_after_a_record_that_is_torn_at_any_byte() {
-    let (log, sample) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let log = Log(vec![1; 9]);
+    let sample = TempDir::new().unwrap();
     let first_record = fs::read(log.archive(sample.path(), &[1, 3])).unwrap().len();
     let second_record = file::record([0; 32], &log.batch(3, 6)).unwrap().0.len();
     for kept in first_record + 1..first_record + second_record {
@@ -70,7 +72,8 @@ fn a_writer_goes_on_after_a_record_that_is_torn_at_any_byte() {
 
 #[test]
 fn no_altered_byte_goes_unnoticed() {
-    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
     for file in [log.archive(dir.path(), &[1, 3, 6]), log.archive(dir.path(), &[6, 9])] {
         let whole = fs::read(&file).unwrap();
         for index in 0..whole.len() {
@@ -87,7 +90,8 @@ fn no_altered_byte_goes_unnoticed() {
 
 #[test]
 fn a_file_that_is_rewritten_with_good_checksums_breaks_the_chain() {
-    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
     let file = log.archive(dir.path(), &[1, 6]);
     log.archive(dir.path(), &[6, 9]);
     let mut forged = log.batch(1, 6);
@@ -99,7 +103,8 @@ fn a_file_that_is_rewritten_with_good_checksums_breaks_the_chain() {
 
 #[test]
 fn a_lost_file_is_a_gap_that_only_a_later_backup_bridges() {
-    let (log, dir) = (Log(vec![1; 9]), TempDir::new().unwrap());
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
     let files = [[2, 4], [4, 6], [6, 9]].map(|batch| log.archive(dir.path(), &batch));
     fs::remove_file(&files[1]).unwrap();
     assert_eq!(replay(&dir, log.at(1)).unwrap(), (1, End::Gap(Position(2))));
@@ -110,10 +115,12 @@ fn a_lost_file_is_a_gap_that_only_a_later_backup_bridges() {
 
 #[test]
 fn entries_of_another_history_are_never_given() {
-    let (log, dir) = (Log(vec![1, 1, 1, 2, 2, 2]), TempDir::new().unwrap());
+    let log = Log(vec![1, 1, 1, 2, 2, 2]);
+    let dir = TempDir::new().unwrap();
     assert_eq!(log.batch(1, 6), log.batch(1, 3), "a batch ends with its era");
     let file = log.archive(dir.path(), &[1, 3, 5, 6]);
-    let (rolled_back, stranger) = (Log(vec![1, 1, 1, 3, 3]), Log(vec![7; 9]));
+    let rolled_back = Log(vec![1, 1, 1, 3, 3]);
+    let stranger = Log(vec![7; 9]);
     for backup in [rolled_back.at(4), rolled_back.at(5), stranger.at(3), stranger.at(9)] {
         let position = backup.position().0;
         assert_eq!(replay(&dir, backup).unwrap(), (position, End::OtherHistory(file.clone())));

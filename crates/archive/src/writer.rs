@@ -37,7 +37,9 @@ impl Writer {
     /// Opens the archive in `dir`, or makes it, and finds its last good record.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let _lock = inforce_files::lock_dir(dir)?;
-        let (mut last_number, mut hash, mut end) = Default::default();
+        let mut last_number = 0;
+        let mut hash = Hash::default();
+        let mut end = None;
         if let Some(last) = Name::list(dir)?.pop() {
             let mut records = Records::open(&last.path(dir))?;
             while let Some(batch) = records.next()? {
@@ -45,7 +47,8 @@ impl Writer {
             }
             // A killed writer may have left records that only the page cache holds.
             File::open(last.path(dir))?.sync_data()?;
-            (last_number, hash) = (last.number, records.hash);
+            last_number = last.number;
+            hash = records.hash;
         }
         // Only now, so that another version's archive is left as it was.
         inforce_files::remove_drafts(dir)?;
@@ -75,7 +78,9 @@ impl Writer {
             _ => self.begin_file(batch.after, &record)?,
         };
         open.bytes += record.len();
-        (self.hash, self.end, self.open) = (hash, Some(batch.upto), Some(open));
+        self.hash = hash;
+        self.end = Some(batch.upto);
+        self.open = Some(open);
         Ok(())
     }
 

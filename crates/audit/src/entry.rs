@@ -79,7 +79,9 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
         return None;
     }
     let shown = filter.query.changes_each.unwrap_or(usize::MAX);
-    let (mut bytes, mut listed, mut effects_omitted) = (0, Vec::new(), 0);
+    let mut bytes = 0;
+    let mut listed = Vec::new();
+    let mut effects_omitted = 0;
     for (fact, added) in effects().take(if record.did_as_asked() { 0 } else { shown }) {
         let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
         if bytes < limit {
@@ -230,7 +232,8 @@ fn change_of_tuple(op: &Op<'_>) -> Change {
             tombstone,
         } => {
             let (store, [user, relation, object]) = spelled(tuple);
-            let (model, expires_at) = (model.map(valid), expires_unix_ms.map(time));
+            let model = model.map(valid);
+            let expires_at = expires_unix_ms.map(time);
             let condition = condition.map(|(name, context)| TupleCondition {
                 name: name.to_owned(),
                 context: valid(context),

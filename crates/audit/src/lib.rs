@@ -26,4 +26,4 @@ pub use record::{Event, EventKind, InForceStamp, TrailInput};
 pub use segment::SegmentMeta;
 pub use store::SegmentStore;
 pub use trail::Trail;
-pub use writer::{Archive, TrailWriter};
+pub use writer::{SharedTrail, TrailWriter};

@@ -48,7 +48,8 @@ impl Reader {
         present: &Pin,
         onward: impl Fn(&Fact<String>) -> Vec<Start>,
     ) -> Result<(Vec<Fact<String>>, bool), ReadError> {
-        let (mut walked, mut facts) = (BTreeSet::new(), Vec::new());
+        let mut walked = BTreeSet::new();
+        let mut facts = Vec::new();
         while !starts.is_empty() && walked.len() <= MAX_STARTS {
             walked.extend(starts.iter().cloned());
             let found = self.facts_at(position, starts.into_iter().collect(), present)?;

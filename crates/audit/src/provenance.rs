@@ -15,11 +15,13 @@ use crate::{ReadError, Reader};
 impl Reader {
     /// Says who added each link of `paths`, as far as the trail tells within the time for a reply.
     pub fn attribute(&self, mut paths: Paths) -> Result<Paths, ReadError> {
-        let (through, started) = (paths.explanation.position, Instant::now());
+        let through = paths.explanation.position;
+        let started = Instant::now();
         let mut wanted = HashMap::<_, Vec<&mut Option<Provenance>>>::new();
         for Link { fact: kind, names, added, .. } in paths.paths.iter_mut().flatten() {
             let action: &str = if *kind == FactKind::Grant { &names[1] } else { "" };
-            let (from, to): (&str, &str) = (&names[0], &names[names.len() - 1]);
+            let from: &str = &names[0];
+            let to: &str = &names[names.len() - 1];
             wanted.entry(Fact { kind: *kind, from, action, to }.owned()).or_default().push(added);
         }
         for meta in self.metas(Position::ZERO, through).rev() {

@@ -88,9 +88,11 @@ impl Reader {
         after: Position,
         through: Position,
     ) -> Option<Position> {
-        let (query, records) = (page.filter.query, segment.between(after, through));
+        let query = page.filter.query;
+        let records = segment.between(after, through);
         for linked in in_order(records.iter(), query) {
-            let (position, time) = (linked.link.position, linked.link.unix_ms);
+            let position = linked.link.position;
+            let time = linked.link.unix_ms;
             if !overlaps(query, time, time) {
                 continue;
             }

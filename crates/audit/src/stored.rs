@@ -40,7 +40,8 @@ impl EncodedRecord {
     ) -> Self {
         let spelled_out =
             implied.spelled_out(String::as_str).expect("the ledger has listed every name");
-        let (packed_length, spelled_length) = (length(implied), length(&spelled_out));
+        let packed_length = length(implied);
+        let spelled_length = length(&spelled_out);
         let is_packed = spelled_length as u64 >= FULL_BYTES && packed_length < spelled_length;
         let mut bytes = if is_packed {
             drop(spelled_out);
@@ -115,16 +116,18 @@ mod tests {
 
     #[test]
     fn a_packed_record_is_small_and_has_the_hash_of_the_spelled_out_one() {
-        let (role, actions) =
-            ("r".repeat(1024), Vec::from_iter((0..10_000).map(|n| n.to_string())));
+        let role = "r".repeat(1024);
+        let actions = Vec::from_iter((0..10_000).map(|n| n.to_string()));
         let actions = actions.iter().map(String::as_str).collect();
         let request = inforce_api::WriteRequest::new(Vec::new());
         let changes = vec![Op::DefineRole { role: &role, actions }];
         let request = Request { changes, ..Request::new(&request, "root") };
-        let (mut ledger, position) = (Ledger::new().unwrap(), Position(1));
+        let mut ledger = Ledger::new().unwrap();
+        let position = Position(1);
         ledger.apply(position, 0, &request).unwrap();
         let kind = EventKind::Write(request.encode().into(), ledger.take_effects());
-        let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
+        let in_force = InForceStamp::default();
+        let outcome = AuditOutcome::Applied;
 
         let mut file = Vec::new();
         Event { position, unix_ms: 0, in_force, outcome, kind, api_token: None }

@@ -142,10 +142,12 @@ impl Trail {
     /// Segments with later timestamps count if time resumes after them where it had left off: their
     /// clock was ahead. A later segment with a yet older timestamp shows only a clock behind.
     fn segments_before(&self, before_ms: u64, now_ms: u64) -> usize {
-        let (mut count, mut left_off_ms) = (0, None);
+        let mut count = 0;
+        let mut left_off_ms = None;
         for (index, SegmentMeta { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
             if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) {
-                (count, left_off_ms) = (index + 1, None);
+                count = index + 1;
+                left_off_ms = None;
             } else if after.position == Position::ZERO && *latest_ms <= now_ms {
                 // Nothing came before the first segment to show that its timestamp is wrong.
                 break;

@@ -25,7 +25,7 @@ pub struct TrailWriter {
 
 /// The readers' end of the trail.
 #[derive(Clone)]
-pub struct Archive {
+pub struct SharedTrail {
     trail: watch::Receiver<Trail>,
     store: SegmentStore,
     backlog: Arc<Backlog>,
@@ -39,36 +39,43 @@ enum Job {
 
 #[derive(Default)]
 struct Backlog {
-    /// The bytes of queued input, and why the writer has stopped.
-    state: Mutex<(usize, Option<String>)>,
+    state: Mutex<BacklogState>,
     drained: Condvar,
+}
+
+#[derive(Default)]
+struct BacklogState {
+    queued_bytes: usize,
+    /// Why the writer has stopped.
+    failure: Option<String>,
 }
 
 impl TrailWriter {
     /// Starts on an empty trail, with its segments in `dir`.
-    pub fn start(dir: &Path) -> io::Result<(Self, Archive)> {
+    pub fn start(dir: &Path) -> io::Result<(Self, SharedTrail)> {
         let (jobs, queue) = mpsc::channel();
         let (publish, trail) = watch::channel(Trail::default());
-        let archive = Archive { trail, store: SegmentStore::open(dir)?, backlog: Arc::default() };
-        let (store, backlog) = (archive.store.clone(), Arc::clone(&archive.backlog));
+        let shared =
+            SharedTrail { trail, store: SegmentStore::open(dir)?, backlog: Arc::default() };
+        let store = shared.store.clone();
+        let backlog = Arc::clone(&shared.backlog);
         std::thread::Builder::new().name("audit".into()).spawn(move || {
             if let Err(error) = work(&queue, &publish, &store, &backlog) {
-                backlog.state.lock().1 = Some(error.to_string());
+                backlog.state.lock().failure = Some(error.to_string());
                 backlog.drained.notify_all();
             }
         })?;
-        Ok((Self { jobs, backlog: Arc::clone(&archive.backlog) }, archive))
+        Ok((Self { jobs, backlog: Arc::clone(&shared.backlog) }, shared))
     }
 
     /// Hands over all the inputs up to position `through`.
     pub fn record(&self, inputs: Vec<TrailInput>, through: Position) {
         let weight = size_of::<Job>() + inputs.iter().map(TrailInput::weight).sum::<usize>();
         let mut state = self.backlog.state.lock();
-        let full = |(waiting, failure): &mut (usize, Option<_>)| {
-            *waiting > MAX_BACKLOG_BYTES && failure.is_none()
-        };
+        let full =
+            |it: &mut BacklogState| it.queued_bytes > MAX_BACKLOG_BYTES && it.failure.is_none();
         self.backlog.drained.wait_while(&mut state, full);
-        state.0 += weight;
+        state.queued_bytes += weight;
         drop(state);
         self.send(Job::Record { inputs, through, weight });
     }
@@ -86,7 +93,7 @@ impl TrailWriter {
         self.send(Job::Replace(Box::new(trail)));
     }
 
-    /// A writer that has stopped says so through [`Archive::stopped`], and fails every snapshot.
+    /// A writer that has stopped says so through [`SharedTrail::stopped`], and fails every snapshot.
     fn send(&self, job: Job) {
         let _ = self.jobs.send(job);
     }
@@ -103,7 +110,7 @@ fn work(
         match job {
             Job::Record { inputs, through, weight } => {
                 trail.advance(inputs, through, store)?;
-                backlog.state.lock().0 -= weight;
+                backlog.state.lock().queued_bytes -= weight;
                 backlog.drained.notify_all();
             }
             Job::Copy(reply) => drop(reply.send(trail.clone())),
@@ -119,12 +126,13 @@ fn work(
 
 impl Backlog {
     fn failure(&self) -> io::Error {
-        let why = self.state.lock().1.clone().unwrap_or_else(|| "its thread has ended".into());
+        let why =
+            self.state.lock().failure.clone().unwrap_or_else(|| "its thread has ended".into());
         io::Error::other(format!("cannot write the audit trail: {why}"))
     }
 }
 
-impl Archive {
+impl SharedTrail {
     /// The trail as far as it has been written.
     pub fn latest(&self) -> Reader {
         Reader::new(self.trail.borrow().clone(), self.store.clone())
@@ -143,7 +151,7 @@ impl Archive {
             // Waking for every write would cost more than noticing a little later.
             tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         }
-        if self.backlog.state.lock().1.is_none() {
+        if self.backlog.state.lock().failure.is_none() {
             // It was only dropped, as when the log stops, and must not hide the reason for that.
             std::future::pending::<()>().await;
         }
@@ -166,11 +174,11 @@ mod tests {
     #[test]
     fn a_writer_that_is_dropped_has_not_failed() {
         let dir = tempfile::tempdir().unwrap();
-        let (_, archive) = TrailWriter::start(dir.path()).unwrap();
-        while archive.trail.has_changed().is_ok() {
+        let (_, shared) = TrailWriter::start(dir.path()).unwrap();
+        while shared.trail.has_changed().is_ok() {
             std::thread::yield_now();
         }
         let mut context = Context::from_waker(Waker::noop());
-        assert!(pin!(archive.stopped()).poll(&mut context).is_pending());
+        assert!(pin!(shared.stopped()).poll(&mut context).is_pending());
     }
 }

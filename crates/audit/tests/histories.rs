@@ -7,7 +7,7 @@ use inforce_api::{
     Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
 };
 use inforce_audit::{
-    Archive, Event, EventKind, InForceStamp, ReadError, Reader, Trail, TrailInput, TrailWriter,
+    Event, EventKind, InForceStamp, ReadError, Reader, SharedTrail, Trail, TrailInput, TrailWriter,
 };
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
@@ -24,7 +24,7 @@ const STEP_MS: u64 = 3 * 3_600_000;
 struct World {
     ledger: Ledger,
     writer: TrailWriter,
-    archive: Archive,
+    shared: SharedTrail,
     /// The answer to every check, at each position.
     answers: Vec<Vec<Verdict>>,
 }
@@ -65,12 +65,13 @@ impl World {
     }
 
     fn of(ledger: Ledger, seed: u64, dir: &Path) -> Self {
-        let (mut random, (writer, archive)) =
-            (StdRng::seed_from_u64(seed), TrailWriter::start(dir).unwrap());
+        let mut random = StdRng::seed_from_u64(seed);
+        let (writer, shared) = TrailWriter::start(dir).unwrap();
         let answers = vec![checks().map(|_| Verdict::Deny).collect()];
-        let mut world = Self { ledger, writer, archive, answers };
+        let mut world = Self { ledger, writer, shared, answers };
         for step in 1..=STEPS {
-            let (position, now_ms) = (Position(step), step * STEP_MS);
+            let position = Position(step);
+            let now_ms = step * STEP_MS;
             let kind = if step % 5 == 0 {
                 world.ledger.expire(position, now_ms).unwrap();
                 EventKind::Expiry(world.ledger.take_effects())
@@ -96,7 +97,8 @@ impl World {
 
     /// Each position is seen in force a millisecond after it, and that is told two steps later.
     fn record(&self, step: u64, kind: EventKind) {
-        let (position, seen) = (Position(step), step.saturating_sub(2));
+        let position = Position(step);
+        let seen = step.saturating_sub(2);
         let in_force = InForceStamp { position: Position(seen), unix_ms: seen * STEP_MS + 1 };
         let event = Event {
             position,
@@ -118,11 +120,12 @@ impl World {
     fn trail(&self) -> Reader {
         // A copy waits for all that was handed over before it.
         self.snapshot();
-        self.archive.latest()
+        self.shared.latest()
     }
 
     fn assert_remembers(&self, trail: &Reader, step: u64) {
-        let (present, at) = (self.ledger.pin(), time(step * STEP_MS + 1));
+        let present = self.ledger.pin();
+        let at = time(step * STEP_MS + 1);
         // A fifth of the checks at each step, and another fifth at the next.
         let checks = checks().zip(&self.answers[step as usize]).skip(step as usize % 5).step_by(5);
         for (check, &answer) in checks {
@@ -239,30 +242,29 @@ fn pages_of_any_size_in_either_order_hold_each_match_once() {
 #[test]
 fn a_snapshot_says_which_segments_to_fetch_and_no_other_will_do() {
     let dirs: [_; 3] = std::array::from_fn(|_| tempfile::tempdir().unwrap());
-    let (world, other) = (World::live(3, dirs[0].path()), World::live(4, dirs[1].path()));
-    let (writer, archive) = TrailWriter::start(dirs[2].path()).unwrap();
+    let world = World::live(3, dirs[0].path());
+    let other = World::live(4, dirs[1].path());
+    let (writer, shared) = TrailWriter::start(dirs[2].path()).unwrap();
     let missing_after = |snapshot: Vec<u8>| {
         writer.replace(Trail::read(&snapshot[..]).unwrap());
         writer.copy()().unwrap();
-        archive.latest().missing().unwrap()
+        shared.latest().missing().unwrap()
     };
-    let (foreign, missing) = (missing_after(other.snapshot()), missing_after(world.snapshot()));
+    let foreign = missing_after(other.snapshot());
+    let missing = missing_after(world.snapshot());
     assert_eq!(missing.len(), 7);
-    assert!(matches!(archive.latest().search(&AuditQuery::default()), Err(ReadError::Segment(..))));
+    assert!(matches!(shared.latest().search(&AuditQuery::default()), Err(ReadError::Segment(..))));
 
     for (meta, foreign) in missing.iter().zip(&foreign) {
-        let file = world.archive.store().read_file(meta).unwrap();
-        archive
-            .store()
-            .accept(meta, &other.archive.store().read_file(foreign).unwrap())
-            .unwrap_err();
+        let file = world.shared.store().read_file(meta).unwrap();
+        shared.store().accept(meta, &other.shared.store().read_file(foreign).unwrap()).unwrap_err();
         for length in 0..file.len() - 1 {
-            archive.store().accept(meta, &file[..length]).unwrap_err();
+            shared.store().accept(meta, &file[..length]).unwrap_err();
         }
-        archive.store().accept(meta, &file).unwrap();
+        shared.store().accept(meta, &file).unwrap();
     }
     let verify = |trail: Reader| trail.verify(Position::ZERO, Position(STEPS)).unwrap();
-    assert_eq!(verify(archive.latest()), verify(world.trail()));
+    assert_eq!(verify(shared.latest()), verify(world.trail()));
 }
 
 #[test]
@@ -280,19 +282,21 @@ fn a_trail_that_cannot_be_written_fails_the_snapshot_that_would_drop_its_log() {
 fn trimmed_after(days: &[u64]) -> u64 {
     const DAY_MS: u64 = 8 * STEP_MS;
     let dir = tempfile::tempdir().unwrap();
-    let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
+    let (writer, shared) = TrailWriter::start(dir.path()).unwrap();
     let action = Administration::Trim { before: time(105 * DAY_MS) };
     let act = Act::new(Actor::root(), action, None);
     let entries = days.iter().map(|&day| (day, EventKind::Expiry(Default::default())));
     for (position, (day, kind)) in (1..).zip(entries.chain([(500, EventKind::Act(Box::new(act)))]))
     {
-        let (position, unix_ms) = (Position(position), day * DAY_MS);
-        let (in_force, outcome) = (InForceStamp::default(), AuditOutcome::Applied);
+        let position = Position(position);
+        let unix_ms = day * DAY_MS;
+        let in_force = InForceStamp::default();
+        let outcome = AuditOutcome::Applied;
         let event = Event { position, unix_ms, in_force, outcome, kind, api_token: None };
         writer.record(vec![event.into()], position);
     }
     writer.copy()().unwrap();
-    let trail = archive.latest();
+    let trail = shared.latest();
     trail.verify(Position::ZERO, trail.position()).unwrap().trimmed_through.0
 }
 

@@ -10,10 +10,11 @@ use tempfile::TempDir;
 /// The trail of these requests, and the directory that holds it.
 fn trail_of<const N: usize>(requests: [Vec<Change>; N]) -> (Reader, TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    let (writer, archive) = TrailWriter::start(dir.path()).unwrap();
+    let (writer, trail) = TrailWriter::start(dir.path()).unwrap();
     let mut ledger = Ledger::new().unwrap();
     for changes in requests {
-        let (position, request) = (ledger.position().next(), WriteRequest::new(changes));
+        let position = ledger.position().next();
+        let request = WriteRequest::new(changes);
         let request = Request::new(&request, "root");
         ledger.apply(position, 0, &request).unwrap();
         let event = Event {
@@ -27,7 +28,7 @@ fn trail_of<const N: usize>(requests: [Vec<Change>; N]) -> (Reader, TempDir) {
         writer.record(vec![event.into()], position);
     }
     writer.copy()().unwrap();
-    (archive.latest(), dir)
+    (trail.latest(), dir)
 }
 
 #[test]

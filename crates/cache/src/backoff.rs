@@ -45,9 +45,11 @@ impl HedgedDials {
         failures: u32,
     ) -> Option<Result<Link, LinkError>> {
         pause(failures).await;
-        let (dialer, node) = (dialer.clone(), node.clone());
+        let dialer = dialer.clone();
+        let node = node.clone();
         self.0.spawn(async move { dial(&dialer, &node, purpose, 0).await });
-        let (deadline, mut last) = (Instant::now() + HEDGE_AFTER, None);
+        let deadline = Instant::now() + HEDGE_AFTER;
+        let mut last = None;
         while !matches!(last, Some(Ok(_)))
             && let Ok(Some(ended)) = timeout_at(deadline, self.0.join_next()).await
         {
@@ -57,7 +59,8 @@ impl HedgedDials {
     }
 }
 
-async fn pause(failures: u32) {
+/// Waits for a time that grows with the number of `failures` in a row.
+pub(crate) async fn pause(failures: u32) {
     if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
         sleep(jittered(BACKOFF.delay(doublings))).await;
     }
@@ -69,28 +72,25 @@ fn jittered(span: Duration) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use inforce_link::{Acceptor, Authority, Credentials, Identity};
+    use inforce_link::{Acceptor, Identity};
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::test_authority::TestAuthority;
 
     #[tokio::test]
     async fn a_silent_node_holds_up_no_other_and_a_slow_one_is_not_given_up() {
-        let directory = tempfile::tempdir().unwrap();
-        let authority = Authority::create(directory.path()).unwrap();
-        let credentials = |identity: Identity| {
-            let tls = directory.path().join(identity.to_string());
-            authority.issue(&identity, Authority::DEFAULT_LIFETIME, &tls).unwrap();
-            Credentials::load(&tls).unwrap()
-        };
+        let authority = TestAuthority::new();
         let listen = async |name: &str| {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let node = format!("{name}={}", listener.local_addr().unwrap());
             (node.parse::<NodeAddress>().unwrap(), listener)
         };
-        let ((slow, listener), (silent, _silence)) = (listen("slow").await, listen("silent").await);
-        let acceptor = Acceptor::new(credentials(Identity::Node(slow.name)));
-        let dialer = Dialer::new(credentials(Identity::Cache("web".parse().unwrap())), Vec::new());
+        let (slow, listener) = listen("slow").await;
+        let (silent, _silence) = listen("silent").await;
+        let acceptor = Acceptor::new(authority.issue(Identity::Node(slow.name)));
+        let dialer =
+            Dialer::new(authority.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
 
         let mut dials = HedgedDials::default();
         assert!(dials.dial(&dialer, &slow, Purpose::Feed, 0).await.is_none());

@@ -87,7 +87,9 @@ impl Checkpoints {
             self.bytes_until_due == 0 && self.busy.as_ref().is_none_or(JoinHandle::is_finished);
         let Some(file) = self.file.clone().filter(|_| due) else { return };
         self.postpone();
-        let (head, pinned, began) = (head.clone(), writer.pin(), Instant::now());
+        let head = head.clone();
+        let pinned = writer.pin();
+        let began = Instant::now();
         self.busy = Some(tokio::spawn(async move {
             if let Ok(Err(error)) = spawn_blocking(move || write(&file, &head, pinned)).await {
                 tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
@@ -98,7 +100,8 @@ impl Checkpoints {
 
     /// Deletes the checkpoint, and makes the next one due at once.
     pub(crate) fn discard(&mut self) {
-        (self.discarded, self.bytes_until_due) = (true, 0);
+        self.discarded = true;
+        self.bytes_until_due = 0;
         self.file.as_ref().and_then(|file| fs::remove_file(file).ok());
     }
 
@@ -199,7 +202,8 @@ mod tests {
     fn a_new_head_over_an_old_state_is_not_loaded() {
         let directory = tempfile::tempdir().unwrap();
         let file = directory.path().join("checkpoint");
-        let ((_, old_state), (new_head, _)) = (halves(&file, 1, "ana"), halves(&file, 2, "bo"));
+        let (_, old_state) = halves(&file, 1, "ana");
+        let (new_head, _) = halves(&file, 2, "bo");
         fs::write(&file, [new_head, old_state].concat()).unwrap();
         let error = read(&file, None).err().expect("it would skip the changes in between");
         assert!(error.to_string().contains("is not that of its state"), "{error}");

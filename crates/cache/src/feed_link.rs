@@ -4,16 +4,12 @@ use std::convert::Infallible;
 use std::future::pending;
 
 use bytes::{Bytes, BytesMut};
-use inforce_link::{Dialer, LinkError, Purpose, Receiver, Sender};
-use inforce_protocol::{
-    FromFeeder, Grant, LeaseRequest, NodeAddress, NodeName, Range, RequestId, ToFeeder,
-};
+use inforce_link::{Link, LinkError, Receiver, Sender};
+use inforce_protocol::{FromFeeder, Grant, LeaseRequest, NodeName, Range, RequestId, ToFeeder};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
-
-use crate::backoff;
 
 /// Ranges that may wait for the cache. Beyond these, the feeder waits.
 const QUEUE: usize = 4;
@@ -34,7 +30,7 @@ pub(crate) enum Event {
     Compacted(NodeName),
 }
 
-/// One attempt to follow one node. Dropping it closes the link.
+/// An open link to one node. Dropping it closes the link.
 pub(crate) struct FeedLink {
     events: mpsc::Receiver<Event>,
     /// Apart from the ranges, so that leases are renewed while a long one is being applied.
@@ -65,18 +61,17 @@ impl Outbox {
 }
 
 impl FeedLink {
-    /// Dials `node` and sends it `first`. `failures` counts the feeders that failed just before.
-    pub(crate) fn open(dialer: Dialer, node: NodeAddress, first: ToFeeder, failures: u32) -> Self {
+    /// Begins to use a new `link` to `node`, by sending it `first`.
+    pub(crate) fn open(mut link: Link, node: NodeName, first: ToFeeder) -> Self {
         let (arrived, events) = mpsc::channel(QUEUE);
         let (granted, grants) = mpsc::channel(QUEUE);
         let (outbox, unsent) = watch::channel(Outbox { report: first, request: None });
         let task = tokio::spawn(async move {
             let Err(error) = async {
-                let mut link = backoff::dial(&dialer, &node, Purpose::Feed, failures).await?;
                 link.send(&first).await?;
                 let (sender, link) = link.split();
                 let reports = Reports { link: sender, unsent, sent: RequestId::default() };
-                carry(reports, Ranges { link, node: node.name, arrived, granted }).await
+                carry(reports, Ranges { link, node, arrived, granted }).await
             }
             .await;
             tracing::debug!(%node, %error, "lost the feeder");

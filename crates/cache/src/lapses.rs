@@ -1,11 +1,6 @@
 //! Logs one line when a cache starts to refuse checks, and one when it answers them again.
 
-use std::time::Duration;
-
-use inforce_protocol::{Moment, Reason};
-
-/// A check waits this long by default, so a shorter lapse refuses none.
-const NOTICEABLE: Duration = Duration::from_millis(300);
+use inforce_protocol::{GRACE_PERIOD, Moment, Reason};
 
 /// Follows the region's deadline, from one incarnation to the next. It goes by the deadline, and
 /// not by polling, so a process that was itself stalled still reports the whole lapse.
@@ -48,7 +43,7 @@ impl Lapses {
     }
 
     pub(crate) fn tick(&mut self, now: Moment) {
-        if now >= self.deadline + NOTICEABLE {
+        if now >= self.deadline + GRACE_PERIOD {
             self.begin();
         }
     }

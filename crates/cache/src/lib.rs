@@ -8,6 +8,7 @@ mod backoff;
 mod checkpoint;
 mod config;
 mod driver;
+mod feed;
 mod feed_link;
 mod lapses;
 mod lease_links;
@@ -16,6 +17,8 @@ mod region_dir;
 mod running;
 mod state;
 mod supervisor;
+#[cfg(test)]
+mod test_authority;
 mod timer;
 
 pub use config::{Config, Layout};

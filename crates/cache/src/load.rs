@@ -42,7 +42,8 @@ enum Failure {
 
 /// Tries the nodes in turn until a whole snapshot has come.
 pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<State, CacheError> {
-    let (mut relay, mut dials) = (open_relay(config), HedgedDials::default());
+    let mut relay = open_relay(config);
+    let mut dials = HedgedDials::default();
     let mut nodes = nodes.to_vec();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
@@ -124,7 +125,8 @@ async fn load_parts(
     let parts = futures_util::stream::poll_fn(move |context| {
         parts.poll_recv(context).map(|part| part.map(io::Result::Ok))
     });
-    let (path, snapshot) = (path.map(Path::to_owned), SyncIoBridge::new(StreamReader::new(parts)));
+    let path = path.map(Path::to_owned);
+    let snapshot = SyncIoBridge::new(StreamReader::new(parts));
     let loading = spawn_blocking(move || State::load(path.as_deref(), head, snapshot));
     Ok(loading.await.map_err(|_| CacheError::Panicked)??)
 }

@@ -35,7 +35,8 @@ impl RegionDir {
     pub(crate) async fn ensure(&mut self) {
         loop {
             if let Ok(found) = fs::metadata(&self.path) {
-                (self.mode, self.group) = (found.mode(), Some(found.gid()));
+                self.mode = found.mode();
+                self.group = Some(found.gid());
                 return;
             }
             if let Err(error) = self.create() {

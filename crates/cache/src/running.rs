@@ -16,10 +16,6 @@ use crate::supervisor::Supervisor;
 /// Idle threads for bursts, snapshots and checkpoints exit soon: a machine may run many caches.
 const SPARE_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(200);
 
-/// In an agent, spare threads yield the CPU to checks and renewals. A private cache keeps normal
-/// priority: a spare thread holding the host's allocator lock would cause priority inversion.
-const SPARE_THREAD_NICENESS: i32 = 7;
-
 /// Why a cache has stopped. Its workers refuse from then on.
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
@@ -65,12 +61,12 @@ impl RunningCache {
     pub fn start(config: Config) -> Result<Self, CacheError> {
         // The addresses in a checkpoint are those of the old nodes, after a restore to new ones.
         let config = Config { dialer: config.dialer.with_fallbacks(&config.nodes), ..config };
-        let niceness = if config.layout.path().is_some() { SPARE_THREAD_NICENESS } else { 0 };
+        let is_agent = config.layout.path().is_some();
         let runtime = Builder::new_current_thread()
             .enable_all()
             .thread_name("inforce-spare")
             .thread_keep_alive(SPARE_THREAD_KEEP_ALIVE)
-            .on_thread_start(move || _ = rustix::process::nice(niceness))
+            .on_thread_start(move || prepare_spare_thread(is_agent))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) = watch::channel(Progress::default());
@@ -110,6 +106,14 @@ impl RunningCache {
         }
         self.stop.cancel();
         thread.join().unwrap_or(Err(CacheError::Panicked))
+    }
+}
+
+/// An agent's spare threads let checks and renewals go first. A private cache's do not, since one
+/// that waited while it held the host's allocator lock would stall the host.
+fn prepare_spare_thread(is_agent: bool) {
+    if is_agent && let Err(error) = inforce_index::prefer_long_slices() {
+        tracing::debug!(%error, "a spare thread runs with the usual time slices");
     }
 }
 

@@ -1,7 +1,7 @@
-//! The timer for a cache's turns.
+//! The timer for the slots of a cache's rota.
 //!
 //! Being woken is most of what a cache costs, and the runtime's own timers wake it twice for each
-//! turn: once to move the timer down their wheel, and once when it is due.
+//! slot: once to move the timer down their wheel, and once when it is due.
 
 use std::io;
 use std::time::Duration;

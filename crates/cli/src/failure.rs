@@ -34,7 +34,8 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
             advice.inspect(|advice| warn(advice));
         }
         Output::Json => {
-            let (kind, outcome) = (call.and_then(|e| e.kind()), call.map(|e| e.outcome()));
+            let kind = call.and_then(|e| e.kind());
+            let outcome = call.map(|e| e.outcome());
             let error = describe(error);
             warn(json!({"error": error, "type": kind, "outcome": outcome}));
         }

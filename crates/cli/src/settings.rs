@@ -25,7 +25,8 @@ pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
         anyhow::Ok(file)
     };
     let file = read().with_context(|| path.display().to_string())?;
-    let (grammar, mut line) = (extend(grammar, &file), Vec::from_iter(env::args_os()));
+    let grammar = extend(grammar, &file);
+    let mut line = Vec::from_iter(env::args_os());
     if let Ok(given) = grammar.clone().ignore_errors(true).try_get_matches() {
         let end = line.iter().position(|arg| arg == "--").unwrap_or(line.len());
         line.splice(end..end, as_flags(&grammar, &given, &file));

@@ -54,7 +54,8 @@ pub(crate) fn is_on_tmpfs(dir: &Path) -> Result<bool> {
 
 /// Also removes the watermarks of deleted clusters, and this node's from before `ca.pem` changed.
 fn claim(dir: &Path, tls: &Path, name: NodeName) -> Result<PathBuf> {
-    let (tls, authority) = (std::path::absolute(tls)?, blake3::hash(&fs::read(tls.join(CA_FILE))?));
+    let tls = std::path::absolute(tls)?;
+    let authority = blake3::hash(&fs::read(tls.join(CA_FILE))?);
     let file = dir.join(format!("{name}-{}", &authority.to_hex()[..16]));
     let link = file.with_added_extension(OWNER);
     for other in fs::read_dir(dir)?.flatten().map(|other| other.path()) {
@@ -90,7 +91,8 @@ mod tests {
             fs::write(&file, "watermark").unwrap();
             kept
         };
-        let (one, other) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let one = TempDir::new().unwrap();
+        let other = TempDir::new().unwrap();
         assert!(!start(&one, "first") && !start(&other, "second") && start(&one, "first"));
         assert!(!start(&one, "third") && !start(&one, "first"), "a stale watermark came back");
         drop(other);

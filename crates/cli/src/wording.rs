@@ -96,7 +96,12 @@ pub(crate) fn administration(action: &Administration) -> String {
             let flags = emergency_flags(store.as_ref(), via.as_ref());
             format!("{}{flags} --for {seconds}s", phrase("break-glass open", [action, resource]))
         }
-        Administration::Review { position } => format!("break-glass review {position}"),
+        Administration::Review { position, unjustified } => {
+            format!(
+                "break-glass review {position}{}",
+                if *unjustified { " --unjustified" } else { "" }
+            )
+        }
         Administration::Seal {} => "seal".to_owned(),
         Administration::IssueEnrolmentTokens { servers, expires_at } => {
             let servers = Vec::from_iter(servers.iter().map(|it| it.as_str())).join(" ");
@@ -129,8 +134,7 @@ pub(crate) fn rights(Rights { read, change, change_under, operate, provision }: 
 
 /// Who issued a token, and who issued theirs.
 pub(crate) fn issuers(token: &ApiToken) -> String {
-    let names: Vec<_> = token.issued_by.iter().map(|name| harmless(name)).collect();
-    if names.is_empty() { "an unknown issuer".to_owned() } else { names.join(" via ") }
+    Vec::from_iter(token.issued_by.iter().map(|name| harmless(name))).join(" via ")
 }
 
 pub(crate) fn explanation(

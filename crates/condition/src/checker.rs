@@ -54,7 +54,8 @@ pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> 
 
 fn check_one(condition: Condition<'_>) -> Result<(), String> {
     Program::compile(condition.expression())?;
-    let (address, text) = (address(), CelType::String);
+    let address = address();
+    let text = CelType::String;
     let parse = OverloadDecl::function("ipaddress", vec![text.clone()], address.clone());
     let in_cidr = OverloadDecl::method("in_cidr", vec![address, text], CelType::Bool);
     let mut env = Env::with_standard_library()
@@ -79,7 +80,8 @@ fn check_one(condition: Condition<'_>) -> Result<(), String> {
 }
 
 fn parse_tree(expression: &str) -> Result<SpannedExpr, String> {
-    let (all, mut macros) = (MacroRegistry::standard(), MacroRegistry::new());
+    let all = MacroRegistry::standard();
+    let mut macros = MacroRegistry::new();
     let standard =
         MACROS.iter().filter_map(|&(name, count, is_method)| all.lookup(name, count, is_method));
     standard.for_each(|it| macros.register(it.clone()));

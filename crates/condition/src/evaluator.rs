@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cel::{Context, Env, Value};
 use foldhash::HashMap;
-use inforce_model::{Condition, Failure, Parameter};
+use inforce_model::{Condition, Parameter, Unanswerable};
 
 use crate::budget::{self, BYTES_PER_UNIT, Spent, spend};
 use crate::functions::environment;
@@ -46,13 +46,13 @@ impl<'a> Evaluator<'a> {
 
     /// Whether `condition` holds for a tuple that has the context `own`, which overrides the check's.
     /// Every parameter needs a value, even one that the expression would not reach.
-    pub fn holds(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Failure> {
+    pub fn holds(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Unanswerable> {
         let mut left = self.left;
         let evaluate = || with_stack(|| self.evaluate(condition, own));
         let outcome = budget::draw_on(&mut left, || panics::contain(evaluate));
         self.left = left;
-        left.ok_or(Failure::TooCostly)?;
-        outcome.unwrap_or(Err(Failure::Failed))
+        left.ok_or(Unanswerable::TooComplex)?;
+        outcome.unwrap_or(Err(Unanswerable::ConditionFailed))
     }
 
     /// The units of work that it has done, up to its budget.
@@ -60,11 +60,12 @@ impl<'a> Evaluator<'a> {
         budget::PER_CHECK - self.left.unwrap_or(0)
     }
 
-    fn evaluate(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Failure> {
+    fn evaluate(&mut self, condition: Condition<'_>, own: &str) -> Result<bool, Unanswerable> {
         // This pays for compiling too, so that the answer does not depend on what a thread has kept.
         spend(condition.0.len() / BYTES_PER_UNIT + own.len() / JSON_BYTES_PER_UNIT)?;
         spend(self.context.len() / JSON_BYTES_PER_UNIT)?;
-        let read = |json| serde_json::from_str::<Values>(json).map_err(|_| Failure::Failed);
+        let read =
+            |json| serde_json::from_str::<Values>(json).map_err(|_| Unanswerable::ConditionFailed);
         let (own, given) = match &mut self.values {
             Some(given) => (read(own)?, given),
             unread => (read(own)?, unread.insert(read(self.context)?)),
@@ -72,23 +73,24 @@ impl<'a> Evaluator<'a> {
         // A newer model may have renamed the parameter, and the caller must not get to choose it.
         let is_declared = |key: &&String| condition.parameters().any(|(name, _)| name == *key);
         if let Some(stray) = own.keys().find(|key| !is_declared(key)) {
-            return Err(Failure::Undeclared(Parameter::new(stray)));
+            return Err(Unanswerable::UndeclaredParameter(Parameter::new(stray)));
         }
         PROGRAMS.with_borrow_mut(|programs| {
             let mut variables = Context::with_env(Arc::clone(&programs.env));
             for (name, kind) in condition.parameters() {
                 let json = own.get(name).or_else(|| given.get(name));
-                let json = json.ok_or_else(|| Failure::Missing(Parameter::new(name)))?;
-                let value =
-                    convert(kind, json).ok_or_else(|| Failure::Mistyped(Parameter::new(name)))?;
+                let json =
+                    json.ok_or_else(|| Unanswerable::MissingParameter(Parameter::new(name)))?;
+                let value = convert(kind, json)
+                    .ok_or_else(|| Unanswerable::MistypedParameter(Parameter::new(name)))?;
                 variables.add_variable_as_val(name, value);
             }
             let Program { tree, cost } =
-                programs.of(condition.expression()).ok_or(Failure::Failed)?;
+                programs.of(condition.expression()).ok_or(Unanswerable::ConditionFailed)?;
             spend(*cost)?;
             match variables.resolve(tree) {
                 Ok(Value::Bool(holds)) => Ok(holds),
-                _ => Err(Failure::Failed),
+                _ => Err(Unanswerable::ConditionFailed),
             }
         })
     }
@@ -110,8 +112,8 @@ impl Programs {
     }
 }
 
-impl From<Spent> for Failure {
+impl From<Spent> for Unanswerable {
     fn from(_: Spent) -> Self {
-        Self::TooCostly
+        Self::TooComplex
     }
 }

@@ -7,8 +7,8 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use cel::common::types::{
-    CelBool, CelDouble, CelDuration, CelInt, CelString, CelTimestamp, CelUInt, DYN_TYPE, INT_TYPE,
-    Kind, Type,
+    CelBool, CelDouble, CelDuration, CelInt, CelList, CelMap, CelString, CelTimestamp, CelUInt,
+    DYN_TYPE, INT_TYPE, Kind, Type,
 };
 use cel::common::value::{CowVal, StaticVal, Val};
 use cel::{DeclarationError, Env, ExecutionError, Value, add_member_overload, add_overload};
@@ -21,7 +21,7 @@ use crate::{pattern, values};
 /// Pays for its argument, and returns it, unless it is a duration of over 292 years, which
 /// overflows in Go. No expression can spell a name with `@`.
 pub(crate) const WEIGH: &str = "@weigh";
-/// Pays its second argument for each item of its first, and returns the first.
+/// Pays its second argument for each item of its first, and returns the first, or a map's keys in order.
 pub(crate) const LOOP: &str = "@loop";
 /// Returns a timestamp, unless it lies outside [`ZONED_YEARS`].
 pub(crate) const ZONED: &str = "@zoned";
@@ -131,7 +131,16 @@ fn pay_for_loop<'b, 'v>(mut arguments: Vec<CowVal<'b, 'v>>) -> Outcome<'b, 'v> {
     let items = arguments[0].as_sizer().map_or(0, |it| *it.size().inner());
     let each = arguments[1].downcast_ref::<CelInt>().map_or(0, |it| *it.inner());
     spend((items * each) as usize)?;
-    Ok(arguments.swap_remove(0))
+    let keys = arguments[0].downcast_ref().map(sorted_keys);
+    Ok(keys.map_or_else(|| arguments.swap_remove(0), CowVal::owned))
+}
+
+/// The library's order is random. It would decide what `map` and `filter` yield, and how much of
+/// the budget `all` and `exists` spend, so that servers could disagree.
+fn sorted_keys<'v>(map: &CelMap<'v>) -> CelList<'v> {
+    let mut keys = Vec::from_iter(map.keys());
+    keys.sort_unstable();
+    Vec::from_iter(keys.into_iter().map(|key| key.inner().clone_as_boxed())).into()
 }
 
 fn matches(text: &CelString<'_>, pattern: &CelString<'_>) -> Result<CelBool, ExecutionError> {

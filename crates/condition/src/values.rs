@@ -134,7 +134,8 @@ pub(crate) fn instant(time: DateTime<Utc>) -> Option<DateTime<FixedOffset>> {
 /// Go's spelling, such as `-1h30m` or `0.5s`.
 pub(crate) fn duration(text: &str) -> Option<TimeDelta> {
     let is_number = |it: char| it.is_ascii_digit() || it == '.';
-    let (mut rest, mut nanos) = (text.strip_prefix(['-', '+']).unwrap_or(text), 0_i128);
+    let mut rest = text.strip_prefix(['-', '+']).unwrap_or(text);
+    let mut nanos = 0_i128;
     if rest == "0" {
         return Some(TimeDelta::zero());
     }

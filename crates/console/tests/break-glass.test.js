@@ -31,12 +31,13 @@ test("a nurse breaks the glass once, despite a lost reply, and an auditor review
   await expect(rows("Waiting")).toHaveText([/nina took read on chart\/911Unconscious on arrival/]);
   await expectAccessible(page);
   await press(page, "Review");
-  await enter(page, { "What you found": "Justified" });
+  await enter(page, { "What you found": "Not her patient" });
+  await page.getByLabel("It was not justified").check();
   await press(page, "Mark as reviewed");
-  await expect(rows("Reviewed")).toHaveText([/ottoJustified/]);
+  await expect(rows("Reviewed")).toHaveText([/Unjustified by ottoNot her patient/]);
   await expect(rows("Waiting")).toHaveCount(0);
   await visit(page, "audit");
-  await expect(page.getByText("Review the emergency access")).toBeVisible();
+  await expect(page.getByText(/Review the emergency access.*: unjustified/)).toBeVisible();
   await expect(page.getByText("Break the glass: read on chart/911 for 60 min")).toBeVisible();
 });
 
@@ -61,4 +62,10 @@ test("in a store, a nurse breaks the glass by the model's relation for it", asyn
   await expect(page.getByText("nils may enters room:2 in theatres until")).toBeVisible();
   await page.getByRole("link", { name: "Emergency reviews" }).click();
   await expect(page.getByText("nils took enters on room:2 in theatres, as urgent")).toBeVisible();
+  await page.goto(cluster.link);
+  await expect(page.getByText("root", { exact: true })).toBeVisible();
+  await visit(page, "reviews");
+  await press(page, "Review");
+  await press(page, "Mark as reviewed");
+  await expect(page.getByRole("row", { name: "nils took" })).toContainText("Justified by root");
 });

@@ -174,3 +174,23 @@ test("the node prepares for searches before anybody has opened that page", async
   await page.mouse.move(300, 300);
   await warmed;
 });
+
+test("people are found and shown by their display names", async ({ page, cluster }) => {
+  const user = { userName: "e40417", displayName: 'Zoë "Zo" Ångström' };
+  await cluster.api("../scim/v2/Users", user);
+  await cluster.write([grant("e40417", "read", "chart/40")]);
+  const shown = `${user.displayName} (e40417)`;
+  await visit(page, "directory", { text: "åNGS" });
+  await expect(section(page, "People").getByRole("link")).toHaveText([shown]);
+  await page.getByRole("link", { name: shown }).click();
+  await expect(page.getByRole("heading", { level: 1 })).toHaveText(shown);
+  await visit(page, "resource", { name: "chart/40" });
+  await expect(section(page, "Grants that reach it")).toContainText(shown);
+  await visit(page, "audit", { resource: "chart/40" });
+  await expect(page.getByRole("link", { name: shown })).toBeVisible();
+  await expect(page.locator("time").first()).toHaveText(/GMT-[45]$/);
+  await expect(page.getByText("in the time zone America/New_York")).toBeVisible();
+  await visit(page, "check");
+  await page.locator('[data-kind="subject"]').fill("zoë");
+  await expect(page.locator('option[value="e40417"]')).toHaveAttribute("label", user.displayName);
+});

@@ -6,7 +6,8 @@ import { confirm, DONE, enter, expect, headline, press, test, visit } from "./ha
 /** The chart is two minutes wide. */
 const CHART_MS = 120_000;
 
-test.use({ flags: "--demo" });
+// A default lease ends before a picture of the wait can be taken.
+test.use({ flags: "--demo --lease 2s" });
 
 async function shoot(page, name, colorScheme) {
   await page.emulateMedia({ colorScheme });
@@ -44,15 +45,15 @@ test("a tour", async ({ page, cluster }) => {
   await shoot(page, "preview", "light");
   await press(page, "Cancel");
 
-  await visit(page, "offboard", { group: "group/northwind-staffing" });
+  await visit(page, "suspend", { group: "group/northwind-staffing" });
   await enter(page, { Reason: "Contract ended, ticket HR-2291" });
-  await shoot(page, "offboard-preview", "light");
+  await shoot(page, "suspend-preview", "light");
   await whileFrozen(cluster.servers[6], async () => {
-    await press(page, "Offboard 34 people");
+    await press(page, "Suspend 34 people");
     await expect(page.locator(".delays li")).toHaveText([/server-7/]);
-    await shoot(page, "offboard-waiting", "light");
+    await shoot(page, "suspend-waiting", "light");
     await expect(headline(page)).toContainText(DONE);
-    await shoot(page, "offboard-done", "dark");
+    await shoot(page, "suspend-done", "dark");
   });
   await press(page, "Close");
   await visit(page, "audit");

@@ -140,7 +140,8 @@ test("a tuple that follows the directory is changed there", async ({ page, clust
   const groups = [member("win", "group/day"), member("group/day", "group/all")];
   await cluster.write([...groups, member("win", "group/all")]);
   await visit(page, "subject", { name: "win" });
-  await expect(page.getByRole("row", { name: "group:all" })).toContainText("Follows the directory");
+  const tuple = page.getByRole("row", { name: "user:win member group:all" });
+  await expect(tuple).toContainText("Follows the directory");
   await press(page, "Remove win from group/all");
   await expect(preview(page)).toContainText("Access would remain");
 });
@@ -158,7 +159,7 @@ test("a check gives a proof, what is lacking, or the suspension", async ({ page,
   await expect(section(page, "Why")).toContainText("Lackstreats on patient:9");
 
   await cluster.write([member("sue", "southern")]);
-  await visit(page, "offboard", { group: "southern" });
+  await visit(page, "suspend", { group: "southern" });
   await expect(page.getByText("tuples and blocks are kept")).toBeVisible();
   await cluster.write([{ op: "suspend", subject: "southern" }]);
   await page.goBack();
@@ -243,9 +244,9 @@ test("previews, profiles and the trail cover what tuples give", async ({ page, c
   await expect(preview(page)).toContainText("The store cove has tuples of it, but keeps its own");
   await press(page, "Cancel");
 
-  await visit(page, "offboard", { group: "group:cove-team" });
+  await visit(page, "suspend", { group: "group:cove-team" });
   await expect(page.getByText("Members that only a store knows will not be")).toBeVisible();
-  await visit(page, "offboard", { group: "user:cora" });
+  await visit(page, "suspend", { group: "user:cora" });
   await expect(page.locator(".impact")).toContainText(/Tuples2.*patient\/1/);
   await expectAccessible(page);
 

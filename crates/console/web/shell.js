@@ -7,9 +7,9 @@ import { reviews } from "./pages/break-glass/review.js";
 import { check } from "./pages/check.js";
 import { directory, warmSearch } from "./pages/directory.js";
 import { fleet } from "./pages/fleet/page.js";
-import { offboard } from "./pages/offboard/page.js";
 import { resource, role, subject } from "./pages/profile/page.js";
 import { store, stores } from "./pages/stores/page.js";
+import { suspend } from "./pages/suspend/page.js";
 import { current, link } from "./route.js";
 import { me, signOut } from "./session.js";
 import { h } from "./ui/dom.js";
@@ -30,7 +30,7 @@ const PAGES = new Map(
     stores,
     store,
     check,
-    offboard,
+    suspend,
     audit,
     administrators,
     "break-glass": breakGlass,
@@ -49,7 +49,7 @@ const MENU = [
   },
   { label: "Stores", symbol: "store", pages: ["stores", "store"], needs: ["read"] },
   { label: "Try a check", symbol: "shield", pages: ["check"], needs: ["read"] },
-  { label: "Offboard a firm", symbol: "leave", pages: ["offboard"], needs: ["read", "change"] },
+  { label: "Suspend a firm", symbol: "leave", pages: ["suspend"], needs: ["read", "change"] },
   { label: "Audit trail", symbol: "trail", pages: ["audit"], needs: ["read"] },
   { label: "Administrators", symbol: "key", pages: ["administrators"], needs: ["operate"] },
   // This takes a grant, which its holder may have no right to look up.

@@ -79,7 +79,8 @@ impl Slot {
         let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CREATE | guards;
         let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
         file.try_lock()?;
-        let (status, mut slot) = (file.metadata()?, Self { path: path.into(), file });
+        let status = file.metadata()?;
+        let mut slot = Self { path: path.into(), file };
         let is_ours = status.is_file() && status.uid() == rustix::process::geteuid().as_raw();
         if !is_ours || !slot.is_in_place() {
             return Err(ErrorKind::WouldBlock.into());

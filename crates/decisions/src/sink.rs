@@ -45,8 +45,8 @@ struct Writer {
 
 impl Sink {
     pub(crate) fn new(files: Files) -> io::Result<Self> {
-        let (ours, buffer) =
-            (UnforkedFlag::new()?, || Vec::with_capacity(BUFFER_BYTES + SLACK_BYTES));
+        let ours = UnforkedFlag::new()?;
+        let buffer = || Vec::with_capacity(BUFFER_BYTES + SLACK_BYTES);
         ours.raise();
         Ok(Self {
             ours,
@@ -111,7 +111,8 @@ impl Sink {
                 self.count_dropped(writer.write_spare());
             }
         }
-        let (dropped, reported) = (self.dropped(), writer.reported);
+        let dropped = self.dropped();
+        let reported = writer.reported;
         if dropped > reported {
             let count = |line: &mut Line| _ = line.number("count", dropped - reported);
             Line::append(&mut writer.spare, &self.source, "dropped", count);

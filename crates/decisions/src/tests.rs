@@ -21,7 +21,8 @@ fn kept_and_dropped(file: &Path) -> (u64, u64) {
 
 #[test]
 fn no_name_can_break_a_line_and_the_file_is_private() {
-    let (directory, name) = (tempfile::tempdir().unwrap(), "\"}\n{\\\u{1}é🩺");
+    let directory = tempfile::tempdir().unwrap();
+    let name = "\"}\n{\\\u{1}é🩺";
     let log = DecisionLog::new(directory.path(), "test");
     log.record("check", |line| _ = line.text("subject", name).text("long", &"€".repeat(9_999)));
     drop(log);
@@ -68,7 +69,8 @@ fn files_rotate_up_to_a_limit_and_a_taken_slot_is_left_alone() {
     fs::write(path("victim"), "").unwrap();
     symlink(path("victim"), path("test-0.jsonl")).unwrap();
     fs::write(path("test-1.jsonl"), "{").unwrap();
-    let (mut first, mut second) = (files(), files());
+    let mut first = files();
+    let mut second = files();
     first.append(b"1\n").unwrap();
     (10..30).for_each(|number| second.append(format!("{number}\n").as_bytes()).unwrap());
     let read = |name| fs::read_to_string(path(name)).unwrap();

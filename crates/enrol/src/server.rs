@@ -84,11 +84,13 @@ impl Server {
     }
 
     async fn ask_nodes(&self, dialer: &Dialer, request: &Request) -> Result<String, Error> {
-        let (started, mut nodes) = (Instant::now(), self.nodes.clone());
+        let started = Instant::now();
+        let mut nodes = self.nodes.clone();
         // So that no one node's issuer has signed for the whole fleet.
         nodes.shuffle(&mut rand::rng());
         loop {
-            let (mut failures, mut may_pass) = (Vec::new(), false);
+            let mut failures = Vec::new();
+            let mut may_pass = false;
             for (nth, node) in nodes.iter().enumerate() {
                 let mut reply = ask(dialer, node, request).await;
                 if let Ok(Reply::Issued(chain)) = &reply {

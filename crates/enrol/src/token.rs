@@ -40,12 +40,13 @@ impl Token {
         servers: impl Iterator<Item = (CacheName, Generation)>,
         lifetime: Duration,
     ) -> Result<Vec<Self>, AuthorityError> {
-        let (issuer, file) = (Issuer::of(node)?, node.dir().join(CA_FILE));
+        let issuer = Issuer::of(node)?;
+        let file = node.dir().join(CA_FILE);
         let authorities = fs::read_to_string(&file).map_err(|it| AuthorityError::File(file, it))?;
         let mint = |(server, generation)| {
-            let (holder, key) = (Identity::Enrolling(server), new_key()?);
-            let chain =
-                issuer.sign((&holder, generation), &key, lifetime.min(Self::MAX_LIFETIME))?;
+            let holder = Identity::Enrolling(server);
+            let key = new_key()?;
+            let chain = issuer.sign(&holder, generation, &key, lifetime.min(Self::MAX_LIFETIME))?;
             Ok(Self { authorities: authorities.clone(), chain, key: key.serialize_pem() })
         };
         servers.map(mint).collect()

@@ -45,7 +45,8 @@ impl Fake {
     /// Fails only if the process is out of memory.
     pub fn new() -> Result<Self, Problem> {
         let state = State::new()?;
-        let (gate, reader) = (state.cache.gate(), state.cache.reader());
+        let gate = state.cache.gate();
+        let reader = state.cache.reader();
         gate.set_deadline(FOR_EVER);
         Ok(Self { state: Mutex::new(Ok(state)), gate, reader })
     }

@@ -32,7 +32,8 @@ impl State {
         inforce_ledger::type_check(&write.changes)?;
         let unix_ms = self.expire()?;
         let request = Request::new(write, "fake");
-        let (safeguards, nobody) = (Vec::from_iter(write.refuse.iter().copied()), |_: &str| false);
+        let safeguards = Vec::from_iter(write.refuse.iter().copied());
+        let nobody = |_: &str| false;
         let objection = self.ledger.objection(&request.changes, &safeguards, nobody, nobody);
         let mut receipt = self.ledger.baseline(&request.changes).receipt(&request.changes, unix_ms);
         let next = self.ledger.position().next();
@@ -52,7 +53,8 @@ impl State {
         outcome.accept(&request.changes)?;
         let mut position = if write.dry_run { self.ledger.position() } else { next };
         if let Outcome::Repeated { first } = outcome {
-            (position, receipt) = (first, self.receipts[&first].clone());
+            position = first;
+            receipt = self.receipts[&first].clone();
         } else if !write.dry_run {
             self.receipts.insert(position, receipt.clone());
         }

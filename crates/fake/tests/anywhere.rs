@@ -29,7 +29,8 @@ fn allows(cache: &Cache, subject: &str) -> Result<bool, CheckError> {
 
 #[test]
 fn a_handle_follows_its_own_fake_and_outlives_it() {
-    let (fake, other) = (Fake::new().unwrap(), Fake::new().unwrap());
+    let fake = Fake::new().unwrap();
+    let other = Fake::new().unwrap();
     let cache = fake.cache();
     assert_eq!(allows(&cache, "ana"), Ok(false));
     fake.grant("team", "read", "ward/4").unwrap();
@@ -64,7 +65,8 @@ fn it_refuses_until_it_recovers_and_takes_writes_meanwhile() {
 
 #[test]
 fn a_grant_expires_when_the_clock_is_advanced() {
-    let (fake, mut change) = (Fake::new().unwrap(), grant("ana"));
+    let fake = Fake::new().unwrap();
+    let mut change = grant("ana");
     change["expires_at"] = json!(Timestamp::now() + 2 * HOUR);
     write(&fake, json!({"id": "1", "changes": [change]})).unwrap();
     fake.advance(HOUR).unwrap();
@@ -99,7 +101,9 @@ fn it_takes_stores_models_and_tuples() {
     let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]});
     change("1", json!({"op": "create_store", "name": "docs"}));
     change("2", json!({"op": "write_model", "store": "docs", "definition": model}));
-    let (op, user, object) = ("write_tuple", "user:ana", "doc:1");
+    let op = "write_tuple";
+    let user = "user:ana";
+    let object = "doc:1";
     change(
         "3",
         json!({"op": op, "store": "docs", "user": user, "relation": "viewer", "object": object}),
@@ -143,7 +147,8 @@ fn it_evaluates_conditions_and_one_call_cannot_spend_without_end() {
 
 #[test]
 fn a_full_fake_says_so_and_keeps_its_last_state() {
-    let (fake, padding) = (Fake::new().unwrap(), "x".repeat(1_000));
+    let fake = Fake::new().unwrap();
+    let padding = "x".repeat(1_000);
     fake.grant("ana", "read", "ward/4").unwrap();
     let changes = Vec::from_iter((0..23_000).map(|nth| {
         let name = format!("{nth}{padding}");

@@ -33,7 +33,8 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
 /// [`io::ErrorKind::WouldBlock`] if the directory has another owner.
 pub fn lock_dir(path: &Path) -> io::Result<File> {
     create_dir(path)?;
-    let (directory, deadline) = (File::open(path)?, Instant::now() + LOCK_TIMEOUT);
+    let directory = File::open(path)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match directory.try_lock() {
             Ok(()) => return Ok(directory),

@@ -8,21 +8,27 @@ use std::time::{Duration, Instant};
 /// Runs `operation`, which works on `path`, where [`overdue`] can see it.
 pub fn timed<T>(path: &Path, operation: impl FnOnce() -> T) -> T {
     let thread = thread::current().id();
-    pending().push((thread, path.to_owned(), Instant::now()));
+    pending().push(Operation { thread, path: path.to_owned(), began: Instant::now() });
     let outcome = operation();
-    pending().retain(|(owner, ..)| *owner != thread);
+    pending().retain(|it| it.thread != thread);
     outcome
 }
 
 /// A path under `directory` on which an operation has been running for over `timeout`.
 pub fn overdue(directory: &Path, timeout: Duration) -> Option<PathBuf> {
     let pending = pending();
-    let mut late = pending.iter().filter(|(.., since)| since.elapsed() > timeout);
-    late.find(|(_, path, _)| path.starts_with(directory)).map(|(_, path, _)| path.clone())
+    let mut late = pending.iter().filter(|it| it.began.elapsed() > timeout);
+    late.find(|it| it.path.starts_with(directory)).map(|it| it.path.clone())
+}
+
+struct Operation {
+    thread: ThreadId,
+    path: PathBuf,
+    began: Instant,
 }
 
 /// One for each thread at most.
-fn pending() -> MutexGuard<'static, Vec<(ThreadId, PathBuf, Instant)>> {
-    static PENDING: Mutex<Vec<(ThreadId, PathBuf, Instant)>> = Mutex::new(Vec::new());
+fn pending() -> MutexGuard<'static, Vec<Operation>> {
+    static PENDING: Mutex<Vec<Operation>> = Mutex::new(Vec::new());
     PENDING.lock().unwrap_or_else(PoisonError::into_inner)
 }

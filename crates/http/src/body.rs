@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use http_body_util::BodyExt;
-use inforce_api::{Problem, ProblemKind};
+use inforce_api::{ModelJson, Problem, ProblemKind};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
@@ -72,7 +72,8 @@ impl Bodies {
                 return Err(Problem::new(ProblemKind::TooLarge, detail));
             }
             charge.map_or(Ok(()), |charge| charge.grow(values * VALUE_BYTES))?;
-            let value = serde_json::from_slice(&bytes)?;
+            let value =
+                serde_json::from_slice(&bytes).map_err(|it| ModelJson::advise(&bytes, it))?;
             drop(bytes);
             prepare(value)
         };
@@ -80,13 +81,18 @@ impl Bodies {
     }
 
     async fn bytes(&self, body: Body) -> Result<Vec<u8>, Problem> {
-        let mut body = TimedBody { body, due: Instant::now() + IDLE_TIMEOUT };
+        let mut body = TimedBody::new(body);
         let read = body.read(self.max_bytes).await;
         if read.is_err() {
             body.discard(self.max_bytes).await;
         }
         read
     }
+}
+
+/// Reads a body ahead of its route. One that is too long or too slow is dropped, and not drained.
+pub(crate) async fn read_at_once(body: Body, max_bytes: usize) -> Result<Vec<u8>, Problem> {
+    TimedBody::new(body).read(max_bytes).await
 }
 
 /// At least the number of values in a JSON text. An object takes the memory of 4.
@@ -113,6 +119,10 @@ struct TimedBody {
 }
 
 impl TimedBody {
+    fn new(body: Body) -> Self {
+        Self { body, due: Instant::now() + IDLE_TIMEOUT }
+    }
+
     async fn read(&mut self, max_bytes: usize) -> Result<Vec<u8>, Problem> {
         let mut bytes = Vec::new();
         while let Some(chunk) = self.next().await? {

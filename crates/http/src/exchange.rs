@@ -1,5 +1,6 @@
 //! Charges one request and its reply to their caller. Every request passes through here.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use axum::Router;
@@ -14,11 +15,14 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use inforce_api::{Problem, ProblemKind};
 
-use crate::body::SMALL_BYTES;
+use crate::body::{SMALL_BYTES, read_at_once};
 use crate::budget::{Charge, Connection, Handling, Payer};
 
 /// The bodies that an HTTP/2 client can have on one connection before any route has read them.
 pub(crate) const WINDOW_BYTES: usize = 1 << 20;
+
+/// The longest body that is taken from a caller who cannot pay for a window.
+const WINDOWLESS_BYTES: usize = 64 << 10;
 
 /// What a request takes beyond its headers and its body: its stream, its task and its place in queues.
 const REQUEST_BYTES: usize = 6 << 10;
@@ -34,7 +38,8 @@ pub(crate) struct Exchange {
     connection: Arc<Connection>,
     request: Request<Body>,
     charge: Charge,
-    window: Option<Charge>,
+    /// The charge for an HTTP/2 body that may wait unread, or why the caller could not pay it.
+    window: Result<Option<Charge>, Problem>,
     _handling: Handling,
 }
 
@@ -53,9 +58,12 @@ impl Exchange {
         let small = buffered.map(|bytes| bytes as usize).filter(|&bytes| bytes <= SMALL_BYTES);
         let charge = Charge::new(connection, payer, head_bytes(&request) + small.unwrap_or(0))?;
         let window = match small {
-            Some(_) => None,
-            None => Some(charge.shared(&mut connection.window.lock(), WINDOW_BYTES)?),
+            Some(_) => Ok(None),
+            None => charge.shared(&mut connection.window.lock(), WINDOW_BYTES).map(Some),
         };
+        if buffered.is_some_and(|bytes| bytes > WINDOWLESS_BYTES as u64) {
+            window.as_ref().map_err(Problem::clone)?;
+        }
         let request = request.map(|body| charged_upload(body, charge.clone()));
         let connection = Arc::clone(connection);
         Ok(Self { connection, request, charge, window, _handling: handling })
@@ -66,7 +74,15 @@ impl Exchange {
         self,
         router: &TowerToHyperService<Router>,
     ) -> Result<Response, Problem> {
-        let Self { connection, request, charge, window, _handling } = self;
+        let Self { connection, mut request, charge, window, _handling } = self;
+        // A body that is read as it comes fills no window, and costs only what has arrived. So a
+        // lock-out fits in its caller's reserve, whether or not it states its length.
+        if let Err(problem) = &window {
+            match read_at_once(take(request.body_mut()), WINDOWLESS_BYTES).await {
+                Ok(bytes) => *request.body_mut() = bytes.into(),
+                Err(_) => return over_budget(&connection, problem.clone().into_response()).await,
+            }
+        }
         let is_read = request.method().is_safe();
         let Ok(reply) = charge.clone().scope(router.call(request)).await;
         drop(window);

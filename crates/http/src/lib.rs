@@ -10,6 +10,7 @@ mod budget;
 mod exchange;
 mod fair_queue;
 mod listener;
+mod lobby;
 mod routes;
 mod scrape;
 mod secret;

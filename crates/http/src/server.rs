@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::extract::ConnectInfo;
 use axum::response::IntoResponse;
 use axum::{Extension, Router};
+use futures_util::{StreamExt, stream};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -17,6 +18,7 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -25,6 +27,7 @@ use crate::Listener;
 use crate::base_url::OverTls;
 use crate::budget::{Accounts, Budget, Connection};
 use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
+use crate::lobby::Lobby;
 use crate::tls::Tls;
 
 /// Enough for an identity provider's token that lists many groups.
@@ -35,6 +38,13 @@ const MAX_STREAMS: u32 = 32_768;
 
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
+/// A connection that has its place, and leave to keep its file open.
+struct Accepted {
+    stream: Either<TcpStream, UnixStream>,
+    connection: Arc<Connection>,
+    file: OwnedSemaphorePermit,
+}
+
 struct Server {
     router: TowerToHyperService<Router>,
     http: Builder<TokioExecutor>,
@@ -43,22 +53,35 @@ struct Server {
 
 impl Listener {
     /// Serves `router` within `budget`, until the future is dropped.
+    ///
+    /// The future answers probes of `/healthz` itself. On a thread of its own, it does so at once
+    /// however busy the runtime is.
     pub async fn serve(self, router: Router, budget: Budget) -> Infallible {
         let router = if self.tls.is_some() { router.layer(Extension(OverTls)) } else { router };
         let accounts = Accounts::new(&budget, self.max_connections);
         let server = Arc::new(Server::new(router, budget));
+        let accepted = stream::repeat(()).then(|()| self.accept_into(&accounts));
+        let host = |Accepted { stream, connection, file }| {
+            let server = Arc::clone(&server);
+            let tls = self.tls.as_ref().map(Tls::acceptor);
+            let lobby = Arc::<Lobby>::default();
+            Arc::clone(&lobby).host(async move {
+                let served = server.handshake(stream, tls, &connection, &lobby);
+                connection.evicted.run_until_cancelled(served).await;
+                connection.close();
+                drop(file);
+            })
+        };
+        accepted.for_each_concurrent(None, host).await;
+        unreachable!("the stream never ends")
+    }
+
+    async fn accept_into(&self, accounts: &Arc<Accounts>) -> Accepted {
         loop {
             match self.accept().await {
                 Ok(stream) => {
                     let (connection, file) = accounts.open().await;
-                    let server = Arc::clone(&server);
-                    let tls = self.tls.as_ref().map(Tls::acceptor);
-                    tokio::spawn(async move {
-                        let served = server.handshake(stream, tls, &connection);
-                        connection.evicted.run_until_cancelled(served).await;
-                        connection.close();
-                        drop(file);
-                    });
+                    return Accepted { stream, connection, file };
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -85,15 +108,17 @@ impl Server {
         stream: Either<TcpStream, UnixStream>,
         tls: Option<TlsAcceptor>,
         connection: &Arc<Connection>,
+        lobby: &Arc<Lobby>,
     ) {
         let peer = if let Either::Left(tcp) = &stream { tcp.peer_addr().ok() } else { None };
-        let Some(tls) = tls else { return self.serve_http(stream, peer, connection).await };
+        let stream = lobby.meter(stream);
+        let Some(tls) = tls else { return self.serve_http(stream, peer, connection, lobby).await };
         let stream = tokio::select! {
             stream = tls.accept(stream) => stream,
             () = connection.idle() => return,
         };
         if let Ok(stream) = stream {
-            self.serve_http(stream, peer, connection).await;
+            self.serve_http(stream, peer, connection, lobby).await;
         }
     }
 
@@ -103,6 +128,7 @@ impl Server {
         stream: S,
         peer: Option<SocketAddr>,
         connection: &Arc<Connection>,
+        lobby: &Arc<Lobby>,
     ) where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -110,11 +136,13 @@ impl Server {
             if let Some(peer) = peer {
                 request.extensions_mut().insert(ConnectInfo(peer));
             }
+            let admitted = lobby.admit(request.uri().path());
             let payer = self.budget.payer(request.headers(), connection);
             let exchange = Exchange::begin(connection, payer, request);
             let server = Arc::clone(&self);
             let connection = Arc::clone(connection);
             async move {
+                admitted.await;
                 match exchange {
                     Ok(exchange) => exchange.answer(&server.router).await,
                     Err(problem) => over_budget(&connection, problem.into_response()).await,

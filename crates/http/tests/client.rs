@@ -1,10 +1,13 @@
 //! The administrator's client against this server, with nodes that fail in chosen ways.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::future::try_join_all;
 use inforce_api::client::Client;
@@ -12,6 +15,7 @@ use inforce_api::{Outcome, Problem, ProblemKind, WriteReply, WriteRequest};
 use inforce_http::{Budget, Listener, Payer, TlsFiles};
 use inforce_protocol::{MAX_LEASE, Origin, Position, Token};
 use parking_lot::Mutex;
+use tokio::runtime::Builder;
 use tokio::sync::Barrier;
 
 const REPLY: WriteReply = WriteReply {
@@ -117,6 +121,31 @@ async fn twenty_thousand_writes_are_in_flight_at_once() {
         |client: Client| tokio::spawn(async move { client.write_once(0, &request()).await });
     let replies = try_join_all(vec![client; BURST].into_iter().map(write)).await.unwrap();
     assert!(replies.into_iter().all(|reply| reply.unwrap() == REPLY));
+}
+
+/// The runtime's tasks take 10 s in all, and the probe is answered while most of them still wait.
+#[test]
+fn a_probe_does_not_wait_behind_the_runtimes_backlog() {
+    const BACKLOG: usize = 10_000;
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (listener, url) = runtime.block_on(async { listen(None) });
+    let done = Arc::new(AtomicUsize::new(0));
+    for _ in 0..BACKLOG {
+        let done = Arc::clone(&done);
+        runtime.spawn(async move {
+            std::thread::sleep(Duration::from_millis(1));
+            done.fetch_add(1, SeqCst);
+        });
+    }
+    let routes = Router::new().route("/healthz", get(async || "ok"));
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || handle.block_on(listener.serve(routes, budget())));
+
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    socket.write_all(b"HEAD /healthz HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+    let status = BufReader::new(socket).lines().next().unwrap().unwrap();
+    assert_eq!(status, "HTTP/1.1 200 OK");
+    assert!(done.load(SeqCst) < BACKLOG / 2);
 }
 
 fn renew(dir: &Path) -> (TlsFiles, String) {

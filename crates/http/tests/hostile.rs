@@ -78,7 +78,8 @@ async fn unfinished(
     client: &mut SendRequest<Bytes>,
     bytes: usize,
 ) -> Vec<(ResponseFuture, SendStream<Bytes>)> {
-    let (mut begun, body) = (Vec::new(), Bytes::from(text(bytes)));
+    let mut begun = Vec::new();
+    let body = Bytes::from(text(bytes));
     loop {
         for is_whole in [true, false] {
             let request = as_ana("POST", "/length").header("content-length", bytes).body(());
@@ -221,6 +222,37 @@ async fn small_requests_are_bounded_in_number_and_keep_no_other_caller_out() {
     let in_progress = unfinished(&mut client, 10).await;
     assert!(in_progress.len() > 500);
     assert!(exchange(address, &request("POST /length", "\"abc\"")).await.ends_with("\r\n3"));
+}
+
+#[tokio::test]
+async fn a_short_body_of_unstated_length_gets_in_while_others_have_filled_the_pool() {
+    let address = serve();
+    let mut client = hoarder(address).await;
+    let post = |caller: &str| {
+        Request::post("http://node/length").header("authorization", format!("Bearer {caller}"))
+    };
+    let mut unfinished = Vec::new();
+    for caller in ["a", "b", "c", "d", "e", "f"] {
+        let mut send = |is_whole| {
+            let request = post(caller).header("content-length", 16_000).body(()).unwrap();
+            let (reply, mut upload) = client.send_request(request, false).unwrap();
+            upload
+                .send_data(if is_whole { text(16_000) } else { "".into() }.into(), is_whole)
+                .unwrap();
+            (reply, upload)
+        };
+        while send(true).0.await.unwrap().status() == 200 {
+            unfinished.push(send(false));
+        }
+    }
+
+    let mut client = hoarder(address).await;
+    for (bytes, status) in [(100, 200), (60_000, 200), (500_000, 429)] {
+        let (reply, mut upload) =
+            client.send_request(post("dean").body(()).unwrap(), false).unwrap();
+        upload.send_data(text(bytes).into(), true).unwrap();
+        assert_eq!(reply.await.unwrap().status(), status, "{bytes} bytes");
+    }
 }
 
 #[tokio::test]

@@ -61,8 +61,12 @@ impl<'a> Changes<'a> {
     /// Checks what [`Delta::encode`](crate::Delta::encode) wrote, for one delta or for several end
     /// to end. Gives nothing if any of it is malformed.
     pub(crate) fn decode(encoded: &'a [u8]) -> Option<Self> {
-        let (sections, queue, id_limits) = Default::default();
-        let mut changes = Self { encoded, sections, queue, id_limits };
+        let mut changes = Self {
+            encoded,
+            sections: Default::default(),
+            queue: Default::default(),
+            id_limits: Default::default(),
+        };
         let mut rest = encoded;
         while !rest.is_empty() {
             let mut section = Section::open(rest)?;
@@ -86,7 +90,8 @@ impl<'a> Changes<'a> {
     /// and key, with no two in one place. It is left empty at the end. Take the spaces in order.
     pub(crate) fn take_window(&mut self, space: Space, window: &mut Vec<Change>) {
         window.clear();
-        let (mut last, mut overlapping) = (None, false);
+        let mut last = None;
+        let mut overlapping = false;
         while let Some(&Reverse((next_space, owner, part, nth))) = self.queue.peek()
             && next_space == space
             && (window.len() < WINDOW || last.is_some_and(|(last, _)| last == owner))

@@ -29,6 +29,11 @@ impl Deadline {
         self.0.get() - 1
     }
 
+    /// That time, unless it never comes.
+    pub fn expiry(self) -> Option<u64> {
+        (self != Self::NEVER).then(|| self.unix_ms())
+    }
+
     /// Whether an edge with this deadline still counts in a state that has this `clock`.
     #[inline]
     pub fn is_after(self, clock: Self) -> bool {

@@ -6,13 +6,13 @@
 
 use inforce_model::Tuple;
 
-use crate::edge::Key;
+use crate::edge::{IdLimits, Key};
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
 use crate::relate::{self, Scope, Stop, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
-use crate::{Edge, Id, Relation, Space};
+use crate::{Edge, Id, Relation, Space, View};
 
 /// The units of work after which a call evaluates no further model: those of 4 of the costliest checks.
 const MAX_SPENT: usize = 400_000;
@@ -75,7 +75,12 @@ fn relates(
         return Err(Unanswerable::TooComplex.into());
     }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
-    relate::check_and_count(&state, scope, tuple.map_err(Unanswerable::from)?, &mut (), spent)
+    let tuple = tuple.map_err(Unanswerable::from)?;
+    if state.has_departures() {
+        let view = View::new(state, IdLimits::default(), true);
+        return relate::check_and_count(&view, scope, tuple, &mut (), spent);
+    }
+    relate::check_and_count(&state, scope, tuple, &mut (), spent)
 }
 
 /// Decides for a subject, an action and a resource, given with their records.
@@ -84,7 +89,9 @@ pub(crate) fn decide<'a>(
     state: State<'a>,
     [subject, action, resource]: [(Id, Record<'a>); 3],
 ) -> Result<Verdict, Damaged> {
-    let (mut ancestors, mut roles, mut groups) = (Reached::new(), Reached::new(), Reached::new());
+    let mut ancestors = Reached::new();
+    let mut roles = Reached::new();
+    let mut groups = Reached::new();
     visit_all(state, Relation::Parents, resource, &mut ancestors, |_, _| Ok(()))?;
     let ancestors = ancestors.ids();
     ancestors.sort_unstable();
@@ -122,7 +129,8 @@ fn matching_grant(
     let mut lowest = Id(0);
     while let Some(&resource) = resources.first() {
         let Some(role) = roles.candidate_from(lowest) else {
-            (resources, lowest) = (&resources[1..], Id(0));
+            resources = &resources[1..];
+            lowest = Id(0);
             continue;
         };
         let first = Key::new(resource, role);
@@ -132,7 +140,8 @@ fn matching_grant(
             return Err(Damaged);
         } else if key.to() > resource {
             let passed = resources.partition_point(|&it| it < key.to());
-            (resources, lowest) = (&resources[passed..], Id(0));
+            resources = &resources[passed..];
+            lowest = Id(0);
         } else if roles.contain(key.action())? {
             return Ok(Some(key));
         } else {
@@ -194,7 +203,8 @@ impl<'a, 'r> Roles<'a, 'r> {
     /// so the shorter one sets the cost.
     #[inline(never)]
     fn search(&mut self, held: Id) -> Result<bool, Damaged> {
-        let (state, mut parts) = (self.state, Reached::new());
+        let state = self.state;
+        let mut parts = Reached::new();
         let mut part = state.linked(Space::Action, held)?;
         let mut downward = Walk::new(state, Relation::Actions, (held, part), &mut parts)?;
         let action = Key::new(self.action, Id(0));

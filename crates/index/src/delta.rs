@@ -77,11 +77,6 @@ impl Delta {
         of_set.for_each(|(_, deadline)| *deadline = deadline.and(Some(Deadline::ENDED)));
     }
 
-    /// What the delta says of `edge`, if anything.
-    pub fn edge(&self, edge: Edge) -> Option<bool> {
-        self.edges.get(&edge).map(Option::is_some)
-    }
-
     /// Every edge that the delta speaks of, in order, and whether it is stored.
     pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
         self.assignments().map(|(edge, deadline)| (edge, deadline.is_some()))

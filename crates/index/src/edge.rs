@@ -75,11 +75,17 @@ pub enum Relation {
     Tombstones,
     /// Holds only [`Edge::CLOCK`].
     Clock,
+    /// Holds only [`Edge::DEPARTING`].
+    Departing,
+    /// What a departure must know of a label: its [`Edge::denial`] and its [`Edge::wildcard`].
+    Traits,
+    /// A subject's [`Edge::departure`], and the [`Edge::renewal`] of each tuple written since.
+    Departures,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 22] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -99,6 +105,9 @@ impl Relation {
         Self::Text,
         Self::Tombstones,
         Self::Clock,
+        Self::Departing,
+        Self::Traits,
+        Self::Departures,
     ];
 
     /// The space that its edges leave from.
@@ -106,7 +115,8 @@ impl Relation {
         match self {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
-            Self::Users | Self::Shares | Self::Tombstones => Space::Subject,
+            Self::Users | Self::Shares | Self::Tombstones | Self::Departures => Space::Subject,
+            Self::Departing | Self::Traits => Space::Action,
             Self::Roles | Self::Actions | Self::Plan | Self::Text | Self::Clock => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
@@ -136,7 +146,7 @@ impl Relation {
     const fn reversed(self) -> Option<Self> {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
-            Self::Tombstones => None,
+            Self::Tombstones | Self::Departing | Self::Traits | Self::Departures => None,
             Self::Clock => Some(Self::Clock),
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
@@ -221,12 +231,16 @@ impl Edge {
         }
     }
 
-    /// The tuple that this edge mirrors, or else the edge itself.
+    /// The tuple that this edge mirrors or reverses, or else the edge itself.
     #[must_use]
     pub const fn at_home(self) -> Self {
         match self.relation {
-            Relation::Links => Self::tuple(Relation::Objects, self.action, self.to, self.from),
-            Relation::Nestings => Self::tuple(Relation::Usersets, self.action, self.to, self.from),
+            Relation::Links | Relation::Users => {
+                Self::tuple(Relation::Objects, self.action, self.to, self.from)
+            }
+            Relation::Nestings | Relation::Shares => {
+                Self::tuple(Relation::Usersets, self.action, self.to, self.from)
+            }
             _ => self,
         }
     }
@@ -255,6 +269,10 @@ impl Key {
 
     pub(crate) const fn new(to: Id, action: Id) -> Self {
         Self((to.0 as u64) << 32 | action.0 as u64)
+    }
+
+    pub(crate) const fn successor(self) -> Self {
+        Self(self.0 + 1)
     }
 
     pub(crate) const fn to(self) -> Id {

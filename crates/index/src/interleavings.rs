@@ -33,7 +33,8 @@ fn race<T: Ord + Send + 'static>(
         let both = spawn(move || {
             let mut writer = populated();
             prepare(&mut writer);
-            let (reader, reported) = (writer.reader(), Arc::new(AtomicBool::new(false)));
+            let reader = writer.reader();
+            let reported = Arc::new(AtomicBool::new(false));
             let heard = Arc::clone(&reported);
             let reading = spawn(move || read(&reader, &heard));
             write(&mut writer, &reported);

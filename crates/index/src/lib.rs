@@ -16,6 +16,7 @@
 //! | `layout` | how records, sets and tables are laid out in words, and how to read them safely |
 //! | `write` | allocation, and rewriting records |
 //! | `deadline` | how any number of edges end at one position, before they are removed |
+//! | `departures` | how all the tuples of one user do |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 //! | [`relate`] | what tuples mean under a model |
@@ -24,6 +25,7 @@ mod changes;
 mod deadline;
 mod decide;
 mod delta;
+mod departures;
 mod edge;
 mod error;
 mod gate;
@@ -33,6 +35,8 @@ mod layout;
 mod reader;
 mod region;
 pub mod relate;
+#[cfg(target_os = "linux")]
+mod scheduling;
 mod snapshot;
 mod view;
 mod walk;
@@ -42,6 +46,7 @@ mod writer;
 pub use deadline::Deadline;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
+pub use departures::Probe;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 pub use error::{Damaged, OpenError, ReadError, WriteError};
 pub use gate::Gate;
@@ -50,6 +55,8 @@ pub use reader::Reader;
 pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
 pub use region::place::{close_abandoned, is_abandoned};
+#[cfg(target_os = "linux")]
+pub use scheduling::prefer_long_slices;
 pub use snapshot::{no_room_for, read_snapshot};
 pub use view::{Pinned, View};
 pub use writer::Writer;

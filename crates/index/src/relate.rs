@@ -25,10 +25,12 @@ pub use inforce_model::Unanswerable;
 use inforce_model::{ContextualTuple, Given, Step, Tuple};
 
 pub use self::circuit::GateId;
-pub use self::conditions::{Conditions, Terms};
+use self::conditions::Conditions;
+pub use self::conditions::Terms;
 pub use self::machine::MAX_WORK;
-use self::machine::{Asker, Machine};
+use self::machine::Machine;
 pub use self::overlay::Overlay;
+pub(crate) use self::source::Stored;
 pub use self::source::{Lookup, Source};
 pub use self::truth::Truth;
 use crate::walk::Reached;
@@ -91,6 +93,16 @@ pub struct Goal {
     pub object: Id,
     /// The record of the relation in the model's [`plan`].
     pub definition: Id,
+}
+
+/// The user of a check.
+#[derive(Clone, Copy)]
+struct Asker<Record> {
+    id: Id,
+    /// Absent for a wildcard, and for a name that nothing mentions.
+    record: Option<Record>,
+    /// The definition of its type or, for a userset, of its relation.
+    kind: Id,
 }
 
 /// Watches an evaluation build its circuit. Tuples are given at their homes.
@@ -157,7 +169,8 @@ fn evaluate<S: Source>(
     spent: &mut usize,
 ) -> Result<bool, Stop> {
     let Tuple { user, relation, object } = question;
-    let (mut first, mut second) = Default::default();
+    let mut first = Default::default();
+    let mut second = Default::default();
     let names = [user.object.subject_in(&mut first), object.subject_in(&mut second)];
     // The plan is found while the two subjects are on their way from memory.
     let mut subjects = source.look_up(names)?;
@@ -168,7 +181,8 @@ fn evaluate<S: Source>(
     let definition = definition.ok_or(Unanswerable::UnknownRelation)?;
     let kind = plan::definition(source, model, user.object.kind, user.relation)?;
     let kind = kind.ok_or(Unanswerable::UnknownUser)?.0;
-    let (holder, target) = (source.finish(&subjects, 0)?, source.finish(&subjects, 1)?);
+    let holder = source.finish(&subjects, 0)?;
+    let target = source.finish(&subjects, 1)?;
 
     let holder = holder.filter(|_| !user.is_wildcard());
     if let Some(suspended) = holder.map(|it| suspension(source, it)).transpose()?.flatten() {
@@ -178,7 +192,8 @@ fn evaluate<S: Source>(
     // Names that the source lacks get ids that nothing has, so that they can still be compared.
     let object_id = target.map_or(UNKNOWN_OBJECT, |it| it.0);
     let stranger = || if user.object == object { object_id } else { Id(u32::MAX - 1) };
-    let (id, record) = (holder.map_or_else(stranger, |it| it.0), holder.map(|it| it.1));
+    let id = holder.map_or_else(stranger, |it| it.0);
+    let record = holder.map(|it| it.1);
     let mut conditions = Conditions::under(chosen, scope);
     let (truth, work) = {
         let mut machine =
@@ -196,7 +211,8 @@ fn evaluate<S: Source>(
 
 /// The user, or the nearest directory group above it, that is suspended.
 fn suspension<S: Source>(source: &S, user: (Id, S::Record)) -> Result<Option<Id>, Damaged> {
-    let ((mut id, mut record), mut reached) = (user, Reached::new());
+    let (mut id, mut record) = user;
+    let mut reached = Reached::new();
     reached.push(id);
     for visited in 1.. {
         if source.seek(record, Edge::suspension(id))?.is_some() {
@@ -210,7 +226,8 @@ fn suspension<S: Source>(source: &S, user: (Id, S::Record)) -> Result<Option<Id>
             from.to = Id(group.0 + 1);
         }
         let Some(&next) = reached.ids().get(visited) else { break };
-        (id, record) = (next, source.record(Space::Subject, next)?);
+        id = next;
+        record = source.record(Space::Subject, next)?;
     }
     Ok(None)
 }

@@ -17,7 +17,9 @@ use crate::layout::state::State;
 use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
-use crate::{Deadline, Edge, Id, Relation, Space, Verdict, WriteError, decide, snapshot};
+use crate::{
+    Damaged, Deadline, Edge, Id, Probe, Relation, Space, Verdict, WriteError, decide, snapshot,
+};
 
 /// More than this would push the first out of the CPU's nearest cache again.
 const MAX_PREFETCH: usize = 96;
@@ -36,6 +38,8 @@ pub struct Pinned {
     pub(crate) position: Arc<Position>,
     pub(crate) id_limits: IdLimits,
     pub(crate) shortcuts: Arc<Shortcuts>,
+    pub(crate) has_departures: bool,
+    pub(crate) forward: Option<Arc<Pinned>>,
 }
 
 impl Pinned {
@@ -46,8 +50,20 @@ impl Pinned {
 
     /// Reads the pinned state.
     pub fn view(&self) -> View<'_> {
-        let view = View::new(&self.region, *self.position, self.id_limits);
-        View { shortcuts: Some(&self.shortcuts), ..view }
+        View {
+            state: intact(State::at(&self.region, *self.position)),
+            id_limits: self.id_limits,
+            shortcuts: Some(&self.shortcuts),
+            has_departures: self.has_departures,
+            forward: self.forward.as_deref(),
+        }
+    }
+
+    /// Has a reverse index show only what `forward` has, since it is not told of sets that end, or
+    /// of departures.
+    #[must_use]
+    pub fn confirmed_by(self, forward: Option<Self>) -> Self {
+        Self { forward: forward.map(Arc::new), ..self }
     }
 
     /// Writes the state, for [`Writer::load`](crate::Writer::load).
@@ -78,18 +94,20 @@ impl Pinned {
 /// Reads a state that no writer can change or reuse meanwhile.
 ///
 /// # Panics
-/// Every method panics on a damaged region. Views serve nodes, whose regions are private memory,
-/// and a node whose memory is corrupt must stop.
+/// Its own methods panic on a damaged region. They serve nodes, whose regions are private memory,
+/// and a node whose memory is corrupt must stop. As a check's source it only reports the damage.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub(crate) state: State<'a>,
     id_limits: IdLimits,
     shortcuts: Option<&'a Shortcuts>,
+    pub(crate) has_departures: bool,
+    pub(crate) forward: Option<&'a Pinned>,
 }
 
 impl<'a> View<'a> {
-    pub(crate) fn new(region: &'a Region, position: Position, id_limits: IdLimits) -> Self {
-        Self { state: intact(State::at(region, position)), id_limits, shortcuts: None }
+    pub(crate) fn new(state: State<'a>, id_limits: IdLimits, has_departures: bool) -> Self {
+        Self { state, id_limits, shortcuts: None, has_departures, forward: None }
     }
 
     /// The position of the state.
@@ -122,7 +140,8 @@ impl<'a> View<'a> {
     /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
     /// for their cache misses together.
     pub fn prefetch_names<'n>(self, names: impl Iterator<Item = (Space, &'n str)>) {
-        let (state, region) = (self.state, self.state.region);
+        let state = self.state;
+        let region = self.state.region;
         let hashed = |(space, name): (_, &str)| (space, Hash::of(region, name.as_bytes()));
         let hashes: ArrayVec<_, MAX_PREFETCH> = names.take(MAX_PREFETCH).map(hashed).collect();
         hashes.iter().for_each(|&(space, hash)| intact(state.names(space)).prefetch(region, hash));
@@ -143,7 +162,17 @@ impl<'a> View<'a> {
 
     /// Whether the edge exists.
     pub fn contains(self, edge: Edge) -> bool {
-        self.edges_from(edge).next() == Some(edge)
+        self.probe(edge) == Some(Probe::Counts(edge))
+    }
+
+    /// One read at `first`, unless its set has nothing from there on.
+    pub fn probe(self, first: Edge) -> Option<Probe> {
+        intact(self.try_probe(self.stored(first.relation.space(), first.from)?, first))
+    }
+
+    /// The Unix time, in milliseconds, at which an edge that exists will expire, if it will.
+    pub fn expiry(self, edge: Edge) -> Option<u64> {
+        self.deadlines()(edge)?.expiry()
     }
 
     /// The time up to which edges have ended.
@@ -180,9 +209,21 @@ impl<'a> View<'a> {
 
     /// The same, starting at `first` or, if that does not exist, the next edge of its set.
     pub fn edges_from(self, first: Edge) -> impl Iterator<Item = Edge> + use<'a> {
+        self.probes_from(first).filter_map(Probe::edge)
+    }
+
+    /// The reads that those take.
+    pub fn probes_from(self, first: Edge) -> impl Iterator<Item = Probe> + use<'a> {
+        let edge = move |key| Edge::with_key(first.relation, first.from, key);
+        let is_overridden = self.overrides(first.relation);
         let mut keys = self.keys_from(first);
-        std::iter::from_fn(move || intact(keys.as_mut()?.next()))
-            .map(move |key| Edge::with_key(first.relation, first.from, key))
+        let mut next = first.key();
+        std::iter::from_fn(move || {
+            if is_overridden {
+                return self.probe(edge(next)).inspect(|probe| next = probe.next());
+            }
+            intact(keys.as_mut()?.next()).map(|key| Probe::Counts(edge(key)))
+        })
     }
 
     /// Every edge of one relation, in order.
@@ -237,22 +278,25 @@ impl<'a> View<'a> {
         intact(self.state.keys(record, first.relation, first.key()))
     }
 
-    pub(crate) fn stored(self, space: Space, id: Id) -> Option<Record<'a>> {
-        let Some(shortcuts) = self.shortcuts else { return intact(self.state.record(space, id)) };
-        let head =
-            Some(intact(intact(self.state.heads(space)).get(id))).filter(|&head| head != 0)?;
-        let newest = intact(Record::read(self.state.region, head, space, id));
+    fn stored(self, space: Space, id: Id) -> Option<Record<'a>> {
+        intact(self.try_stored(space, id))
+    }
+
+    pub(crate) fn try_stored(self, space: Space, id: Id) -> Result<Option<Record<'a>>, Damaged> {
+        let Some(shortcuts) = self.shortcuts else { return self.state.record(space, id) };
+        let head @ 1.. = self.state.heads(space)?.get(id)? else { return Ok(None) };
+        let newest = Record::read(self.state.region, head, space, id)?;
         if newest.position <= self.position() {
-            return Some(newest);
+            return Ok(Some(newest));
         }
         let mut shortcuts = shortcuts.lock().unwrap_or_else(PoisonError::into_inner);
         let at = shortcuts.entry((space, id)).or_insert(newest.previous);
-        let record = intact(self.state.record_from(*at, space, id));
+        let record = self.state.record_from(*at, space, id)?;
         *at = record.map_or(0, |record| record.at);
-        record
+        Ok(record)
     }
 }
 
-fn intact<T>(read: Result<T, impl Debug>) -> T {
+pub(crate) fn intact<T>(read: Result<T, impl Debug>) -> T {
     read.expect("the index in this process's memory is damaged")
 }

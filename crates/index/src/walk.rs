@@ -87,7 +87,8 @@ pub(crate) fn visit_all<'a>(
             while reached.add_from(&mut edges)?.is_some() {}
         }
         let Some(&next) = reached.ids().get(visited) else { break };
-        (id, record) = (next, state.linked(relation.space(), next)?);
+        id = next;
+        record = state.linked(relation.space(), next)?;
     }
     Ok(())
 }

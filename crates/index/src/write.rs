@@ -87,7 +87,8 @@ impl Store {
         let mut garbage = Garbage { position, ..Garbage::default() };
         let mut batch = Batch { region, heap: &mut self.heap, garbage: &mut garbage };
         for catalog in &mut self.catalogs {
-            let (body, levels) = (&mut self.body, &mut self.levels);
+            let body = &mut self.body;
+            let levels = &mut self.levels;
             Rewriter { batch: &mut batch, catalog, changes, body, levels }.rewrite_space()?;
         }
         if garbage.words > 0 {

@@ -8,9 +8,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 use inforce_protocol::{Incarnation, Origin, Position};
 
 use crate::changes::Changes;
+use crate::layout::state::State;
 use crate::region::header::MAX_POSITION;
 use crate::region::word::before_reporting;
 use crate::region::{Region, os};
+use crate::view::intact;
 use crate::write::Store;
 use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
@@ -26,13 +28,14 @@ pub struct Writer {
     /// Where the region is to be installed, until it has been.
     place: Mutex<Option<PathBuf>>,
     position: Position,
+    has_departures: bool,
     /// The positions that are or were pinned, oldest first and each once.
     pins: Mutex<VecDeque<Arc<Position>>>,
-    condition: Condition,
+    phase: Phase,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Condition {
+enum Phase {
     New,
     Sound,
     /// A batch is under way or has failed, and left records that must never be published.
@@ -67,8 +70,9 @@ impl Writer {
             region,
             place: Mutex::new(place.map(Path::to_owned)),
             position: Position::ZERO,
+            has_departures: false,
             pins: Mutex::default(),
-            condition: Condition::New,
+            phase: Phase::New,
         })
     }
 
@@ -76,7 +80,7 @@ impl Writer {
     ///
     /// It reads exactly the bytes that were written, so other data may follow them.
     pub fn load(&mut self, snapshot: impl Read, position: Position) -> Result<(), WriteError> {
-        if self.condition != Condition::New {
+        if self.phase != Phase::New {
             return Err(WriteError::NotNew);
         }
         self.publish(position, |store, region| snapshot::load(store, region, position, snapshot))
@@ -123,7 +127,8 @@ impl Writer {
 
     /// Reads the state at the last position that was published.
     pub fn view(&self) -> View<'_> {
-        View::new(&self.region, self.position, self.store.id_limits())
+        let state = intact(State::at(&self.region, self.position));
+        View::new(state, self.store.id_limits(), self.has_departures)
     }
 
     /// Keeps the present state readable from any thread. It copies nothing.
@@ -132,8 +137,11 @@ impl Writer {
         let shared = pins.pop_back_if(|pin| **pin == self.position);
         let position = shared.unwrap_or_else(|| Arc::new(self.position));
         pins.push_back(Arc::clone(&position));
-        let (region, id_limits) = (Arc::clone(&self.region), self.store.id_limits());
-        Pinned { region, position, id_limits, shortcuts: Arc::default() }
+        let region = Arc::clone(&self.region);
+        let id_limits = self.store.id_limits();
+        let has_departures = self.has_departures;
+        let shortcuts = Arc::default();
+        Pinned { region, position, id_limits, shortcuts, has_departures, forward: None }
     }
 
     /// The handle that sets this region's deadline.
@@ -170,14 +178,15 @@ impl Writer {
         if position > MAX_POSITION {
             return Err(WriteError::TooLarge);
         }
-        if std::mem::replace(&mut self.condition, Condition::Poisoned) == Condition::Poisoned {
+        if std::mem::replace(&mut self.phase, Phase::Poisoned) == Phase::Poisoned {
             return Err(WriteError::Poisoned);
         }
         write(&mut self.store, &self.region)?;
         self.region.header()?.publish_position(position);
         before_reporting();
         self.position = position;
-        self.condition = Condition::Sound;
+        self.has_departures = State::at(&self.region, position)?.has_departures();
+        self.phase = Phase::Sound;
         Ok(())
     }
 

@@ -77,8 +77,8 @@ impl<'a> Hierarchy<'a> {
             Op::UnsetParent { resource, parent } => Some(((id(resource), id(parent)), false)),
             _ => None,
         });
-        let (added, removed) = Default::default();
-        let mut after = Self { before, added, removed, steps: 0 };
+        let mut after =
+            Self { before, added: Default::default(), removed: Default::default(), steps: 0 };
         // The last change to a link wins.
         for ((resource, parent), present) in BTreeMap::from_iter(links) {
             if !present {
@@ -93,7 +93,8 @@ impl<'a> Hierarchy<'a> {
     fn check_links_above(&mut self, resource: Id) -> Result<(), AncestryError> {
         let mut above = Vec::with_capacity(MAX_LINKS_ABOVE + 1);
         above.push(resource);
-        let (mut visited, mut links) = (0, 0);
+        let mut visited = 0;
+        let mut links = 0;
         while let Some(&child) = above.get(visited) {
             let old = self.before.edges(Relation::Parents, child).map(|edge| edge.to);
             for parent in old.chain(self.added.get(&child).into_iter().flatten().copied()) {

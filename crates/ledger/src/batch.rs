@@ -18,16 +18,16 @@ use inforce_api::DEACTIVATED;
 use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation, Space, View};
 
 pub(crate) use self::preview::Preview;
-pub(crate) use self::removals::{MAX_REMOVALS, Remains};
-use crate::effects::{Ending, Implication, kind_of};
+use crate::effects::{Ending, Implication};
 use crate::expiries::Expiries;
+use crate::fact::kind_of;
 use crate::lockouts::{Kept, kept_locked_out};
 use crate::names::{Names, mentioned_by};
-use crate::pin::prefetched;
-use crate::request::{Op, Triple, TupleKey};
-use crate::stores::Stores;
+use crate::reads::{STRIDE, prefetched};
+use crate::request::{Op, Triple};
+use crate::stores::{Home, Stores};
 use crate::suspensions::{self, covered};
-use crate::{Effects, Fact, STRIDE};
+use crate::{Effects, Fact};
 
 /// Stands for the change of a step that no change asked for, and that no receipt tells of.
 const UNASKED: u32 = u32::MAX;
@@ -59,13 +59,16 @@ pub(crate) struct Batch<'a> {
     removals_left: usize,
     /// The sets whose old edges have ended, and the index of the change that ended each.
     ended_sets: BTreeMap<(Relation, Id), u32>,
-    /// What has ended by the clock.
+    /// The edges of those sets that stay, unless a step removes them.
+    spared: Vec<Edge>,
+    /// What has ended by the clock or by a departure.
     endings: Vec<Ending>,
     /// The clock of the state before the batch, and the one afterwards if that differs.
     clock: Deadline,
     new_clock: Option<Deadline>,
     /// How many changes have been pushed.
     changes: u32,
+    is_preview: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,19 +81,19 @@ pub(crate) struct Step {
     is_spelled: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Presence {
-    Absent,
-    Present,
-    Until(u64),
-}
+/// Until when an edge is there, if it is.
+pub(crate) type Presence = Option<Deadline>;
 
-/// An edge that the index must store otherwise than it does.
+const PRESENT: Presence = Some(Deadline::NEVER);
+
+/// An edge that the index must store or show otherwise than it does.
 #[derive(Clone, Copy)]
 struct Difference {
     edge: Edge,
     before: Option<Deadline>,
     after: Option<Deadline>,
+    /// Whether a reader saw it before.
+    was_there: bool,
 }
 
 /// What one change can empty: all that a subject holds, or all that a role includes.
@@ -106,6 +109,7 @@ impl<'a> Batch<'a> {
             view,
             removals_left: stores.remains.limit,
             ended_sets: BTreeMap::new(),
+            spared: Vec::new(),
             endings: Vec::new(),
             clock: view.clock(),
             new_clock: None,
@@ -122,6 +126,7 @@ impl<'a> Batch<'a> {
             steps_filed: 0,
             offboarded: Vec::new(),
             changes: 0,
+            is_preview: false,
         }
     }
 
@@ -136,23 +141,24 @@ impl<'a> Batch<'a> {
         if self.stores.are_offboarded_by(ops) {
             self.reverse_pin = Some(reverse());
         }
-        self.copy_ahead(self.view, ops);
+        // These come before the first of `ops`, any of which may undo them.
+        self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         let mut kept = kept_locked_out(self.view, ops).into_iter().peekable();
         let mut indices = 0..;
         for ops in ops.chunks(STRIDE) {
-            Op::prefetch(self.view, ops);
-            for (op, index) in ops.iter().zip(&mut indices) {
+            let homes = self.prefetch(ops);
+            for ((op, home), index) in ops.iter().zip(homes).zip(&mut indices) {
                 while let Some(Kept { name, .. }) = kept.next_if(|it| it.change == index) {
-                    self.suspension(&name, Presence::Present);
+                    self.suspension(&name, PRESENT);
                 }
-                self.push(op, unix_ms);
+                self.push(op, home, unix_ms);
             }
         }
     }
 
     pub(crate) fn add(&mut self, edge: Edge) {
-        self.step(edge, Presence::Present);
+        self.step(edge, PRESENT);
     }
 
     /// Adds an edge that lasts as long as `tuple`, which the state has.
@@ -161,15 +167,17 @@ impl<'a> Batch<'a> {
     }
 
     pub(crate) fn remove(&mut self, edge: Edge) {
-        self.step(edge, Presence::Absent);
+        self.step(edge, None);
     }
 
     /// Settles the expiries and the ids, and returns what the index must apply and what that does.
     pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
-        steps.iter().for_each(|step| expiries.set(step.edge, step.outcome.expiry()));
+        steps
+            .iter()
+            .for_each(|step| expiries.set(step.edge, step.outcome.and_then(Deadline::expiry)));
         let differences = self.differences(&steps);
-        let changed = Vec::from_iter(differences.iter().filter_map(|it| it.change(self.clock)));
+        let changed = Vec::from_iter(differences.iter().filter_map(Difference::change));
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
         self.imply_tombstones(&changed, &mut effects);
@@ -182,9 +190,9 @@ impl<'a> Batch<'a> {
         delta.merge(differences.iter().map(|it| (it.edge, it.after)).collect());
 
         // Only once every new mention is counted can a name be seen to have none left.
-        let added = differences.iter().filter(|it| it.before.is_none());
+        let added = differences.iter().filter(|it| it.before.is_none() && it.after.is_some());
         added.for_each(|it| self.names.mention_all(it.edge));
-        let removed = differences.iter().filter(|it| it.after.is_none());
+        let removed = differences.iter().filter(|it| it.before.is_some() && it.after.is_none());
         let mentions = removed.flat_map(|it| mentioned_by(it.edge));
         let unused = mentions.filter(|it| self.names.release(it.0, it.1));
         delta.set_names(unused.map(|(space, id)| (space, id, None)));
@@ -196,32 +204,39 @@ impl<'a> Batch<'a> {
         (delta, effects)
     }
 
-    fn push(&mut self, op: &Op<'a>, unix_ms: u64) {
-        use Presence::{Absent, Present, Until};
-        let unix_ms = unix_ms.max(self.clock.unix_ms());
-        let until = |expiry| match expiry {
-            None => Present,
-            Some(time) if time > unix_ms => Until(time),
-            Some(_) => Absent,
+    /// Asks for the memory that `ops` will need to find their names. Returns the home of each one's
+    /// tuple, if it has a tuple whose store has its label.
+    fn prefetch(&self, ops: &[Op<'_>]) -> Vec<Option<Home>> {
+        self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+        let homes = Vec::from_iter(ops.iter().map(|op| self.stores.home(self.view, op.tuple()?)));
+        let ends = homes.iter().flatten().flat_map(|home| &home.ends);
+        self.view.prefetch_names(ends.map(|end| (Space::Subject, &**end)));
+        homes
+    }
+
+    fn push(&mut self, op: &Op<'a>, home: Option<Home>, unix_ms: u64) {
+        let now = Deadline::at(unix_ms).max(self.clock);
+        let until = |expiry: Option<u64>| {
+            Some(expiry.map_or(Deadline::NEVER, Deadline::at)).filter(|it| it.is_after(now))
         };
         match *op {
             Op::Grant { grant, expires_unix_ms } => self.grant(grant, until(expires_unix_ms)),
-            Op::Revoke { grant } => self.grant(grant, Absent),
+            Op::Revoke { grant } => self.grant(grant, None),
             Op::RevokeAll { subject } => covered(subject).for_each(|it| self.revoke_all(&it)),
-            Op::Suspend { subject } => self.suspension(subject, Present),
-            Op::Resume { subject } => self.suspension(subject, Absent),
-            Op::Join { subject, group } => self.membership(subject, group, Present),
-            Op::Leave { subject, group } => self.membership(subject, group, Absent),
+            Op::Suspend { subject } => self.suspension(subject, PRESENT),
+            Op::Resume { subject } => self.suspension(subject, None),
+            Op::Join { subject, group } => self.membership(subject, group, PRESENT),
+            Op::Leave { subject, group } => self.membership(subject, group, None),
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
-            Op::SetParent { resource, parent } => self.parent(resource, parent, Present),
-            Op::UnsetParent { resource, parent } => self.parent(resource, parent, Absent),
-            Op::WriteTuple { tuple, expires_unix_ms, condition, tombstone, .. } => {
-                let written = self.tuple(tuple, until(expires_unix_ms), condition);
+            Op::SetParent { resource, parent } => self.parent(resource, parent, PRESENT),
+            Op::UnsetParent { resource, parent } => self.parent(resource, parent, None),
+            Op::WriteTuple { expires_unix_ms, condition, tombstone, .. } => {
+                let written = self.tuple(home, until(expires_unix_ms), condition);
                 if let Some(tuple) = written.filter(|_| tombstone) {
                     self.write_tombstone(tuple);
                 }
             }
-            Op::DeleteTuple { tuple, .. } => _ = self.tuple(tuple, Absent, None),
+            Op::DeleteTuple { .. } => _ = self.tuple(home, None, None),
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
@@ -231,15 +246,17 @@ impl<'a> Batch<'a> {
             }
         }
         if let (Some((_, adds)), Some(step)) = (op.fact(), self.steps.last_mut()) {
-            step.is_spelled = adds == (step.outcome != Absent);
+            step.is_spelled = adds == step.outcome.is_some();
         }
         self.changes += 1;
     }
 
     fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
+        steps.splice(..0, self.spared.drain(..).map(Step::unasked));
         keep_the_last(&mut steps);
         self.match_tombstones(&mut steps);
+        steps.append(&mut self.renewals(&steps));
         let mirrors = steps.iter().filter_map(|step| {
             Some(Step { edge: self.stores.mirror(step.edge)?, is_spelled: false, ..*step })
         });
@@ -254,21 +271,26 @@ impl<'a> Batch<'a> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
         let steps = prefetched(self.view, steps.iter(), owner);
         let mut stored = self.view.deadlines();
-        let all = steps.map(|&Step { edge, outcome, .. }| Difference {
-            edge,
-            before: stored(edge),
-            after: outcome.deadline(),
+        let all = steps.map(|&Step { edge, outcome, .. }| {
+            let before = stored(edge);
+            let was_there = self.was_there(edge, before);
+            Difference { edge, before, after: outcome, was_there }
         });
         let ends = |edge: Edge| self.ended_sets.contains_key(&(edge.relation, edge.from));
-        all.filter(|it| it.before != it.after || (it.after.is_some() && ends(it.edge))).collect()
+        let differs = |it: &Difference| it.before != it.after || it.change().is_some();
+        all.filter(|it| differs(it) || (it.after.is_some() && ends(it.edge))).collect()
+    }
+
+    /// Whether a reader sees `edge` before the batch, given the deadline with which it is `stored`.
+    fn was_there(&self, edge: Edge, stored: Option<Deadline>) -> bool {
+        if self.view.overrides(edge.relation) {
+            return self.view.contains(edge);
+        }
+        stored.is_some_and(|deadline| deadline.is_after(self.clock))
     }
 
     fn presence_before(&self, edge: Edge) -> Presence {
-        match self.view.deadlines()(edge).filter(|deadline| deadline.is_after(self.clock)) {
-            None => Presence::Absent,
-            Some(Deadline::NEVER) => Presence::Present,
-            Some(deadline) => Presence::Until(deadline.unix_ms()),
-        }
+        self.view.deadlines()(edge).filter(|deadline| deadline.is_after(self.clock))
     }
 
     fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {
@@ -278,15 +300,14 @@ impl<'a> Batch<'a> {
         self.step(Edge::grant(subject, action, resource), outcome);
     }
 
-    /// Returns the tuple's edge, if its store has its label.
+    /// Returns the tuple's edge, if it has a home.
     fn tuple(
         &mut self,
-        key: TupleKey<'a>,
+        home: Option<Home>,
         outcome: Presence,
         terms: Option<(&'a str, &'a str)>,
     ) -> Option<Edge> {
-        let home = self.stores.home(self.view, key)?;
-        let edge = home.edge(|end| Some(self.built_id(Space::Subject, end)))?;
+        let edge = home?.edge(|end| Some(self.built_id(Space::Subject, end)))?;
         match terms {
             Some(terms) => self.terms.insert(edge, terms),
             None => self.terms.remove(&edge),
@@ -308,7 +329,7 @@ impl<'a> Batch<'a> {
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
             let is_disbanded = self.emptied.contains(&Owner::Subject(group));
-            if is_disbanded && outcome == Presence::Absent {
+            if is_disbanded && outcome.is_none() {
                 self.offboard(tuple);
             } else {
                 self.step(tuple, outcome);
@@ -323,21 +344,14 @@ impl<'a> Batch<'a> {
     }
 
     fn revoke_all(&mut self, subject: &str) {
-        let (view, subject) = (self.view, self.built_id(Space::Subject, subject));
-        let held = [Relation::Groups, Relation::Objects];
-        let held = held.into_iter().flat_map(|kind| view.edges(kind, subject));
-        let (lock, stores) = (self.lock_of(subject), self.stores.clone());
-        let reverse = self.reverse_pin.clone();
-        let held = held.chain(reverse.iter().flat_map(|it| stores.shares(it.view(), subject)));
-        let before = self.first_emptying(Owner::Subject(subject)).then_some(held);
-        if before.is_some() {
+        let subject = self.built_id(Space::Subject, subject);
+        let lock = self.lock_of(subject);
+        let given = self.take_given(Owner::Subject(subject));
+        if self.first_emptying(Owner::Subject(subject)) {
             self.empty(Relation::Grants, subject);
+            self.take_holdings(subject, lock);
         }
-        let given = (self.take_given(Owner::Subject(subject)).into_iter())
-            .filter(|&edge| edge.relation != Relation::Usersets || stores.is_share(edge));
-        for edge in before.into_iter().flatten().chain(given).filter(|&edge| Some(edge) != lock) {
-            self.offboard(edge);
-        }
+        given.into_iter().filter(|&it| Some(it) != lock).for_each(|it| self.take_from_user(it));
         self.offboarded.push((self.changes, subject));
     }
 
@@ -359,7 +373,7 @@ impl<'a> Batch<'a> {
         included.into_iter().for_each(|edge| self.remove(edge));
         for action in actions {
             let edge = includes(self.id(Space::Action, action));
-            self.step(edge, Presence::Present);
+            self.step(edge, PRESENT);
         }
     }
 
@@ -378,7 +392,7 @@ impl<'a> Batch<'a> {
     /// so a request that empties nothing pays nothing.
     fn take_given(&mut self, owner: Owner) -> Vec<Edge> {
         for step in &self.steps[self.steps_filed..] {
-            if let Some(owner) = Owner::of(step.edge).filter(|_| step.outcome != Presence::Absent) {
+            if let Some(owner) = Owner::of(step.edge).filter(|_| step.outcome.is_some()) {
                 self.given.entry(owner).or_default().push(step.edge);
             }
         }
@@ -401,25 +415,16 @@ impl<'a> Batch<'a> {
     }
 }
 
-impl Presence {
-    pub(crate) fn expiry(self) -> Option<u64> {
-        if let Self::Until(unix_ms) = self { Some(unix_ms) } else { None }
-    }
-
-    fn deadline(self) -> Option<Deadline> {
-        match self {
-            Self::Absent => None,
-            Self::Present => Some(Deadline::NEVER),
-            Self::Until(unix_ms) => Some(Deadline::at(unix_ms)),
-        }
+impl Step {
+    fn unasked(edge: Edge) -> Self {
+        Self { edge, outcome: PRESENT, change: UNASKED, is_spelled: false }
     }
 }
 
 impl Difference {
     /// The edge and whether it is there afterwards, if a reader sees it come or go.
-    fn change(self, clock: Deadline) -> Option<(Edge, bool)> {
-        let was_there = self.before.is_some_and(|deadline| deadline.is_after(clock));
-        (was_there != self.after.is_some()).then_some((self.edge, !was_there))
+    fn change(&self) -> Option<(Edge, bool)> {
+        (self.was_there != self.after.is_some()).then_some((self.edge, !self.was_there))
     }
 }
 

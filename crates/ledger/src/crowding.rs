@@ -7,7 +7,7 @@
 use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space};
 
-use crate::ledger::edge_of;
+use crate::reads::edge_of;
 use crate::stores::Mirror;
 use crate::{Ledger, Op, Triple};
 
@@ -36,7 +36,8 @@ impl Ledger {
     /// Holds each object to the limit, if `changes` add to the tuples that checks follow from it.
     fn check_followed(&self, changes: &[Op<'_>]) -> Result<(), Crowded> {
         let view = self.index.view();
-        let (mut seen, mut gains) = (HashSet::default(), HashMap::<_, isize>::default());
+        let mut seen = HashSet::default();
+        let mut gains = HashMap::<_, isize>::default();
         let id = |name: &str| view.id(Space::Subject, name);
         for change in changes.iter().rev() {
             let Some(key) = change.tuple() else { continue };
@@ -68,7 +69,8 @@ impl Ledger {
             return Ok(());
         }
         let view = self.index.view();
-        let (mut seen, mut gains) = (HashSet::default(), HashMap::<_, isize>::default());
+        let mut seen = HashSet::default();
+        let mut gains = HashMap::<_, isize>::default();
         // The last change to a grant wins.
         for change in changes.iter().rev() {
             let (Op::Grant { grant, .. } | Op::Revoke { grant }) = *change else { continue };

@@ -2,15 +2,13 @@
 //!
 //! It only ever adds a grant or a tuple, or makes one last longer.
 
-use inforce_api::{
-    BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, OldCondition, StoreName, unix_ms,
-};
+use inforce_api::{BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, StoreName, unix_ms};
 use inforce_index::relate::Scope;
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::{Edge, Space};
 use inforce_model::{Object, Tuple, WILDCARD, spellings};
 
-use crate::ledger::edge_of;
+use crate::reads::edge_of;
 use crate::{Hazard, Ledger, Op, Store, Triple, TupleKey};
 
 /// How an emergency access is given.
@@ -128,18 +126,8 @@ impl Ledger {
         user: &Name,
         access: &EmergencyAccess,
     ) -> Result<Option<Change>, Obstacle> {
-        let write = Change::WriteTuple {
-            store: store.clone(),
-            user: user.clone(),
-            relation: access.written().clone(),
-            object: access.resource.clone(),
-            model: None,
-            expires_at: Some(access.expires_at),
-            strict: false,
-            condition: None,
-            old_condition: OldCondition::Replace,
-            tombstone: false,
-        };
+        let names = [user, access.written(), &access.resource].map(Name::clone);
+        let write = Change::write_tuple(store.clone(), names, Some(access.expires_at));
         match self.first_unfit(&[Op::from(&write)]) {
             Some((Hazard::DropsCondition, _)) => return Err(Obstacle::Conditional),
             Some(_) => return Err(Obstacle::NotAdmitted),
@@ -158,7 +146,7 @@ impl Ledger {
     }
 
     fn outlasts(&self, held: Edge, access: &EmergencyAccess) -> bool {
-        self.expiries.by_grant().get(&held).is_none_or(|&end| end >= unix_ms(access.expires_at))
+        self.index.view().expiry(held).is_none_or(|end| end >= unix_ms(access.expires_at))
     }
 }
 

@@ -1,6 +1,5 @@
-//! The expiry times of grants, indexed by grant and by time.
+//! Finds the grants and tuples that are due. Whoever has one in hand asks the index when it expires.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use inforce_index::{Deadline, Edge, Id, Relation};
@@ -13,10 +12,11 @@ pub(crate) const EXPIRING: [Relation; 3] =
 pub(crate) type ExpiryByGrant = imbl::OrdMap<Edge, u64>;
 
 /// A grant stays here until it is removed, which for one that has ended is the sweep's work.
-#[derive(Default)]
+/// A clone shares its memory.
+#[derive(Clone, Default)]
 pub(crate) struct Expiries {
     by_grant: ExpiryByGrant,
-    by_time: BTreeSet<(u64, Edge)>,
+    by_time: imbl::OrdSet<(u64, Edge)>,
 }
 
 impl Expiries {

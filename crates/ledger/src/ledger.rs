@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::num::NonZeroUsize;
 use std::thread;
 
-use inforce_index::{Delta, Edge, Space, Verdict, View, WriteError, Writer};
+use inforce_index::{Delta, Verdict, View, WriteError, Writer};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,9 @@ use crate::expiries::Expiries;
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::names::Names;
 use crate::parents::Parents;
+use crate::reads::edge_of;
 use crate::region::new_region;
-use crate::request::{Condition, Op, Request, Triple};
+use crate::request::{Op, Precondition, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
 use crate::size::name_bytes_after;
@@ -109,11 +110,13 @@ impl Ledger {
             index.load(&mut from, position)?;
             let loaded = index.pin();
             let counting = scope.spawn(move || Parents::of(loaded.view()));
-            let reverse = Reverse::load(from)?;
+            let mut reverse = Reverse::load(from)?;
+            reverse.forward = stores.remains.has_sets().then(|| index.pin());
             let parents = counting.join().expect("counting children cannot fail");
             let names = Names::of(mentions);
             let idempotency = indexing.join().expect("indexing the keys cannot fail");
-            let (mut search_cache, effects) = (SearchCache::default(), Effects::default());
+            let mut search_cache = SearchCache::default();
+            let effects = Effects::default();
             search_cache.follow(index.view(), &Delta::default());
             Ok(Self {
                 position,
@@ -208,10 +211,10 @@ impl Ledger {
         objection: Objection,
     ) -> Outcome {
         self.pass(position);
-        if objection.hazard == Hazard::Copying
-            && self.idempotency.find(Key::of(request.id)).is_none()
-        {
-            self.start_copying(&request.changes);
+        if objection.hazard.is_passing() && self.idempotency.find(Key::of(request.id)).is_none() {
+            if objection.hazard == Hazard::Copying {
+                self.start_copying(&request.changes);
+            }
             return Outcome::Refused(objection);
         }
         self.judge(unix_ms, request, FirstOutcome::refused(objection))
@@ -266,18 +269,19 @@ impl Ledger {
             index: self.index.pin(),
             reverse: self.reverse.pin(),
             search_cache: self.search_cache.clone(),
-            expiries: self.expiries.by_grant().clone(),
             stores: self.stores.clone(),
         }
     }
 
     /// A pin, and the rest of the ledger. Taking one copies 4 bytes for each name.
     pub fn snapshot(&self) -> Snapshot {
-        let (attempts, mentions) = (self.idempotency.attempts().clone(), self.names.mentions());
+        let attempts = self.idempotency.attempts().clone();
+        let mentions = self.names.mentions();
         Snapshot {
             pin: self.pin(),
             clock: self.clock,
             name_bytes: self.name_bytes,
+            expiries: self.expiries.by_grant().clone(),
             attempts,
             mentions,
         }
@@ -289,11 +293,13 @@ impl Ledger {
         self.clock.observe(unix_ms);
         let log_seconds = self.clock.seconds();
         self.idempotency.forget_old(log_seconds);
-        let (key, fingerprint) = (Key::of(request.id), request.fingerprint());
+        let key = Key::of(request.id);
+        let fingerprint = request.fingerprint();
         if let Some(first) = self.idempotency.find(key) {
             return first.repeated(fingerprint);
         }
-        let (position, outcome) = (self.position, self.unless_precondition_fails(request, outcome));
+        let position = self.position;
+        let outcome = self.unless_precondition_fails(request, outcome);
         self.idempotency.remember(Attempt { key, fingerprint, position, log_seconds, outcome });
         outcome.rejection().unwrap_or(Outcome::Applied)
     }
@@ -312,23 +318,15 @@ impl Ledger {
             self.parents.follow(delta.edges());
             self.search_cache.follow(self.index.view(), &delta);
         }
+        self.reverse.forward = self.stores.remains.has_sets().then(|| self.index.pin());
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };
         Ok(delta)
     }
 }
 
-fn first_failure(view: View<'_>, preconditions: &[Condition<'_>]) -> Option<u16> {
+fn first_failure(view: View<'_>, preconditions: &[Precondition<'_>]) -> Option<u16> {
     let exists = |grant| edge_of(view, grant).is_some_and(|edge| view.contains(edge));
     let index = preconditions.iter().position(|wanted| exists(wanted.grant) != wanted.exists)?;
     Some(index.try_into().unwrap_or(u16::MAX))
-}
-
-/// The edge that this grant would be, if the state knows all its names.
-pub(crate) fn edge_of(view: View<'_>, grant: Triple<'_>) -> Option<Edge> {
-    Some(Edge::grant(
-        view.id(Space::Subject, grant.subject)?,
-        view.id(Space::Action, grant.action)?,
-        view.id(Space::Resource, grant.resource)?,
-    ))
 }

@@ -12,6 +12,7 @@ mod crowding;
 mod effects;
 mod emergency;
 mod expiries;
+mod fact;
 #[cfg(test)]
 mod golden;
 mod idempotency;
@@ -23,6 +24,7 @@ mod parents;
 mod pin;
 mod problem;
 mod queries;
+mod reads;
 mod receipt;
 mod region;
 mod request;
@@ -34,16 +36,18 @@ mod stores;
 mod subjects;
 mod subtree;
 mod suspensions;
+mod sweep;
 
 pub use ancestry::AncestryError;
 pub use crowding::Crowded;
-pub use effects::{Effects, Fact, Implied};
+pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
+pub use fact::Fact;
 pub use ledger::{Error, Ledger, Outcome};
 pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
-pub use request::{BadRequest, Condition, Op, Request, Triple, TupleKey};
+pub use request::{BadRequest, Op, Precondition, Request, Triple, TupleKey};
 pub use size::Growth;
 pub use snapshot::Snapshot;
 pub use stores::{
@@ -53,7 +57,3 @@ pub use stores::{
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};
-
-/// At full size nearly every lookup misses the CPU's caches, so lookups are prefetched this many at
-/// a time, and wait for memory together.
-const STRIDE: usize = 32;

@@ -14,8 +14,9 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 
 use self::offboarding::Locks;
 pub(crate) use self::offboarding::{Kept, kept_locked_out};
+use crate::reads::STRIDE;
 use crate::suspensions::{self, covered};
-use crate::{Hazard, Ledger, Op, STRIDE};
+use crate::{Hazard, Ledger, Op};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
 const STEPS: usize = 500_000;
@@ -147,6 +148,8 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
         _ => resumes(op),
     };
     let first = ops.iter().position(may_lift)?;
+    // By itself `revoke_all` keeps up every lock-out, so it is not refused for having many groups.
+    ops.iter().find(|op| matches!(op, Op::Leave { .. } | Op::Resume { .. }))?;
     let draft = Draft::of(view, ops);
     // This one name stands for everyone whom the provider has ever deactivated.
     let deactivated = draft.deactivated;
@@ -194,12 +197,20 @@ impl<'a> Draft<'a> {
             let unused = Id(view.id_limit(Space::Subject) + fresh.len() as u32);
             view.id(Space::Subject, &name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
         };
-        let (suspensions, joined, left, emptied, leavers) = Default::default();
         let deactivated = id(DEACTIVATED.into());
         let locks = Locks::new(STEPS + STEPS_PER_CHANGE * ops.len());
         let kept = Vec::new();
-        let mut draft =
-            Self { view, deactivated, suspensions, joined, left, emptied, leavers, locks, kept };
+        let mut draft = Self {
+            view,
+            deactivated,
+            suspensions: Default::default(),
+            joined: Default::default(),
+            left: Default::default(),
+            emptied: Default::default(),
+            leavers: Default::default(),
+            locks,
+            kept,
+        };
         let mut times = 1..;
         for ops in ops.chunks(STRIDE) {
             view.prefetch_names(ops.iter().flat_map(Op::costly_names));
@@ -291,16 +302,24 @@ struct Span {
 struct Ancestry {
     /// Numbers the subjects from 0.
     places: HashMap<Id, u32>,
-    /// A group's place, then a member's, in order of the groups.
-    memberships: Vec<(u32, u32, Span)>,
+    /// In order of the groups.
+    memberships: Vec<Membership>,
     /// The places of the suspended, the earliest first.
     suspended: Vec<(Time, u32)>,
+}
+
+/// Names its group and its member by their places in an [`Ancestry`].
+struct Membership {
+    group: u32,
+    member: u32,
+    span: Span,
 }
 
 impl Ancestry {
     /// Gives up rather than read more than `steps` memberships, or [`MAX_GROUPS`] groups.
     fn of(draft: &Draft<'_>, mut steps: usize) -> Option<Self> {
-        let (mut places, mut subjects) = (HashMap::default(), Vec::new());
+        let mut places = HashMap::default();
+        let mut subjects = Vec::new();
         let mut place = |subjects: &mut Vec<_>, subject| {
             *places.entry(subject).or_insert_with(|| {
                 subjects.push(subject);
@@ -310,7 +329,8 @@ impl Ancestry {
         for &(leaver, _) in &draft.leavers {
             place(&mut subjects, leaver);
         }
-        let (mut memberships, mut suspended) = (Vec::new(), Vec::new());
+        let mut memberships = Vec::new();
+        let mut suspended = Vec::new();
         for member in 0.. {
             let Some(&subject) = subjects.get(member as usize) else { break };
             if subjects.len() > draft.leavers.len() + MAX_GROUPS {
@@ -319,25 +339,27 @@ impl Ancestry {
             suspended.extend(draft.suspended_since(subject).map(|since| (since, member)));
             for (group, span) in draft.groups(subject) {
                 steps = steps.checked_sub(1)?;
-                memberships.push((place(&mut subjects, group), member, span));
+                memberships.push(Membership { group: place(&mut subjects, group), member, span });
             }
         }
-        memberships.sort_unstable_by_key(|&(group, ..)| group);
+        memberships.sort_unstable_by_key(|it| it.group);
         suspended.sort_unstable();
         Some(Self { places, memberships, suspended })
     }
 
     /// For each place, the time of the earliest suspension that reaches it.
     fn locked_since(&self, counts: impl Fn(Span) -> bool) -> Vec<Option<Time>> {
-        let (mut locked, mut unvisited) = (vec![None; self.places.len()], Vec::new());
+        let mut locked = vec![None; self.places.len()];
+        let mut unvisited = Vec::new();
         for &(since, place) in &self.suspended {
             unvisited.push(place);
             while let Some(group) = unvisited.pop() {
                 if locked[group as usize].is_none() {
                     locked[group as usize] = Some(since);
-                    let first = self.memberships.partition_point(|it| it.0 < group);
-                    let members = self.memberships[first..].iter().take_while(|it| it.0 == group);
-                    unvisited.extend(members.filter(|it| counts(it.2)).map(|it| it.1));
+                    let first = self.memberships.partition_point(|it| it.group < group);
+                    let members =
+                        self.memberships[first..].iter().take_while(|it| it.group == group);
+                    unvisited.extend(members.filter(|it| counts(it.span)).map(|it| it.member));
                 }
             }
         }

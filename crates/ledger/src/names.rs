@@ -101,7 +101,7 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
     let spaces: &[Space] = match edge.relation {
         Relation::Grants => &[Subject, Resource, Action],
         Relation::Holders => &[Resource, Subject, Action],
-        Relation::Suspended => &[Subject],
+        Relation::Suspended | Relation::Departures => &[Subject],
         Relation::Groups | Relation::Members => &[Subject, Subject],
         Relation::Roles | Relation::Actions => &[Action, Action],
         Relation::Parents | Relation::Children => &[Resource, Resource],
@@ -113,7 +113,7 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Shares
         | Relation::Tombstones => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
-        Relation::Clock => &[],
+        Relation::Clock | Relation::Departing | Relation::Traits => &[],
         Relation::Text => &[Action, Action],
     };
     // The target of a text's edge is only a number.

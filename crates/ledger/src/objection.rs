@@ -41,8 +41,10 @@ pub enum Hazard {
     NewestModel,
     /// The model does not compile.
     InvalidModel,
-    /// The change must wait for a sweep. This outcome is not remembered.
+    /// The change must wait for a copy, and is otherwise sound. This outcome is not remembered.
     Copying,
+    /// The change cannot be judged until ended tuples have been swept. Nor is this one remembered.
+    Sweeping,
     /// That relation cannot follow the directory, or too many stores do.
     CannotBind,
     /// The relation to bind has tuples already.
@@ -83,6 +85,12 @@ pub enum Hazard {
     TooManyActions,
 }
 
+impl Hazard {
+    pub(crate) fn is_passing(self) -> bool {
+        matches!(self, Self::Copying | Self::Sweeping)
+    }
+}
+
 /// Why a request is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Objection {
@@ -115,6 +123,11 @@ impl Ledger {
         Some(Objection { hazard, change: change as u32 })
     }
 
+    /// The first `join` of `changes` that must wait until the bindings have been filled.
+    pub fn first_to_await_copy(&self, changes: &[Op<'_>]) -> Option<usize> {
+        self.stores.first_to_await_copy(self.index.view(), changes)
+    }
+
     /// Defining a role removes the actions that it had, each from a record of its own. One role
     /// always fits.
     fn first_to_replace_too_much(&self, changes: &[Op<'_>]) -> Option<(Hazard, usize)> {
@@ -129,4 +142,8 @@ impl Ledger {
         })?;
         Some((Hazard::TooManyActions, change))
     }
+}
+
+pub(crate) fn unless(is_wrong: bool, hazard: Hazard) -> Result<(), Hazard> {
+    if is_wrong { Err(hazard) } else { Ok(()) }
 }

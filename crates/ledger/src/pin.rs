@@ -2,11 +2,10 @@
 
 use std::io::{self, Write};
 
-use inforce_index::{Id, Pinned, Relation, Space, View, WriteError};
+use inforce_index::{Edge, Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
-use crate::STRIDE;
-use crate::expiries::ExpiryByGrant;
+use crate::reads::{name_of, prefetched};
 use crate::search_cache::SearchCache;
 use crate::stores::Stores;
 
@@ -17,7 +16,6 @@ pub struct Pin {
     pub(crate) index: Pinned,
     pub(crate) reverse: Pinned,
     pub(crate) search_cache: SearchCache,
-    pub(crate) expiries: ExpiryByGrant,
     pub(crate) stores: Stores,
 }
 
@@ -25,6 +23,14 @@ impl Pin {
     /// The position.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    pub(crate) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
+        self.region(relation).edges(relation, from)
+    }
+
+    pub(crate) fn region(&self, relation: Relation) -> View<'_> {
+        if relation.is_forward() { self.index.view() } else { self.reverse.view() }
     }
 
     /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).
@@ -48,25 +54,6 @@ impl Pin {
             visit(&subject.1, &action, &name_of(view, Space::Resource, grant.to))
         })
     }
-}
-
-/// `items`, with the records that they lead to fetched a stride at a time.
-pub(crate) fn prefetched<T>(
-    view: View<'_>,
-    mut items: impl Iterator<Item = T>,
-    record: impl Fn(&T) -> (Space, Id),
-) -> impl Iterator<Item = T> {
-    let strides = std::iter::from_fn(move || {
-        let stride: Vec<_> = items.by_ref().take(STRIDE).collect();
-        view.prefetch_ids(stride.iter().map(&record));
-        (!stride.is_empty()).then_some(stride)
-    });
-    strides.flatten()
-}
-
-/// The name of an id that an edge mentions.
-pub(crate) fn name_of(view: View<'_>, space: Space, id: Id) -> String {
-    view.name(space, id).expect("a name lasts as long as an edge mentions it")
 }
 
 pub(crate) fn io_error(error: WriteError) -> io::Error {

@@ -8,7 +8,7 @@ use crate::{Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Out
 impl Outcome {
     /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
     pub fn must_wait(self) -> bool {
-        matches!(self, Self::Refused(Objection { hazard: Hazard::Copying, .. }))
+        matches!(self, Self::Refused(objection) if objection.hazard.is_passing())
     }
 
     /// Turns an outcome that applies nothing, now or before, into the problem with `changes`.
@@ -104,6 +104,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::Copying, Some(Op::Join { .. })) => {
             (Unavailable, "memberships are being copied to a store; send it again, or in parts")
         }
+        (Hazard::Sweeping, _) => (Unavailable, "a large removal is being swept; send it again"),
         (Hazard::LiftsBlock, _) => (
             ProblemKind::LiftsLockout,
             "unbinding removes the memberships from the store, and blocks may depend on them",

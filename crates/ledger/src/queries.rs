@@ -5,6 +5,7 @@
 
 mod access;
 mod explain;
+mod facts;
 mod lists;
 mod names;
 mod paths;
@@ -13,12 +14,12 @@ mod reach;
 mod searches;
 mod smallest;
 
-use inforce_api::{HeldGrant, Name, Timestamp};
+use inforce_api::Name;
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
 
 pub(crate) use self::access::End;
 use crate::Pin;
-use crate::pin::name_of;
+use crate::reads::checked_name;
 use crate::suspensions::{is_suspended, suspended_name};
 
 impl Pin {
@@ -27,17 +28,7 @@ impl Pin {
     }
 
     fn name(&self, space: Space, id: Id) -> Name {
-        Name::new(name_of(self.view(), space, id)).expect("names are validated before the log")
-    }
-
-    fn held(&self, grant: Edge) -> HeldGrant {
-        let time = |&unix_ms: &u64| Timestamp::from_millisecond(unix_ms.try_into().ok()?).ok();
-        HeldGrant {
-            subject: self.name(Space::Subject, grant.from),
-            action: self.name(Space::Action, grant.action),
-            resource: self.name(Space::Resource, grant.to),
-            expires_at: self.expiries.get(&grant).and_then(time),
-        }
+        checked_name(self.view(), space, id)
     }
 
     /// `id` itself, and then every group, role or parent that is above it.

@@ -2,10 +2,8 @@
 //!
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
-use inforce_api::{
-    Change, Must, Name, OldCondition, Precondition, Safeguard, WriteRequest, unix_ms,
-};
-use inforce_index::{Space, View};
+use inforce_api::{Change, Must, Name, OldCondition, WriteRequest, unix_ms};
+use inforce_index::Space;
 use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +17,7 @@ pub struct Request<'a> {
     /// Why, in the administrator's words.
     pub reason: Option<&'a str>,
     /// Judged before the first change.
-    pub preconditions: Vec<Condition<'a>>,
+    pub preconditions: Vec<Precondition<'a>>,
     /// The changes.
     pub changes: Vec<Op<'a>>,
 }
@@ -72,9 +70,9 @@ impl<'a> TupleKey<'a> {
     }
 }
 
-/// A [`Precondition`], borrowed.
+/// The API's [precondition](inforce_api::Precondition), borrowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Condition<'a> {
+pub struct Precondition<'a> {
     /// Exactly this grant, not one that implies it.
     #[serde(borrow)]
     pub grant: Triple<'a>,
@@ -177,7 +175,7 @@ impl<'a> Request<'a> {
             id: &request.id,
             actor,
             reason: request.reason.as_deref(),
-            preconditions: request.preconditions.iter().map(Condition::from).collect(),
+            preconditions: request.preconditions.iter().map(Precondition::from).collect(),
             changes: request.changes.iter().map(Op::from).collect(),
         }
     }
@@ -189,11 +187,6 @@ impl<'a> Request<'a> {
 
     /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, BadRequest> {
-        Ok(postcard::from_bytes(bytes)?)
-    }
-
-    /// The same, with the safeguards that follow it in a log entry.
-    pub fn decode_guarded(bytes: &'a [u8]) -> Result<(Self, Vec<Safeguard>), BadRequest> {
         Ok(postcard::from_bytes(bytes)?)
     }
 
@@ -246,13 +239,6 @@ impl<'a> Op<'a> {
         Some([tuple.user.object.subject(), tuple.object.subject()])
     }
 
-    /// Asks for the memory that `ops` will need to find their names and the ends of their tuples.
-    pub(crate) fn prefetch(view: View<'_>, ops: &[Self]) {
-        view.prefetch_names(ops.iter().flat_map(Self::costly_names));
-        let ends = Vec::from_iter(ops.iter().filter_map(Self::ends));
-        view.prefetch_names(ends.iter().flatten().map(|end| (Space::Subject, &**end)));
-    }
-
     /// Its subjects and resources, of which there are millions. Actions are few, and always at hand.
     pub(crate) fn costly_names(&self) -> impl Iterator<Item = (Space, &'a str)> + use<'a> {
         use Space::{Resource, Subject};
@@ -281,8 +267,9 @@ impl<'a> Triple<'a> {
     }
 }
 
-impl<'a> From<&'a Precondition> for Condition<'a> {
-    fn from(Precondition { must, subject, action, resource }: &'a Precondition) -> Self {
+impl<'a> From<&'a inforce_api::Precondition> for Precondition<'a> {
+    fn from(precondition: &'a inforce_api::Precondition) -> Self {
+        let inforce_api::Precondition { must, subject, action, resource } = precondition;
         Self { grant: Triple::new(subject, action, resource), exists: *must == Must::Exist }
     }
 }

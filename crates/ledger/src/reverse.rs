@@ -19,8 +19,12 @@ const BACKLOG: usize = 4_096;
 /// A backlog that takes less time to apply than a busy machine takes to run a new thread.
 const SHORT_BACKLOG: usize = 256;
 
-/// The lock is never contended. It only lets a shared ledger be pinned.
-pub(crate) struct Reverse(Mutex<Lagging>);
+pub(crate) struct Reverse {
+    /// The lock is never contended. It only lets a shared ledger be pinned.
+    lagging: Mutex<Lagging>,
+    /// The state, for as long as it stores edges that have ended and whose reverses have not.
+    pub(crate) forward: Option<Pinned>,
+}
 
 #[derive(Default)]
 struct Lagging {
@@ -55,23 +59,29 @@ impl LaterPin {
 
 impl Reverse {
     pub(crate) fn new(writer: Writer) -> Self {
-        Self(Mutex::new(Lagging { writer: Some(writer), ..Lagging::default() }))
+        Self::of(Lagging { writer: Some(writer), ..Lagging::default() })
+    }
+
+    fn of(lagging: Lagging) -> Self {
+        Self { lagging: Mutex::new(lagging), forward: None }
     }
 
     /// Only copies and verifies the bytes. The thread loads them while the log is replayed.
     pub(crate) fn load(snapshot: impl Read) -> Result<Self, WriteError> {
-        let (bytes, mut writer) = (read_snapshot(snapshot)?, new_region()?);
+        let bytes = read_snapshot(snapshot)?;
+        let mut writer = new_region()?;
         let working = Some(spawn(move || writer.load(&bytes[..], Position(1)).map(|()| writer))?);
-        Ok(Self(Mutex::new(Lagging { working, loading: true, ..Lagging::default() })))
+        Ok(Self::of(Lagging { working, loading: true, ..Lagging::default() }))
     }
 
     /// Waits only if the thread has not finished the last backlog yet.
     pub(crate) fn follow(&mut self, delta: &Delta) -> Result<(), WriteError> {
-        let this = self.0.get_mut();
+        let this = self.lagging.get_mut();
         this.backlog.extend(delta.assignments());
         this.loading &= this.working.as_ref().is_some_and(|thread| !thread.is_finished());
         if this.backlog.len() >= BACKLOG && !this.loading {
-            let (writer, backlog) = (this.take_writer()?, std::mem::take(&mut this.backlog));
+            let writer = this.take_writer()?;
+            let backlog = std::mem::take(&mut this.backlog);
             this.working = Some(spawn(move || apply(writer, backlog))?);
         }
         Ok(())
@@ -79,15 +89,16 @@ impl Reverse {
 
     /// The reverse of every edge followed so far. Its ids are named by the forward index.
     pub(crate) fn pin(&self) -> Pinned {
-        let mut this = self.0.lock();
+        let mut this = self.lagging.lock();
         let backlog = std::mem::take(&mut this.backlog);
         let writer = this.take_writer().and_then(|writer| apply(writer, backlog));
-        this.writer.insert(writer.expect("the node is out of memory")).pin()
+        let writer = this.writer.insert(writer.expect("the node is out of memory"));
+        writer.pin().confirmed_by(self.forward.clone())
     }
 
     /// The same pin, from a thread if the log would otherwise wait for a long backlog.
     pub(crate) fn pin_later(&self) -> LaterPin {
-        let is_nearly_current = self.0.lock().is_nearly_current();
+        let is_nearly_current = self.lagging.lock().is_nearly_current();
         if !is_nearly_current {
             let (pinned, pin) = mpsc::sync_channel(1);
             if self.pin_on_a_thread(pinned).is_ok() {
@@ -98,14 +109,15 @@ impl Reverse {
     }
 
     fn pin_on_a_thread(&self, pinned: mpsc::SyncSender<Pinned>) -> io::Result<()> {
-        let mut this = self.0.lock();
+        let mut this = self.lagging.lock();
         // Shared, so that the state comes back if no thread can be started.
         let earlier = Arc::new(Mutex::new(std::mem::take(&mut *this)));
         let moved = earlier.clone();
+        let forward = self.forward.clone();
         let thread = spawn(move || {
             let mut earlier = std::mem::take(&mut *moved.lock());
             let writer = apply(earlier.take_writer()?, earlier.backlog)?;
-            _ = pinned.send(writer.pin());
+            _ = pinned.send(writer.pin().confirmed_by(forward));
             Ok(writer)
         });
         this.working = Some(thread.inspect_err(|_| *this = std::mem::take(&mut earlier.lock()))?);
@@ -153,14 +165,15 @@ mod tests {
     #[test]
     fn only_a_long_backlog_gets_a_thread() {
         for edges in [SHORT_BACKLOG, SHORT_BACKLOG + 1] {
-            let (mut reverse, mut delta) = (Reverse::new(new_region().unwrap()), Delta::default());
+            let mut reverse = Reverse::new(new_region().unwrap());
+            let mut delta = Delta::default();
             for member in 1..=edges as u32 {
                 delta.set_edge(Edge::link(Relation::Groups, Id(member), Id(0)), true);
             }
             reverse.follow(&delta).unwrap();
             let pinned = reverse.pin_later().wait();
             assert_eq!(pinned.view().edges(Relation::Members, Id(0)).count(), edges);
-            assert_eq!(reverse.0.get_mut().working.is_some(), edges > SHORT_BACKLOG);
+            assert_eq!(reverse.lagging.get_mut().working.is_some(), edges > SHORT_BACKLOG);
         }
     }
 }

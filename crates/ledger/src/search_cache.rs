@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use inforce_index::{Delta, Id, Space, View};
 use memchr::memmem::Finder;
 
-use crate::pin::prefetched;
+use crate::reads::prefetched;
 
 /// A new name costs the next search one block of this many ids.
 const BLOCK_IDS: u32 = 1_024;
@@ -61,7 +61,8 @@ impl Block {
         let ids = prefetched(view, ids, |&id| (space, id));
         let mut names: Vec<_> = ids.filter_map(|id| Some((view.name(space, id)?, id))).collect();
         names.sort_unstable();
-        let (mut starts, mut text) = (Vec::with_capacity(names.len()), Vec::new());
+        let mut starts = Vec::with_capacity(names.len());
+        let mut text = Vec::new();
         for (name, _) in &names {
             starts.push(text.len() as u32);
             text.extend_from_slice(fold(name).as_bytes());

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::LogClock;
-use crate::expiries::{EXPIRING, Expiries};
+use crate::expiries::{EXPIRING, Expiries, ExpiryByGrant};
 use crate::idempotency::Attempts;
 use crate::names::Mentions;
 use crate::pin::{Pin, io_error};
@@ -27,6 +27,7 @@ pub struct Snapshot {
     pub(crate) pin: Pin,
     pub(crate) clock: LogClock,
     pub(crate) name_bytes: u64,
+    pub(crate) expiries: ExpiryByGrant,
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
 }
@@ -34,12 +35,12 @@ pub struct Snapshot {
 impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
     pub fn write(&self, mut to: impl Write) -> io::Result<()> {
-        let Self { pin, clock, name_bytes, attempts, mentions } = self;
+        let Self { pin, clock, name_bytes, expiries, attempts, mentions } = self;
         to.write_all(TAG)?;
         write_frame(&mut to, &(pin.position, clock, name_bytes))?;
         let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
         for relation in EXPIRING {
-            let expiries = pin.expiries.iter().filter(|(edge, _)| edge.relation == relation);
+            let expiries = expiries.iter().filter(|(edge, _)| edge.relation == relation);
             write_list(&mut to, expiries.map(|(edge, unix_ms)| (ids(edge), unix_ms)))?;
         }
         let stores = postcard::to_stdvec(&pin.stores).map_err(io::Error::other)?;
@@ -69,7 +70,8 @@ impl OwnPart {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock, name_bytes) = read_frame(from)?;
-        let (mut expiries, mut attempts) = (Expiries::default(), Attempts::new());
+        let mut expiries = Expiries::default();
+        let mut attempts = Attempts::new();
         for relation in EXPIRING {
             read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
                 let [from, action, to] = ids.map(Id);

@@ -4,14 +4,16 @@
 //! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
 
 mod binding;
+mod cursor;
 mod export;
 mod judge;
 mod lists;
 mod pages;
+mod passes;
 pub(crate) mod proof;
 mod queries;
+mod remains;
 mod rewrites;
-mod sweep;
 mod tuple;
 
 use std::collections::BTreeSet;
@@ -27,13 +29,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::binding::Binding;
 pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
+pub use self::cursor::TupleCursor;
 pub use self::judge::type_check;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
-pub use self::pages::{Selection, TupleCursor};
-pub(crate) use self::queries::from_user;
-use self::sweep::Sweep;
+pub use self::pages::Selection;
+use self::passes::Passes;
+use self::remains::Remains;
 pub use self::tuple::StoredTuple;
-use crate::batch::Remains;
 use crate::{Fact, Op, Request, TupleKey};
 
 /// The most stores of a cluster.
@@ -68,7 +70,7 @@ pub(crate) struct Stores {
     pub(crate) by_name: OrdMap<String, OrdSet<String>>,
     /// By the id of their records.
     pub(crate) labels: OrdMap<u32, Label>,
-    pub(crate) sweep: Sweep,
+    pub(crate) passes: Passes,
     pub(crate) remains: Remains,
     pub(crate) models_written: u64,
     /// By the id of their stores.
@@ -183,7 +185,8 @@ impl Stores {
         let by_name = self.by_name.contains_key(name).then(|| called(name.as_str(), claim));
         let names = [called(id.as_str(), "")].into_iter().chain(by_name);
         let models = models.iter().map(|model| {
-            let (action, to) = (model.nth.to_string(), model.id.clone());
+            let action = model.nth.to_string();
+            let to = model.id.clone();
             Fact { kind: FactKind::Model, from: id.clone(), action, to }
         });
         let conditional = labels.iter().map(|id| &self.labels[id]).filter(|it| it.has_conditions);
@@ -225,17 +228,6 @@ impl Stores {
     /// Whether `edge` is a tuple at its home that can have a condition.
     pub(crate) fn may_have_terms(&self, edge: Edge) -> bool {
         edge.mirrored().is_some() && self.labels[&edge.to.0].has_conditions
-    }
-
-    /// Whether `edge` is a tuple at its home whose user is a userset, and not a wildcard.
-    pub(crate) fn is_share(&self, edge: Edge) -> bool {
-        edge.relation == Relation::Usersets && !self.labels[&edge.to.0].name.ends_with(":*")
-    }
-
-    /// The tuples that name a userset of `subject`, at their homes.
-    pub(crate) fn shares(&self, reverse: View<'_>, subject: Id) -> impl Iterator<Item = Edge> {
-        let homes = reverse.edges(Relation::Shares, subject).filter_map(Edge::reversed);
-        homes.filter(|&it| self.is_share(it))
     }
 
     /// Whether `edge` is a tuple at its home whose removal could give somebody access, for all that

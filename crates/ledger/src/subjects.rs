@@ -1,25 +1,20 @@
 //! Reads one subject's grants and groups by name, for SCIM, whose changes depend on the state.
 
-use inforce_api::{HeldGrant, Name, time};
+use inforce_api::{HeldGrant, Name};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use crate::Ledger;
-use crate::pin::name_of;
+use crate::reads::{checked_name, held_grant};
 
 impl Ledger {
     /// Its own grants.
     pub fn grants_of(&self, subject: &Name) -> impl Iterator<Item = HeldGrant> {
-        self.edges(Relation::Grants, subject).map(|grant| HeldGrant {
-            subject: subject.clone(),
-            action: self.name(Space::Action, grant.action),
-            resource: self.name(Space::Resource, grant.to),
-            expires_at: self.expiries.by_grant().get(&grant).copied().map(time),
-        })
+        self.edges(Relation::Grants, subject).map(|grant| held_grant(self.index.view(), grant))
     }
 
     /// The groups that it has joined itself.
     pub fn groups_of(&self, subject: &str) -> impl Iterator<Item = Name> + use<'_> {
-        self.edges(Relation::Groups, subject).map(|edge| self.name(Space::Subject, edge.to))
+        self.edges(Relation::Groups, subject).map(|edge| self.name(edge.to))
     }
 
     /// Its own members, but no more than `limit` of them.
@@ -28,7 +23,7 @@ impl Ledger {
         let group = self.subject(group).into_iter();
         let members = group.flat_map(|group| reverse.view().edges(Relation::Members, group));
         let members: Vec<_> = members.take(limit).map(|edge| edge.to).collect();
-        members.into_iter().map(|member| self.name(Space::Subject, member))
+        members.into_iter().map(|member| self.name(member))
     }
 
     /// Whether `subject` has joined `group` itself.
@@ -66,8 +61,7 @@ impl Ledger {
         self.index.view().id(Space::Subject, name)
     }
 
-    fn name(&self, space: Space, id: Id) -> Name {
-        Name::new(name_of(self.index.view(), space, id))
-            .expect("names are validated before the log")
+    fn name(&self, subject: Id) -> Name {
+        checked_name(self.index.view(), Space::Subject, subject)
     }
 }

@@ -32,7 +32,8 @@ impl FileBudget {
     }
 
     fn of(files: usize) -> Self {
-        let (http, handshakes) = (MAX_HTTP.min(files / 8), MAX_HANDSHAKES.min(files / 12));
+        let http = MAX_HTTP.min(files / 8);
+        let handshakes = MAX_HANDSHAKES.min(files / 12);
         let links = files - http - handshakes - RESERVED_FILES.min(files / 4);
         Self { http, handshakes, links: links.min(MAX_LINKS) }
     }

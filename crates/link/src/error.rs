@@ -56,6 +56,9 @@ pub enum LinkError {
         /// The largest size allowed.
         limit: usize,
     },
+    /// The peer sends far more bytes than its frames need, as by padding them.
+    #[error("the peer sends data that holds no message")]
+    Wasteful,
     /// A frame does not hold the message that was expected.
     #[error("malformed message: {0}")]
     Malformed(postcard::Error),

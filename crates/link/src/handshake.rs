@@ -9,10 +9,11 @@ use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::credentials::Admission;
+use crate::listener::Arrival;
 use crate::pool::{FIRST_BYTES_GRACE, Pool};
 use crate::quota::Quota;
 use crate::{Credentials, Frame, Identity, Limits, Link, LinkError, NodeAddress, Purpose, socket};
@@ -22,7 +23,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a dialer that has said hello is safe from eviction from a full pool: several round
 /// trips.
-const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
+pub(crate) const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 
 /// An address that has been silent for this long is raced by the node's fallback address.
 const FALL_BACK_AFTER: Duration = Duration::from_secs(1);
@@ -136,6 +137,20 @@ impl Dialer {
     }
 }
 
+/// A dialer's first message. It has cost no cryptography so far, and proves nothing.
+pub(crate) struct Hello {
+    start: StartHandshake<TcpStream>,
+    deadline: Instant,
+}
+
+impl Hello {
+    /// Whether it asks for nothing but an urgent link. Only a node can end up with one.
+    pub(crate) fn is_urgent(&self) -> bool {
+        let is_urgent = |protocol| Purpose::offered(protocol).is_some_and(Purpose::is_urgent);
+        self.start.client_hello().alpn().is_some_and(|mut protocols| protocols.all(is_urgent))
+    }
+}
+
 /// The listener's end of the handshake.
 #[derive(Debug)]
 pub struct Acceptor {
@@ -158,17 +173,30 @@ impl Acceptor {
     }
 
     /// Learns who has dialed and what for, and refuses a role that may not use the purpose.
-    pub async fn accept(&self, socket: TcpStream) -> Result<(Identity, Purpose, Link), LinkError> {
-        let handshake = Box::pin(self.handshake(socket));
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| LinkError::TimedOut)?
+    pub async fn accept(&self, socket: TcpStream) -> Result<Arrival, LinkError> {
+        self.answer(self.hear(socket).await?).await
     }
 
-    async fn handshake(&self, socket: TcpStream) -> Result<(Identity, Purpose, Link), LinkError> {
+    /// The cheap part of the handshake.
+    pub(crate) async fn hear(&self, socket: TcpStream) -> Result<Box<Hello>, LinkError> {
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         socket::tune(&socket)?;
         socket::keep_alive(&socket)?;
         let hello = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket);
-        let hello = self.handshakes.unless_evicted(FIRST_BYTES_GRACE, hello).await;
-        let rest = hello.ok_or(LinkError::TimedOut)??.into_stream(self.credentials.server_config());
+        let hello = Box::pin(self.handshakes.unless_evicted(FIRST_BYTES_GRACE, hello));
+        let start =
+            timeout_at(deadline, hello).await.ok().flatten().ok_or(LinkError::TimedOut)??;
+        Ok(Box::new(Hello { start, deadline }))
+    }
+
+    /// The costly part.
+    pub(crate) async fn answer(&self, hello: Box<Hello>) -> Result<Arrival, LinkError> {
+        let answering = timeout_at(hello.deadline, Box::pin(self.handshake(hello.start)));
+        answering.await.map_err(|_| LinkError::TimedOut)?
+    }
+
+    async fn handshake(&self, start: StartHandshake<TcpStream>) -> Result<Arrival, LinkError> {
+        let rest = start.into_stream(self.credentials.server_config());
         let stream = self.handshakes.unless_evicted(HANDSHAKE_GRACE, rest).await;
         let mut stream = stream.ok_or(LinkError::TimedOut)??;
         let tls = stream.get_ref().1;
@@ -183,8 +211,10 @@ impl Acceptor {
         };
         stream.write_all(&Frame::encode(&verdict).0).await?;
         stream.flush().await?;
-        let (admission, (socket, tls)) = (admission?, stream.into_inner());
-        Ok((admission.peer().clone(), purpose, Link::new(socket, tls.into(), purpose, admission)?))
+        let admission = admission?;
+        let (socket, tls) = stream.into_inner();
+        let peer = admission.peer().clone();
+        Ok(Arrival { peer, purpose, link: Link::new(socket, tls.into(), purpose, admission)? })
     }
 
     fn admit(&self, tls: &rustls::CommonState, purpose: Purpose) -> Result<Admission, LinkError> {

@@ -40,7 +40,7 @@ pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};
 pub use identity::{BadIdentity, Identity};
 pub use inforce_protocol::NodeAddress;
 pub use link::Link;
-pub use listener::{Limits, Listener};
+pub use listener::{Arrival, Limits, Listener};
 pub use purpose::{MAX_FRAME_BYTES, Purpose};
 pub use receiver::Receiver;
 pub use reloader::Reloader;

@@ -76,11 +76,6 @@ impl Link {
         timeout(limit, self.receive()).await.map_err(|_| LinkError::TimedOut)?
     }
 
-    /// See [`Receiver::receive_buffered`].
-    pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, LinkError> {
-        self.receiver.receive_buffered()
-    }
-
     /// See [`Receiver::receive_frame`].
     pub async fn receive_frame(&mut self) -> Result<Frame, LinkError> {
         self.receiver.receive_frame().await

@@ -1,14 +1,22 @@
 //! Accepts links, within limits that stop anonymous peers or one member from starving the rest.
+//!
+//! A handshake between nodes must not queue behind a whole fleet's. The first message of TLS names
+//! the link's purpose, so the two kinds are sorted before any cryptography is done. Whoever lies
+//! about that gets no link, and can only slow the nodes' handshakes as a shared queue would.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit as Place, mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::handshake::{HANDSHAKE_GRACE, Hello};
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Acceptor, Credentials, Identity, Link, Purpose};
 
@@ -29,7 +37,16 @@ pub struct Limits {
     pub links_each: usize,
 }
 
-type Arrival = (Identity, Purpose, Link);
+/// A link that a peer has dialed, once its handshake is done.
+#[derive(Debug)]
+pub struct Arrival {
+    /// Who has dialed.
+    pub peer: Identity,
+    /// What for.
+    pub purpose: Purpose,
+    /// The link itself.
+    pub link: Link,
+}
 
 /// Accepts links until it is dropped.
 #[derive(Debug)]
@@ -39,12 +56,18 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Starts accepting and handshaking, on the current runtime.
-    pub fn start(socket: TcpListener, credentials: Credentials, limits: Limits) -> Self {
+    /// Starts accepting on the current runtime, where it also shakes hands with nodes. Every other
+    /// handshake is left to the runtime for the `crowd`.
+    pub fn start(
+        socket: TcpListener,
+        credentials: Credentials,
+        limits: Limits,
+        crowd: Handle,
+    ) -> Self {
         let (arrived, arrivals) = mpsc::channel(QUEUE);
-        let acceptor = Arc::new(Acceptor::with_limits(credentials.clone(), limits));
-        let tasks =
-            [tokio::spawn(accept(socket, acceptor, arrived)), tokio::spawn(refresh(credentials))];
+        let acceptor = Acceptor::with_limits(credentials.clone(), limits);
+        let reception = Arc::new(Reception { acceptor, crowd, arrived });
+        let tasks = [tokio::spawn(reception.accept(socket)), tokio::spawn(refresh(credentials))];
         Self { arrivals, _tasks: tasks.map(AbortOnDropHandle::new) }
     }
 
@@ -54,30 +77,66 @@ impl Listener {
     }
 }
 
-async fn accept(
-    listener: TcpListener,
-    acceptor: Arc<Acceptor>,
+/// What sorts the connections that come in, and shakes hands with them.
+struct Reception {
+    acceptor: Acceptor,
+    crowd: Handle,
     arrived: mpsc::Sender<Arrival>,
-) -> Infallible {
-    loop {
-        match listener.accept().await {
-            Ok((socket, from)) => {
-                let place = acceptor.handshakes.place().await;
-                let (acceptor, arrived) = (Arc::clone(&acceptor), arrived.clone());
-                tokio::spawn(async move {
-                    match acceptor.accept(socket).await {
-                        Ok(arrival) => drop(arrived.send(arrival).await),
-                        Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
-                    }
-                    drop(place);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                sleep(ACCEPT_BACKOFF).await;
+}
+
+impl Reception {
+    async fn accept(self: Arc<Self>, listener: TcpListener) -> Infallible {
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let place = self.acceptor.handshakes.place().await;
+                    tokio::spawn(Arc::clone(&self).sort(socket, from, place));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a link");
+                    sleep(ACCEPT_BACKOFF).await;
+                }
             }
         }
     }
+
+    async fn sort(self: Arc<Self>, socket: TcpStream, from: SocketAddr, place: Place) {
+        match self.acceptor.hear(socket).await {
+            Ok(hello) if hello.is_urgent() => self.answer(Caller { hello, from, place }).await,
+            Ok(hello) => self.queue(Caller { hello, from, place }).await,
+            Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
+        }
+    }
+
+    /// The caller stays here until the crowd's runtime gets to it. So it can be evicted however busy
+    /// that is, and a full pool keeps no node waiting in the kernel's backlog for long.
+    async fn queue(self: Arc<Self>, caller: Caller) {
+        let waiting = Arc::new(Mutex::new(Some(caller)));
+        let (taken, until_taken) = oneshot::channel::<Infallible>();
+        let queued = Arc::downgrade(&waiting);
+        let reception = Arc::clone(&self);
+        self.crowd.spawn(async move {
+            let Some(caller) = queued.upgrade().and_then(|it| it.lock().take()) else { return };
+            drop(taken);
+            reception.answer(caller).await;
+        });
+        self.acceptor.handshakes.unless_evicted(HANDSHAKE_GRACE, until_taken).await;
+    }
+
+    async fn answer(&self, Caller { hello, from, place }: Caller) {
+        match self.acceptor.answer(hello).await {
+            Ok(arrival) => drop(self.arrived.send(arrival).await),
+            Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
+        }
+        drop(place);
+    }
+}
+
+/// A connection that has said hello.
+struct Caller {
+    hello: Box<Hello>,
+    from: SocketAddr,
+    place: Place,
 }
 
 /// A new revocation list must end idle links too, and those never look at the files.

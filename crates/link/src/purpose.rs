@@ -12,8 +12,12 @@ pub const MAX_FRAME_BYTES: usize = 96 << 20;
 /// Room for the reports of 100,000 caches.
 const MAX_CONTROL_FRAME_BYTES: usize = 8 << 20;
 
-/// A cache only asks and reports, and a node listens to thousands of them.
-const MAX_CACHE_FRAME_BYTES: usize = 16 << 10;
+/// Twice the longest lease request. A cache only asks and reports, but does so often, and on
+/// threads that the whole fleet shares.
+const MAX_CACHE_FRAME_BYTES: usize = 256;
+
+/// Room for a certificate and its chain.
+const MAX_ENROL_FRAME_BYTES: usize = 16 << 10;
 
 /// Room for a part of a snapshot, or for its head.
 const MAX_SHARED_FRAME_BYTES: usize = 1 << 20;
@@ -67,11 +71,17 @@ impl Purpose {
         }
     }
 
+    /// Whether elections, commits or vouches wait for such a link.
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::Raft | Self::Vouch)
+    }
+
     /// The largest frame that `sender` may send, on a link that it has `accepted` or else dialed.
     pub(crate) fn frame_limit(self, sender: &Identity, accepted: bool) -> usize {
         match (self, sender) {
             (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
-            (Self::Share | Self::Enrol, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
+            (Self::Enrol, _) => MAX_ENROL_FRAME_BYTES,
+            (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
             (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::AuditUpload, _) => {
                 MAX_CONTROL_FRAME_BYTES
@@ -82,6 +92,11 @@ impl Purpose {
     /// The application protocols that a TLS handshake may agree on, the preferred one first.
     pub(crate) fn protocols(self, newest: Version) -> impl Iterator<Item = Vec<u8>> {
         newest.and_older().map(move |version| self.protocol(version))
+    }
+
+    /// What a dialer that offers `protocol` asks for, in whichever version.
+    pub(crate) fn offered(protocol: &[u8]) -> Option<Self> {
+        Self::ALL.into_iter().find(|purpose| protocol.ends_with(format!("/{purpose}").as_bytes()))
     }
 
     /// What a finished handshake has agreed on.

@@ -32,7 +32,8 @@ impl Quota {
 
     /// Nodes are few and trusted, and caches must not crowd them out, so they have no limit.
     pub(crate) fn take(self: &Arc<Self>, member: &Identity, purpose: Purpose) -> Option<Slot> {
-        let (mut open, key) = (self.open.lock(), (member.clone(), purpose));
+        let mut open = self.open.lock();
+        let key = (member.clone(), purpose);
         let held = open.each.get(&key).copied().unwrap_or(0);
         if (held >= self.each || open.in_all >= self.in_all) && !matches!(member, Identity::Node(_))
         {

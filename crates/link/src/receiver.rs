@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
+use tokio::task::coop::consume_budget;
 
 use crate::credentials::Admission;
 use crate::frame::HEADER_BYTES;
@@ -19,6 +20,9 @@ use crate::{Frame, LinkError};
 /// One system call reads this much, into the stack, so that an idle link holds no read buffer.
 const READ_BYTES: usize = 64 << 10;
 
+/// The longest record of TLS. It yields nothing until all of it has come.
+const RECORD_BYTES: usize = 17 << 10;
+
 /// Receives frames, in order. Receiving is cancel-safe: half a frame waits for the next call.
 #[derive(Debug)]
 pub struct Receiver {
@@ -27,6 +31,8 @@ pub struct Receiver {
     limit: usize,
     pub(crate) admission: Admission,
     plaintext: BytesMut,
+    /// The bytes read from the socket that no frame has accounted for yet.
+    unaccounted: usize,
 }
 
 impl Receiver {
@@ -36,7 +42,8 @@ impl Receiver {
         limit: usize,
         admission: Admission,
     ) -> Result<Self, LinkError> {
-        let mut receiver = Self { socket, session, limit, admission, plaintext: BytesMut::new() };
+        let plaintext = BytesMut::new();
+        let mut receiver = Self { socket, session, limit, admission, plaintext, unaccounted: 0 };
         // The handshake may have read past its own end.
         receiver.decrypt(&[])?;
         Ok(receiver)
@@ -54,14 +61,25 @@ impl Receiver {
 
     /// Waits for the next frame, to be decoded elsewhere or without copying.
     pub async fn receive_frame(&mut self) -> Result<Frame, LinkError> {
+        // One read can bring thousands of frames, and other links must have their turns meanwhile.
+        consume_budget().await;
         loop {
             if let Some(frame) = self.take_frame()? {
                 return Ok(frame);
+            }
+            if self.unaccounted > RECORD_BYTES + self.wire_limit() {
+                return Err(LinkError::Wasteful);
             }
             let revoked = self.admission.revoked();
             let read = revoked.run_until_cancelled(poll_fn(|context| self.poll_read(context)));
             read.await.ok_or(LinkError::Revoked)??;
         }
+    }
+
+    /// The most that one frame may take on the wire. Rate limits count frames, and TLS would let a
+    /// peer make each cost any amount to decrypt, by padding it or by cutting it into tiny records.
+    fn wire_limit(&self) -> usize {
+        2 * self.limit
     }
 
     fn take_frame(&mut self) -> Result<Option<Frame>, LinkError> {
@@ -74,6 +92,7 @@ impl Receiver {
             return Ok(None);
         }
         let frame = Frame(self.plaintext.split_to(bytes).freeze());
+        self.unaccounted = self.unaccounted.saturating_sub(self.wire_limit());
         if bytes > READ_BYTES {
             // Let the large allocation go with the frame.
             self.plaintext = BytesMut::from(&self.plaintext[..]);
@@ -90,6 +109,7 @@ impl Receiver {
             return Poll::Ready(Err(LinkError::Closed));
         }
         self.admission.confirm()?;
+        self.unaccounted += ciphertext.filled().len();
         Poll::Ready(self.decrypt(ciphertext.filled()))
     }
 
@@ -108,5 +128,85 @@ impl Receiver {
             }
             tls.read_tls(&mut ciphertext)?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+    use inforce_protocol::{
+        Health, Incarnation, LeaseLength, LeaseRequest, Mark, Pause, Position, RequestId, ToFeeder,
+    };
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{Acceptor, Authority, Credentials, Dialer, Link, Purpose};
+
+    /// A cache's end of a feed link, and a node's.
+    async fn feed() -> (Link, Link) {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&dir.path().join("ca")).unwrap();
+        let member = |name: &str| {
+            let tls = dir.path().join(name);
+            authority.issue(&name.parse().unwrap(), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+            Credentials::load(tls).unwrap()
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = format!("a={}", listener.local_addr().unwrap()).parse().unwrap();
+        let dialer = Dialer::new(member("web.cache.inforce"), Vec::new());
+        let acceptor = Acceptor::new(member("a.node.inforce"));
+        let accepted = async { acceptor.accept(listener.accept().await.unwrap().0).await };
+        let (dialed, accepted) = tokio::join!(dialer.dial(&node, Purpose::Feed), accepted);
+        (dialed.unwrap(), accepted.unwrap().link)
+    }
+
+    fn longest_request() -> Frame {
+        let health = Health {
+            running_for: Duration::MAX,
+            pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX }),
+            unheard_for: Duration::MAX,
+            ..Health::default()
+        };
+        Frame::encode(&ToFeeder::Renew(LeaseRequest {
+            incarnation: Incarnation([0; 16]),
+            id: RequestId(u64::MAX),
+            length: LeaseLength::clamped(Duration::from_millis(1_999)),
+            applied: Mark { position: Position(u64::MAX), hash: u64::MAX },
+            health,
+        }))
+    }
+
+    /// Sends 1,000 requests in records of `record_bytes`, and returns how receiving them ends.
+    async fn end_of_requests(record_bytes: usize) -> LinkError {
+        let (mut cache, mut node) = feed().await;
+        tokio::spawn(async move {
+            let request = longest_request().0;
+            for record in (0..1_000).flat_map(|_| request.chunks(record_bytes)) {
+                cache.send_frame(&Frame(request.slice_ref(record))).await?;
+            }
+            Ok::<_, LinkError>(())
+        });
+        loop {
+            if let Err(error) = node.receive::<ToFeeder>().await {
+                return error;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cache_may_send_its_longest_message_but_not_in_tiny_records() {
+        assert!(matches!(end_of_requests(usize::MAX).await, LinkError::Closed));
+        assert!(matches!(end_of_requests(1).await, LinkError::Wasteful));
+    }
+
+    #[tokio::test]
+    async fn a_link_that_has_many_frames_waiting_lets_other_tasks_run() {
+        let (mut cache, mut node) = feed().await;
+        cache.send_frames(&vec![Frame::encode(&()); 1_000]).await.unwrap();
+        node.receive::<()>().await.unwrap();
+        let in_one_turn = std::iter::from_fn(|| node.receive::<()>().now_or_never()).count();
+        assert!(in_one_turn < 500, "{in_one_turn}");
     }
 }

@@ -4,6 +4,7 @@
 //! files again if nobody has for an interval.
 
 use std::fmt::Display;
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -28,11 +29,23 @@ struct Seen<T> {
 }
 
 /// Differs after any of the files has been written or replaced.
-type Stamps = Vec<Option<(u64, i64, i64)>>;
+type Stamps = Vec<Option<Stamp>>;
+
+#[derive(Clone, Debug, PartialEq)]
+struct Stamp {
+    inode: u64,
+    changed_s: i64,
+    changed_ns: i64,
+}
 
 fn stamps(files: &[PathBuf]) -> Stamps {
     let found = files.iter().map(|file| file.metadata().ok());
-    found.map(|file| file.map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))).collect()
+    let stamp = |it: Metadata| Stamp {
+        inode: it.ino(),
+        changed_s: it.ctime(),
+        changed_ns: it.ctime_nsec(),
+    };
+    found.map(|file| file.map(stamp)).collect()
 }
 
 impl<T: Clone> Reloader<T> {

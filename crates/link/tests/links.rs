@@ -4,12 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_link::{
-    Acceptor, Authority, CERT_FILE, Certificate, Credentials, Dialer, Frame, Identity, Limits,
-    Link, LinkError, Listener, NodeAddress, Purpose,
+    Acceptor, Arrival, Authority, CERT_FILE, Certificate, Credentials, Dialer, Frame, Limits, Link,
+    LinkError, Listener, NodeAddress, Purpose,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 
 const NODE: &str = "a.node.inforce";
 const CACHE: &str = "web.cache.inforce";
@@ -38,7 +39,7 @@ impl World {
     }
 }
 
-type Accepted = Result<(Identity, Purpose, Link), LinkError>;
+type Accepted = Result<Arrival, LinkError>;
 
 /// Dials the node called `a`, at an address where `acceptor` listens.
 async fn connect(
@@ -58,7 +59,7 @@ async fn connect(
 
 async fn feed(world: &World) -> (Link, Link) {
     let (cache, node) = connect(&world.member(CACHE), &world.member(NODE), Purpose::Feed).await;
-    (cache.unwrap(), node.unwrap().2)
+    (cache.unwrap(), node.unwrap().link)
 }
 
 #[tokio::test]
@@ -92,7 +93,8 @@ async fn chunked_messages_arrive_whole_up_to_the_limit() {
 #[tokio::test]
 async fn cancelled_calls_lose_nothing() {
     let (mut cache, mut node) = feed(&World::new()).await;
-    let (big, moment) = ("x".repeat(32 << 20), Duration::from_millis(50));
+    let big = "x".repeat(32 << 20);
+    let moment = Duration::from_millis(50);
     tokio::time::timeout(moment, node.send(&big)).await.unwrap_err();
     tokio::time::timeout(moment, cache.receive::<String>()).await.unwrap_err();
     tokio::join!(async { node.send(&7_u8).await.unwrap() }, async {
@@ -104,10 +106,11 @@ async fn cancelled_calls_lose_nothing() {
 #[tokio::test]
 async fn a_cache_may_not_send_a_large_frame() {
     let world = World::new();
-    let (cache, node) = (world.member(CACHE), world.member(NODE));
+    let cache = world.member(CACHE);
+    let node = world.member(NODE);
     for purpose in [Purpose::Feed, Purpose::Share] {
         let mut link = connect(&cache, &node, purpose).await.0.unwrap();
-        assert!(matches!(link.send(&"x".repeat(32 << 10)).await, Err(LinkError::TooLarge { .. })));
+        assert!(matches!(link.send(&"x".repeat(256)).await, Err(LinkError::TooLarge { .. })));
     }
 }
 
@@ -125,7 +128,9 @@ async fn each_role_gets_only_its_own_purposes() {
         let dialer = world.member(name);
         for purpose in Purpose::ALL {
             match connect(&dialer, &node, purpose).await {
-                (Ok(_), Ok((identity, agreed, _))) if allowed.contains(&purpose) => {
+                (Ok(_), Ok(Arrival { peer: identity, purpose: agreed, .. }))
+                    if allowed.contains(&purpose) =>
+                {
                     assert_eq!((&identity, agreed), (dialer.identity(), purpose));
                 }
                 (Err(LinkError::Forbidden { .. }), Err(LinkError::Forbidden { .. }))
@@ -138,7 +143,8 @@ async fn each_role_gets_only_its_own_purposes() {
 
 #[tokio::test]
 async fn an_impostor_at_a_nodes_address_is_found_out() {
-    let (world, elsewhere) = (World::new(), World::new());
+    let world = World::new();
+    let elsewhere = World::new();
     let cache = world.member(CACHE);
     for impostor in
         [world.member("b.node.inforce"), world.member("a.cache.inforce"), elsewhere.member(NODE)]
@@ -152,7 +158,8 @@ async fn an_impostor_at_a_nodes_address_is_found_out() {
 
 #[tokio::test]
 async fn a_dialer_from_another_authority_is_refused() {
-    let (world, elsewhere) = (World::new(), World::new());
+    let world = World::new();
+    let elsewhere = World::new();
     let node = world.member(NODE);
     elsewhere.member(CACHE);
     std::fs::copy(world.tls(NODE).join("ca.pem"), elsewhere.tls(CACHE).join("ca.pem")).unwrap();
@@ -164,12 +171,14 @@ async fn a_dialer_from_another_authority_is_refused() {
 #[tokio::test]
 async fn revoking_ends_open_links_and_renewing_needs_no_restart() {
     let world = World::new();
-    let (cache, node) = (world.member(CACHE), world.member(NODE));
+    let cache = world.member(CACHE);
+    let node = world.member(NODE);
     let (dialed, accepted) = connect(&cache, &node, Purpose::Lease).await;
     world.authority.revoke(&world.tls(CACHE).join(CERT_FILE)).unwrap();
     world.authority.publish_revocations(&world.tls(NODE)).unwrap();
     tokio::time::sleep(NOTICE).await;
-    let (mut dialed, mut accepted) = (dialed.unwrap(), accepted.unwrap().2);
+    let mut dialed = dialed.unwrap();
+    let mut accepted = accepted.unwrap().link;
     // A thief who only listens must not go on being fed.
     assert!(matches!(accepted.send(&1_u8).await, Err(LinkError::Revoked)));
     dialed.send(&1_u8).await.unwrap();
@@ -207,9 +216,38 @@ fn revocations_at_the_same_time_all_count() {
 const LIMITS: Limits = Limits { handshakes: 4, links: 5, links_each: 2 };
 
 async fn listen(credentials: Credentials) -> (Listener, NodeAddress) {
+    listen_with(credentials, Handle::current()).await
+}
+
+async fn listen_with(credentials: Credentials, crowd: Handle) -> (Listener, NodeAddress) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let node = format!("a={}", socket.local_addr().unwrap()).parse().unwrap();
-    (Listener::start(socket, credentials, LIMITS), node)
+    (Listener::start(socket, credentials, LIMITS, crowd), node)
+}
+
+#[tokio::test]
+async fn nodes_shake_hands_while_more_caches_wait_than_there_are_places() {
+    let world = World::new();
+    // Nothing drives this runtime, so it is as busy as can be.
+    let crowd = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (mut listener, node) = listen_with(world.member(NODE), crowd.handle().clone()).await;
+    let cache = Dialer::new(world.member(CACHE), Vec::new());
+    let mut caches = tokio::task::JoinSet::new();
+    for _ in 0..3 * LIMITS.handshakes {
+        let cache = cache.clone();
+        let node = node.clone();
+        caches.spawn(async move { cache.dial(&node, Purpose::Lease).await });
+    }
+    assert!(caches.join_next().await.unwrap().unwrap().is_err(), "the first is evicted");
+
+    let peer = Dialer::new(world.member("b.node.inforce"), Vec::new());
+    for purpose in [Purpose::Raft, Purpose::Vouch] {
+        peer.dial(&node, purpose).await.unwrap();
+        assert_eq!(listener.next().await.purpose, purpose);
+    }
+    let pretender = cache.dial(&node, Purpose::Raft).await;
+    assert!(matches!(pretender, Err(LinkError::Forbidden { .. })), "{pretender:?}");
+    crowd.shutdown_background();
 }
 
 #[tokio::test]
@@ -266,12 +304,13 @@ async fn links_are_bounded_for_each_member_and_in_all_but_not_between_nodes() {
 #[tokio::test]
 async fn revoking_ends_an_idle_link_whether_the_log_or_a_file_says_so() {
     let world = World::new();
-    let (host, file) = (world.member(NODE), world.tls(CACHE).join(CERT_FILE));
+    let host = world.member(NODE);
+    let file = world.tls(CACHE).join(CERT_FILE);
     let (mut listener, node) = listen(host.clone()).await;
     for by_file in [false, true] {
         let dialer = Dialer::new(world.member(CACHE), Vec::new());
         let _idle = dialer.dial(&node, Purpose::Feed).await.unwrap();
-        let mut link = listener.next().await.2;
+        let mut link = listener.next().await.link;
         let (heard, ()) = tokio::join!(biased; link.receive_within::<u8>(NOTICE * 20), async {
             if by_file {
                 world.authority.revoke(&file).unwrap();

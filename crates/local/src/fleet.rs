@@ -70,10 +70,12 @@ impl Fleet {
 
     /// Adds a server, with credentials, ports and routes, whose agent is not started.
     pub fn plan_server(&self, config: &ServerConfig) -> Result<Arc<Server>> {
-        let (mut directory, mut servers) = (self.directory.lock(), self.servers.lock());
+        let mut directory = self.directory.lock();
+        let mut servers = self.servers.lock();
         let name = format!("server-{}", servers.len() + 1);
         let tls = directory.tls(&name, &Identity::Cache(name.parse()?))?;
-        let (data, cache) = (directory.data(&name)?, directory.regions().join(&name));
+        let data = directory.data(&name)?;
+        let cache = directory.regions().join(&name);
         let http = config.http.then(|| directory.http_port(&name)).transpose()?;
         let nodes = self.node_addresses();
         let routes = if config.proxied { self.routes(&name, &nodes)? } else { Vec::new() };
@@ -169,9 +171,11 @@ impl Fleet {
     }
 
     fn plan_node(&self, address: &NodeAddress, peers: &[NodeAddress]) -> Result<Node> {
-        let (mut directory, name) = (self.directory.lock(), address.name.to_string());
+        let mut directory = self.directory.lock();
+        let name = address.name.to_string();
         let tls = directory.tls(&name, &Identity::Node(address.name))?;
-        let (data, http) = (directory.data(&name)?, directory.http_port(&name)?);
+        let data = directory.data(&name)?;
+        let http = directory.http_port(&name)?;
         let routes =
             if self.config.proxied_nodes { self.routes(&name, peers)? } else { Vec::new() };
         let argv = self

@@ -26,7 +26,8 @@ impl Fleet {
 
     /// Waits until the node at this place in [`nodes`](Self::nodes) grants leases and vouches.
     pub async fn wait_for_node(&self, index: usize) -> Result<()> {
-        let (node, client) = (&self.nodes()[index], self.status_client().only(index));
+        let node = &self.nodes()[index];
+        let client = self.status_client().only(index);
         let deadline = Instant::now() + self.config().timeout;
         loop {
             let state = client.status().await.map(|status| status.state);
@@ -52,7 +53,8 @@ impl Fleet {
 
     /// Waits for a node that says itself that it leads.
     pub async fn leader(&self) -> Result<Arc<Node>> {
-        let (client, deadline) = (self.status_client(), Instant::now() + self.config().timeout);
+        let client = self.status_client();
+        let deadline = Instant::now() + self.config().timeout;
         let leads = |status: Status| status.leader == Some(status.node);
         loop {
             for (index, node) in self.nodes().iter().enumerate() {

@@ -107,9 +107,11 @@ pub async fn restore(
         }
     }
 
-    let (members_named, header) = (addresses(members), backup.0.header.clone());
+    let members_named = addresses(members);
+    let header = backup.0.header.clone();
     command(&founder, Request::BeginRestore { members: members_named, header }).await?;
-    let (mut state, started) = (backup.0.body(), Instant::now());
+    let mut state = backup.0.body();
+    let started = Instant::now();
     loop {
         let mut bytes = Vec::with_capacity(BATCH_BYTES);
         let read = state.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut bytes);

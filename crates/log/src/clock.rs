@@ -36,10 +36,17 @@ impl WallClock {
 
     /// The time, in milliseconds since 1970.
     pub fn unix_ms(&self) -> u64 {
-        let now =
-            |(read, at): &(u64, Instant)| read.saturating_add(at.elapsed().as_millis() as u64);
-        let peers = self.0.lock().values().map(now).collect();
-        agreed(Self::local_ms(), peers)
+        let now = Instant::now();
+        let running_on = |&(read, at): &(u64, Instant)| {
+            read.saturating_add(now.saturating_duration_since(at).as_millis() as u64)
+        };
+        let own = Self::local_ms();
+        let peers = self.0.lock();
+        // Every write asks several times, so the usual case sorts nothing.
+        if peers.values().all(|peer| running_on(peer).abs_diff(own) <= MAX_SKEW_MS) {
+            return own;
+        }
+        agreed(own, peers.values().map(running_on).collect())
     }
 }
 
@@ -62,7 +69,9 @@ mod tests {
 
     #[test]
     fn only_a_majority_outvotes_a_clock() {
-        let [past, now, future] = [0, 1_000_000, 2_000_000];
+        let past = 0;
+        let now = 1_000_000;
+        let future = 2_000_000;
         assert_eq!(agreed(future, vec![now, now + 1]), now + 1);
         assert_eq!(agreed(past, vec![now, future, now, now]), now);
         assert_eq!(agreed(now, vec![now + MAX_SKEW_MS, future]), now);

@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use inforce_link::{Dialer, NodeAddress};
+use inforce_protocol::Position;
+use tokio::sync::watch;
 
 use crate::WallClock;
 
@@ -26,4 +28,7 @@ pub struct Config {
     pub snapshot_every: Option<NonZeroU64>,
     /// Stamps the entries that this node appends as leader.
     pub clock: WallClock,
+    /// How far everybody who follows the log has got. As leader, this node keeps a long command out
+    /// of the log while they are busy with others. With no sender, it waits for nobody.
+    pub in_force: watch::Receiver<Position>,
 }

@@ -5,6 +5,7 @@ pub(crate) mod check_quorum;
 mod compaction;
 pub(crate) mod failover;
 mod network;
+pub(crate) mod replay_cost;
 mod storage;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -69,7 +70,8 @@ pub(crate) async fn start(
         ..openraft::Config::default()
     };
     let config = Arc::new(config.validate().map_err(failed)?);
-    let mut applier = Applier::start(machine, disk.clone(), marker).map_err(failed)?;
+    let mut applier =
+        Applier::start(machine, disk.clone(), marker, run.replay_cost.clone()).map_err(failed)?;
     applier.load().await.map_err(failed)?;
     Raft::new(run.name, config, Network::new(run.clone(), disk.clone()), disk, applier)
         .await
@@ -83,7 +85,7 @@ pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
 }
 
 async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
-    let compaction = Compaction::new(run.config.snapshot_every);
+    let compaction = Compaction::new(run.config.snapshot_every, run.replay_cost.clone());
     // After a power cut there is no leader to wait for. If there is one, the pre-vote fails.
     raft.trigger().elect(true).await?;
     let mut changes = raft.server_metrics();

@@ -145,7 +145,7 @@ pub enum Stopped {
     #[error("the log has failed: {0}")]
     Failed(String),
     /// S1.
-    #[error("`inforce skip` needs this node on hold; start it again")]
+    #[error("`inforce skip` needs this node to be parked; start it again")]
     ForSkip,
     /// The log's owner stopped it.
     #[error("the log was stopped")]

@@ -41,25 +41,28 @@ impl Run {
         dir: &mut Option<DataDir>,
         mut machine: Box<dyn Machine>,
     ) -> Result<Infallible, Stopped> {
-        let (data, halt) = (self.config.data.clone(), self.halt.clone());
+        let data = self.config.data.clone();
+        let halt = self.halt.clone();
         let (opened, disk) = off_thread(move || DataDir::open(data, halt)).await?;
         let failed = |cause| Stopped::disk(&self.config.data, cause);
         let run = self.clone();
         off_thread(move || run.memory.load()).await.map_err(failed)?;
         *self.disk.lock() = Some(disk.clone());
         let dir = dir.insert(opened);
-        let (data, last) = (self.config.data.clone(), position(disk.contents().last()));
+        let data = self.config.data.clone();
+        let last = position(disk.contents().last());
         let marker = off_thread(move || Marker::open(&data, last)).await;
         let marker = marker.map_err(failed)?;
         let marker = self.marker.get_or_init(|| Arc::new(marker));
-        if marker.is_on_hold() {
+        if marker.is_parked() {
             let run = self.clone();
-            off_thread(move || run.memory.note_hold()).await.map_err(failed)?;
-            machine = self.stay_on_hold((dir, disk.clone(), marker), machine).await?;
+            off_thread(move || run.memory.note_parked()).await.map_err(failed)?;
+            machine = self.stay_parked(dir, disk.clone(), marker, machine).await?;
         }
         let repaired = repair::run(self, dir, self.disk().unwrap_or(disk)).await;
         let disk = repaired.map_err(failed)?;
-        let (noting, last) = (marker.clone(), position(disk.contents().last()));
+        let noting = marker.clone();
+        let last = position(disk.contents().last());
         off_thread(move || noting.note_repair(last)).await;
         self.enter(Phase::Loading);
         let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;

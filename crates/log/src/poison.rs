@@ -1,12 +1,12 @@
 //! Recovery from a poison entry: one that crashes every process that applies it (S1).
 //!
-//! A node finds the entry by a [`marker`] that outlives the process, and then goes on [`hold`]
+//! A node finds the entry by a [`marker`] that outlives the process, and then is [parked](parking)
 //! instead of crashing again. An operator's [`skip`] has one node [`refound`] the
 //! cluster from its log without that entry.
 
 mod command;
-mod hold;
 pub(crate) mod marker;
+mod parking;
 mod refound;
 
 use std::collections::BTreeSet;
@@ -16,8 +16,8 @@ use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
 pub use self::command::skip;
-pub(crate) use self::hold::Hold;
 pub(crate) use self::marker::{Evidence, Marker};
+pub(crate) use self::parking::Parking;
 
 /// An operator's request to go on without some entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ pub enum Phase {
     #[default]
     Opening,
     /// S1: the node waits for an operator, having crashed on these entries or been told to.
-    OnHold(Vec<Position>),
+    Parked(Vec<Position>),
     /// D1: no reachable node knows of a cluster.
     AwaitingInit,
     /// D4: there is no leader, and the node cannot go on without these members, which do not answer.
@@ -99,13 +99,11 @@ impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Opening => f.write_str("reading its disk"),
-            Self::OnHold(crashes) if crashes.is_empty() => {
-                f.write_str("on hold for `inforce skip`")
-            }
-            Self::OnHold(crashes) => {
+            Self::Parked(crashes) if crashes.is_empty() => f.write_str("parked for `inforce skip`"),
+            Self::Parked(crashes) => {
                 let positions: Vec<_> = crashes.iter().map(|it| it.0.to_string()).collect();
                 let positions = positions.join(" ");
-                write!(f, "on hold after crashes: see the runbook on `inforce skip {positions}`")
+                write!(f, "parked after crashes: see the runbook on `inforce skip {positions}`")
             }
             Self::AwaitingInit => f.write_str(
                 "empty, and waiting for its cluster, for `inforce restore`, or for `inforce init` \

@@ -48,7 +48,8 @@ impl Probe {
 impl Watchdog {
     pub(crate) fn watch(&self, dir: PathBuf) -> io::Result<()> {
         let probe = Arc::default();
-        let (shared, path) = (Arc::downgrade(&probe), dir.clone());
+        let shared = Arc::downgrade(&probe);
+        let path = dir.clone();
         let thread = std::thread::Builder::new().name("disk-probe".into());
         thread.spawn(move || keep_probing(&path, &shared))?;
         self.0.lock().push((dir, probe));

@@ -15,6 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use self::json::Rewrite;
 pub use self::readers::{Reader, Readers};
 use crate::Step;
 
@@ -68,6 +69,8 @@ pub struct Label {
     pub can_grant: bool,
     /// Whether it can deny a check on its own object, without a userset or a link that leads to it.
     pub denies_at_home: bool,
+    /// Whether it can give, on its own object, a relation that has an exclusion.
+    pub can_be_blocked: bool,
 }
 
 impl Plan {
@@ -127,14 +130,21 @@ impl Rule {
     }
 }
 
-/// The label that a leaf reads, and the relation that it goes on to.
-fn references(leaf: Step) -> (Option<usize>, Option<usize>) {
-    match leaf {
+struct References {
+    /// The label that a leaf reads.
+    label: Option<usize>,
+    /// The relation that it goes on to.
+    target: Option<usize>,
+}
+
+fn references(leaf: Step) -> References {
+    let (label, target) = match leaf {
         Step::Direct { label, .. } | Step::Wildcard { label, .. } => (Some(label as usize), None),
         Step::Userset { label, target }
         | Step::Groups { label, target }
         | Step::From { label, target } => (Some(label as usize), Some(target as usize)),
         Step::Computed { target } => (None, Some(target as usize)),
         Step::Any { .. } | Step::All { .. } | Step::But { .. } | Step::Group { .. } => (None, None),
-    }
+    };
+    References { label, target }
 }

@@ -82,18 +82,3 @@ impl fmt::Display for Parameter {
         f.pad(&self.0)
     }
 }
-
-/// Why a condition is neither true nor false.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Failure {
-    /// No context has this parameter.
-    Missing(Parameter),
-    /// Its value is of another type.
-    Mistyped(Parameter),
-    /// The tuple gives it a value, but the model has renamed or dropped it.
-    Undeclared(Parameter),
-    /// The expression yields an error.
-    Failed,
-    /// The check's budget is spent.
-    TooCostly,
-}

@@ -15,8 +15,9 @@ mod unanswerable;
 #[cfg(feature = "compiler")]
 pub use compiler::{
     BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Reader, Readers,
+    Rewrite,
 };
-pub use condition::{Condition, Failure, Kind, Parameter, Type};
+pub use condition::{Condition, Kind, Parameter, Type};
 #[cfg(feature = "json")]
 pub use given::canonical_json;
 pub use given::{

@@ -41,7 +41,8 @@ impl Step {
             | Self::Userset { label, target }
             | Self::Groups { label, target }
             | Self::From { label, target } => {
-                (*label, *target) = (labels[*label as usize], definitions[*target as usize]);
+                *label = labels[*label as usize];
+                *target = definitions[*target as usize];
             }
         }
         self

@@ -17,7 +17,8 @@ pub const WILDCARD: &str = "*";
 
 /// What each byte is to the spelling of a tuple, as bits.
 const MARKS: [u8; 256] = {
-    let (mut marks, mut byte) = ([0; 256], 0);
+    let mut marks = [0; 256];
+    let mut byte = 0;
     while byte < marks.len() {
         marks[byte] = match byte as u8 {
             ..=b' ' | 0x7f | b'#' | b':' => SEPARATOR,
@@ -233,8 +234,8 @@ mod tests {
         let users = ["user:ana", "user:a/b", "user:user/a", "user:*", "a/b:*", "team:x#member"];
         for user in users {
             let tuple = Tuple::parse(user, "viewer", "doc:a@b/c").unwrap();
-            let (label, names) =
-                (tuple.label(), [tuple.user.object, tuple.object].map(Object::subject));
+            let label = tuple.label();
+            let names = [tuple.user.object, tuple.object].map(Object::subject);
             assert_eq!(Tuple::of_label(&label, &names[0], &names[1]), Some(tuple));
             assert_eq!(tuple.user.to_string(), user);
         }

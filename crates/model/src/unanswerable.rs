@@ -1,6 +1,6 @@
 //! Why a check under a model can have no answer, and the limits that it must stay within.
 
-use crate::{Failure, Malformed, Parameter};
+use crate::{Malformed, Parameter};
 
 /// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
 pub const MAX_DEPTH: u8 = 25;
@@ -100,17 +100,5 @@ impl Unanswerable {
             Self::NoConditions,
         ];
         all.into_iter().find(|it| it.code() == code)
-    }
-}
-
-impl From<Failure> for Unanswerable {
-    fn from(failure: Failure) -> Self {
-        match failure {
-            Failure::Missing(parameter) => Self::MissingParameter(parameter),
-            Failure::Mistyped(parameter) => Self::MistypedParameter(parameter),
-            Failure::Undeclared(parameter) => Self::UndeclaredParameter(parameter),
-            Failure::Failed => Self::ConditionFailed,
-            Failure::TooCostly => Self::TooComplex,
-        }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use inforce_audit::{Archive, SegmentMeta};
+use inforce_audit::{SegmentMeta, SharedTrail};
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{NodeName, Position};
 use tokio::task::spawn_blocking;
@@ -30,7 +30,7 @@ const RESTS_PER_SCRUB: u32 = 9;
 
 /// The trail as this node has it.
 pub(crate) struct Audit {
-    pub(crate) archive: Archive,
+    pub(crate) trail: SharedTrail,
     /// The segments that this node should have and does not.
     pub(crate) missing: AtomicU64,
 }
@@ -39,9 +39,10 @@ impl Audit {
     /// Looks for damage, newest segment first, once the trail has `caught_up`. Damage that nobody
     /// noticed would leave a segment with fewer good copies at each later loss of a disk.
     pub(crate) async fn scrub(self: Arc<Self>, caught_up: Position) {
-        while let Ok(segments) = self.archive.through(caught_up).await.map(|it| it.sealed()) {
+        while let Ok(segments) = self.trail.through(caught_up).await.map(|it| it.sealed()) {
             for segment in segments.into_iter().rev() {
-                let (started, store) = (Instant::now(), self.archive.store().clone());
+                let started = Instant::now();
+                let store = self.trail.store().clone();
                 if let Err(error) = blocking(move || store.scrub(&segment)).await {
                     tracing::debug!(segment = segment.file_name(), %error, "cannot read an audit segment");
                 }
@@ -54,7 +55,8 @@ impl Audit {
     /// Fetches the segments that a snapshot skipped, or that the disk has lost or damaged.
     pub(crate) async fn repair(self: Arc<Self>, own: NodeName, state: SharedState, dialer: Dialer) {
         loop {
-            let (started, trail) = (Instant::now(), self.archive.latest());
+            let started = Instant::now();
+            let trail = self.trail.latest();
             let looked = blocking(move || trail.missing()).await;
             let rest = POLL_INTERVAL.max(started.elapsed() * RESTS_PER_LOOK);
             match looked {
@@ -89,7 +91,7 @@ impl Audit {
 
     /// The node's end of [`upload_segments`].
     pub(crate) async fn receive_upload(&self, mut link: Link) -> Result<(), LinkError> {
-        let trail = self.archive.through(link.receive().await?).await?;
+        let trail = self.trail.through(link.receive().await?).await?;
         let mut missing = blocking(move || trail.missing()).await?;
         self.fetch(&mut link, &mut missing).await?;
         link.send(&missing.len()).await
@@ -102,7 +104,8 @@ impl Audit {
         missing: &mut Vec<SegmentMeta>,
     ) -> Result<(), LinkError> {
         for index in (0..missing.len()).rev() {
-            let (segment, store) = (missing[index], self.archive.store().clone());
+            let segment = missing[index];
+            let store = self.trail.store().clone();
             let file = transfer::download(link, segment).await?;
             if blocking(move || store.accept(&segment, &file)).await.is_ok() {
                 tracing::info!(segment = segment.file_name(), "fetched an audit segment");

@@ -10,7 +10,7 @@ use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Credential, Refusal};
 use serde_json::{Value, json};
 
-use crate::leases::gossip::Message;
+use crate::leases::gossip::{self, Message};
 use crate::state::command::{Command, Edition};
 use crate::state::provision::Answer;
 use crate::state::snapshot::Snapshot;
@@ -22,6 +22,7 @@ const DAY_MS: u64 = 86_400_000;
 fn shapes() {
     Golden::default()
         .shape::<Message>("gossip")
+        .shape::<gossip::Answer>("the answer to gossip")
         .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<Snapshot>("the end of a snapshot")
@@ -41,10 +42,13 @@ fn samples() {
         {"op": "suspend", "subject": "bo"},
     ]);
     let second = json!([{"op": "revoke_all", "subject": "ana"}]);
-    let (dir, mut golden) = (tempfile::tempdir().unwrap(), Golden::default());
-    let (mut state, mut trail) = (State::empty().unwrap(), Trail::default());
+    let dir = tempfile::tempdir().unwrap();
+    let mut golden = Golden::default();
+    let mut state = State::empty().unwrap();
+    let mut trail = Trail::default();
     for (day, changes) in [(1, first), (2, second)] {
-        let (command, mut consequences) = (write(day, changes), Consequences::default());
+        let command = write(day, changes);
+        let mut consequences = Consequences::default();
         golden = golden.bytes("an entry", &command);
         let stamp = Stamp { run_id: 1, unix_ms: day * DAY_MS };
         let body = Body::Proposed { stamp, command: Some(command) };

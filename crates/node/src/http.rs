@@ -32,8 +32,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::State;
+use axum::http::HeaderValue;
+use axum::response::Response;
 use axum::{Router, middleware};
-use inforce_api::MAX_REQUEST_BYTES;
+use inforce_api::{MAX_REQUEST_BYTES, SLOW_HEADER};
 use inforce_http::{Bodies, Budget, FairQueue, Listener};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -81,7 +84,7 @@ struct Api {
     stalls: Arc<StallDetector>,
 }
 
-type Shared = axum::extract::State<Arc<Api>>;
+type Shared = State<Arc<Api>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -113,13 +116,22 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         stalls: Arc::default(),
     });
     tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));
-    let count = middleware::map_response_with_state(api.clone(), metrics::count);
+    let finish = middleware::map_response_with_state(api.clone(), finish_reply);
     let mut router = inforce_http::finish(routes());
     if api.request_log.is_some() {
         router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
     }
-    let router = router.layer(count).with_state(api.clone()).merge(console);
+    let router = router.layer(finish).with_state(api.clone()).merge(console);
     listener.serve(router, Budget::new(POOL_BYTES, move |headers, _| api.payer(headers))).await
+}
+
+/// Counts a reply, and tells its client if another node would be quicker.
+async fn finish_reply(State(api): Shared, mut reply: Response) -> Response {
+    api.metrics.replied(reply.status());
+    if api.leases.is_slow() {
+        reply.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("1"));
+    }
+    reply
 }
 
 /// The router as it describes itself. Unlike the OpenAPI document, this cannot leave a route out.
@@ -142,6 +154,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(questions::holders))
         .routes(routes!(questions::explain))
         .routes(routes!(questions::names))
+        .routes(routes!(questions::people))
         .routes(routes!(questions::profile))
         .routes(routes!(questions::impact))
         .routes(routes!(stores::stores))

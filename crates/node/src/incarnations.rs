@@ -154,7 +154,8 @@ mod tests {
 
     #[test]
     fn a_server_that_invents_incarnations_holds_up_only_its_own_new_ones() {
-        let (all, now) = (Incarnations::new(64.try_into().unwrap()), Instant::now());
+        let all = Incarnations::new(64.try_into().unwrap());
+        let now = Instant::now();
         assert_eq!(admitted(&all, now, "rogue", 0..10_000), 128);
         assert_eq!(admitted(&all, now, "rogue", 0..128), 128);
         assert_eq!(admitted(&all, now, "honest", 0..64), 64);
@@ -163,7 +164,8 @@ mod tests {
 
     #[test]
     fn a_server_with_64_caches_has_them_all_back_2_s_after_a_crash_loop() {
-        let (all, start) = (Incarnations::new(64.try_into().unwrap()), Instant::now());
+        let all = Incarnations::new(64.try_into().unwrap());
+        let start = Instant::now();
         let after = |ms: u128| start + Duration::from_millis(ms as u64);
         for crash in 0..100 {
             admitted(&all, after(crash * 100), "ward", crash * 64..(crash + 1) * 64);
@@ -173,7 +175,8 @@ mod tests {
 
     #[test]
     fn all_servers_together_are_bounded_too() {
-        let (all, now) = (Incarnations::new(8.try_into().unwrap()), Instant::now());
+        let all = Incarnations::new(8.try_into().unwrap());
+        let now = Instant::now();
         let servers = (0..10_000).map(|nth| admitted(&all, now, &format!("web-{nth}"), 0..16));
         assert_eq!(servers.sum::<usize>(), FLEET.burst as usize);
     }

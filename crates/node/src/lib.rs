@@ -9,8 +9,6 @@ mod audit;
 mod clock;
 mod feed;
 #[cfg(test)]
-mod fuzz;
-#[cfg(test)]
 mod golden;
 pub mod http;
 mod incarnations;
@@ -25,7 +23,7 @@ mod replay;
 mod revocations;
 mod roster;
 mod runtimes;
-mod standalone;
+pub mod standalone;
 mod state;
 mod upgrade;
 mod write;
@@ -33,4 +31,3 @@ mod write;
 pub use audit::upload_segments;
 pub use node::{Config, Node, StartError};
 pub use replay::Replay;
-pub use standalone::{Standalone, Written};

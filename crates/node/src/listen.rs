@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Credentials, Identity, Limits, Link, LinkError, Listener, Purpose};
+use inforce_link::{Arrival, Credentials, Identity, Limits, Link, LinkError, Listener, Purpose};
 use inforce_log::Log;
 use inforce_protocol::{CacheName, ToFeeder};
 use tokio::net::TcpListener;
@@ -35,11 +35,13 @@ pub(crate) struct Services {
 
 /// Accepts links for ever, and hands each to the runtime for its purpose.
 pub(crate) async fn listen(node: Arc<Services>, socket: TcpListener, limits: Limits) -> Infallible {
-    let mut listener = Listener::start(socket, node.credentials.clone(), limits);
+    let Runtimes { reception, arrivals, .. } = &node.runtimes;
+    let mut listener = Listener::start(socket, node.credentials.clone(), limits, arrivals.clone());
     loop {
-        let (identity, purpose, link) = listener.next().await;
+        let Arrival { peer: identity, purpose, link } = listener.next().await;
         let greeting = greet(node.clone(), identity.clone(), purpose, link);
-        tokio::spawn(async move {
+        let runtime = if purpose.is_urgent() { reception } else { arrivals };
+        runtime.spawn(async move {
             greeting
                 .await
                 .unwrap_or_else(|error| tracing::debug!(%identity, %error, "a link failed"));
@@ -56,7 +58,7 @@ async fn greet(
     let runtimes = node.runtimes.clone();
     match (purpose, identity) {
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
-        (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.archive.store()).await?,
+        (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.trail.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
         (Purpose::Enrol, _) => {
             let request = link.receive_within(HELLO_TIMEOUT).await?;
@@ -71,7 +73,7 @@ async fn greet(
         }
         (Purpose::Lease, Identity::Cache(name)) => {
             hand_over(&runtimes.leases, link, async move |link| {
-                leases::serve_cache(&node.leases, &node.incarnations, name, link).await
+                leases::serve_cache(&node.leases, &node.feed, &node.incarnations, name, link).await
             });
         }
         (Purpose::Feed, Identity::Cache(name)) => feed_cache(node, name, link).await?,

@@ -32,8 +32,13 @@ pub(crate) struct StateReader {
 }
 
 impl StateReader {
-    /// The administrators as this node has applied them so far, and the position that is.
-    pub(crate) fn administrators(&self) -> (Position, Arc<Administrators>) {
+    /// The administrators as this node has applied them so far.
+    pub(crate) fn administrators(&self) -> Arc<Administrators> {
+        self.rights.get().administrators
+    }
+
+    /// The same, and the position that they are as of.
+    pub(crate) fn administrators_as_of(&self) -> (Position, Arc<Administrators>) {
         let rights = self.rights.get();
         (rights.applied, rights.administrators)
     }

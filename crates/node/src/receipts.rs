@@ -71,7 +71,8 @@ impl Receipts {
     /// A quick one is finished at once, which spares waking 2 other threads.
     pub(crate) fn begin(
         &self,
-        (position, unix_ms): (Position, u64),
+        position: Position,
+        unix_ms: u64,
         request: &Bytes,
         changes: &[Op<'_>],
         baseline: impl FnOnce() -> Baseline,

@@ -40,8 +40,9 @@ impl Registrar {
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;
-        let (holder, issuer) = (Identity::Cache(server), Issuer::of(&self.writer.credentials));
-        let signed = issuer.and_then(|it| it.sign((&holder, generation), &key, self.lifetime));
+        let holder = Identity::Cache(server);
+        let issuer = Issuer::of(&self.writer.credentials);
+        let signed = issuer.and_then(|it| it.sign(&holder, generation, &key, self.lifetime));
         let chain = signed.map_err(unavailable)?;
 
         let actor =

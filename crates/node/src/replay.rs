@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 
 use inforce_api::{Administration, AuditEntry};
-use inforce_audit::{Archive, InForceStamp, TrailWriter};
+use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{History, Position};
 use inforce_rights::{Act, Actor};
@@ -19,7 +19,7 @@ use crate::state::{Consequences, State};
 pub struct Replay {
     state: State,
     trail_writer: TrailWriter,
-    trail: Archive,
+    trail: SharedTrail,
     /// The last entry's. A restored cluster must begin in a higher one (D2).
     term: u64,
 }

@@ -1,6 +1,6 @@
 //! The revoked certificates that this node has heard of, kept in a file beside the log.
 //!
-//! A node that is repairing its disk, or is on hold, has applied no entry, and yet answers other
+//! A node that is repairing its disk, or is parked, has applied no entry, and yet answers other
 //! nodes and operators. Without the file, a revoked certificate could read or steer it.
 
 use std::collections::BTreeSet;

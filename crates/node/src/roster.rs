@@ -66,13 +66,16 @@ impl RosterDriver<'_> {
         let mut since = self.reader.catch_up().await?;
         loop {
             let members = self.reader.log.status().members;
-            let (basis, view) = (members.since, self.view(members, since).await);
+            let basis = members.since;
+            let view = self.view(members, since).await;
             let progress = |waiting_for| {
                 Ok(Progress { waiting_for, roster: view.roster.0.iter().copied().collect() })
             };
             match next(&view)? {
                 Step::Done => return progress(None),
-                Step::Wait(lack) if Instant::now() >= deadline => return progress(Some(lack)),
+                Step::Wait(lack) if Instant::now() >= deadline => {
+                    return progress(Some(self.name_a_cache(lack)));
+                }
                 Step::Wait(_) => {
                     sleep(POLL).await;
                     continue;
@@ -91,6 +94,16 @@ impl RosterDriver<'_> {
                 }
             }
             since = self.reader.catch_up().await?;
+        }
+    }
+
+    /// The other nodes only count their links. But a cache that takes all its leases through its
+    /// feeder has no link to this node either.
+    fn name_a_cache(&self, lack: String) -> String {
+        let unlinked = self.reader.leases.caches().into_iter().filter(|cache| cache.unlinked);
+        match unlinked.map(|cache| cache.name).min() {
+            Some(server) => format!("{lack}; {server} has no link to {}", self.writer.name),
+            None => lack,
         }
     }
 

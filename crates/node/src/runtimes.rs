@@ -16,6 +16,8 @@ pub(crate) struct Runtimes {
     pub(crate) leases: Handle,
     /// Ranges to caches, and their reports.
     pub(crate) feeds: Handle,
+    /// Accepting connections, and handshakes with other nodes, which an election waits for.
+    pub(crate) reception: Handle,
     /// What a wave of restarts brings: handshakes and snapshots.
     pub(crate) arrivals: Handle,
 }
@@ -26,7 +28,8 @@ impl Runtimes {
         Ok(Self {
             vouches: runtime("vouches", 1)?,
             leases: runtime("leases", (cores / 4).clamp(1, 4))?,
-            feeds: runtime("feeds", (cores / 4).clamp(2, 4))?,
+            reception: runtime("reception", 1)?,
+            feeds: runtime("feeds", 2)?,
             arrivals: runtime("arrivals", (cores / 4).clamp(1, 8))?,
         })
     }

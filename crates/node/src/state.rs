@@ -59,6 +59,13 @@ pub(crate) struct State {
     ceiling: Ceiling,
 }
 
+/// Where an entry is in the log, and when the leader appended it.
+#[derive(Clone, Copy)]
+pub(crate) struct At {
+    pub(crate) position: Position,
+    pub(crate) unix_ms: u64,
+}
+
 /// What a batch of entries means for others.
 #[derive(Default)]
 pub(crate) struct Consequences {
@@ -95,25 +102,28 @@ const NEVER: u64 = u64::MAX;
 /// The ledger's first expiry, in Unix milliseconds, and whether it needs a sweep, for those who
 /// cannot wait for its lock.
 #[derive(Clone)]
-pub(crate) struct NextExpiry(Arc<AtomicU64>, Arc<AtomicBool>);
+pub(crate) struct NextExpiry {
+    unix_ms: Arc<AtomicU64>,
+    needs_sweep: Arc<AtomicBool>,
+}
 
 impl NextExpiry {
     pub(crate) fn none() -> Self {
-        Self(Arc::new(NEVER.into()), Arc::default())
+        Self { unix_ms: Arc::new(NEVER.into()), needs_sweep: Arc::default() }
     }
 
     pub(crate) fn follow(&self, ledger: &Ledger) {
-        self.0.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
-        self.1.store(ledger.needs_sweep(), Relaxed);
+        self.unix_ms.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
+        self.needs_sweep.store(ledger.needs_sweep(), Relaxed);
     }
 
     pub(crate) fn needs_sweep(&self) -> bool {
-        self.1.load(Relaxed)
+        self.needs_sweep.load(Relaxed)
     }
 
     /// For how long a grant has been due to expire at `now_ms`, if any is.
     pub(crate) fn overdue(&self, now_ms: u64) -> Option<Duration> {
-        now_ms.checked_sub(self.0.load(Relaxed)).map(Duration::from_millis)
+        now_ms.checked_sub(self.unix_ms.load(Relaxed)).map(Duration::from_millis)
     }
 }
 
@@ -136,11 +146,10 @@ impl State {
     }
 
     pub(crate) fn applied_rights(&self) -> AppliedRights {
-        let (applied, suspensions) = (self.ledger.position(), self.ledger.suspensions());
         AppliedRights {
-            applied,
+            applied: self.ledger.position(),
             administrators: self.administrators.clone(),
-            suspensions,
+            suspensions: self.ledger.suspensions(),
             accounts: self.accounts.clone(),
             size: self.size(),
         }
@@ -202,7 +211,8 @@ impl State {
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
                 if let Some(command) = command {
-                    reply = self.execute(position, stamp.unix_ms, command, consequences)?;
+                    let at = At { position, unix_ms: stamp.unix_ms };
+                    reply = self.execute(at, command, consequences)?;
                 }
             }
         }

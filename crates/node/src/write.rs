@@ -3,13 +3,12 @@
 pub(crate) mod admission;
 pub(crate) mod dry_run;
 pub(crate) mod housekeeping;
-mod throttle;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Change, RequestId, Rights, Safeguard, Ulid, WriteRequest};
+use inforce_api::{Administration, Change, Rights, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_http::{Charge, Payer};
 use inforce_ledger::{Outcome, Request};
@@ -26,7 +25,7 @@ use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
-use crate::state::command::{Command, Provision};
+use crate::state::command::{self, Command, Write};
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
@@ -57,8 +56,7 @@ impl Proposal {
     ) -> Self {
         let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
-        let command = Command::Write { credential: actor.credential, in_force: writer.stamp() };
-        let command = command.encode_with(&(Request::new(request, &actor.name), &request.refuse));
+        let command = command::write(actor, request, writer.stamp());
         let changes = || request.changes.iter();
         let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
         let purpose = if !changes().all(Change::is_protective) {
@@ -80,17 +78,22 @@ impl Proposal {
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
-    pub(crate) fn decode(&self) -> (Credential, (Request<'_>, Vec<Safeguard>)) {
+    pub(crate) fn decode(&self) -> (Credential, Write<'_>) {
         let decoded = Command::decode(&self.command).ok();
-        let write = decoded.and_then(|(command, rest)| {
-            command.credential().zip(Request::decode_guarded(rest).ok())
-        });
+        let write = decoded
+            .and_then(|(command, rest)| command.credential().zip(postcard::from_bytes(rest).ok()));
         write.expect("this node has just encoded the write")
+    }
+
+    /// The request of that write.
+    pub(crate) fn request(&self) -> Request<'_> {
+        let (_, write) = self.decode();
+        write.request
     }
 
     /// The id of the store or the model that this write has created at `position`.
     pub(crate) fn created(&self, position: Position) -> Option<Ulid> {
-        (self.demand.changes == 1).then(|| self.decode().1.0.created(position))?
+        (self.demand.changes == 1).then(|| self.request().created(position))?
     }
 
     /// Encodes a request about the service itself.
@@ -119,10 +122,7 @@ impl Proposal {
         operation: &Operation,
         arrived: Position,
     ) -> Self {
-        let (id, in_force) = (RequestId::random(), writer.stamp());
-        let provision = Provision { actor: actor.clone(), id, in_force, arrived };
-        let command =
-            [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat();
+        let command = command::provision(actor, operation, arrived, writer.stamp());
         let purpose = match operation.kind() {
             _ if !operation.is_protective() => Purpose::Ordinary,
             Kind::User => Purpose::Emergency,
@@ -136,7 +136,6 @@ impl Proposal {
             // Renaming or emptying a group visits every member.
             is_open_ended: operation.kind() == Kind::Group,
         };
-        let command = command.into();
         Self { command, demand, may_restrict: false, repeatable: false, since: Version::OLDEST }
     }
 }
@@ -239,17 +238,13 @@ impl Writer {
         proposal: Proposal,
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
-        let Permit { capacity, quota, slot } = self.admit(&proposal).await?;
+        let Permit { capacity, quota } = self.admit(&proposal).await?;
         // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
         let log = self.log.clone();
         let charge = Charge::current();
         let proposing = tokio::spawn(async move {
             let _held = (quota, charge);
-            let decided = log.propose(proposal.command).await;
-            if let Some(mut slot) = slot {
-                slot.position = decided.as_ref().ok().map(|(position, _)| *position);
-            }
-            (decided, capacity)
+            (log.propose(proposal.command).await, capacity)
         });
         let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
         let (position, reply) = decode(decided?)?;
@@ -272,7 +267,6 @@ impl Writer {
         if *since > self.credentials.cluster_version() {
             return Err(WriteError::TooNew(*since));
         }
-        self.leases.yield_to_rescues().await;
         let caches = self.leases.leaseholders();
         let permit = self.admission.acquire(demand, caches);
         let permit = permit.await.ok_or(WriteError::Overloaded)?;

@@ -47,7 +47,8 @@ pub struct Check {
 impl Check {
     /// The tuple that it asks about, and in what scope.
     pub fn into_question(self) -> (TupleKey, OwnedScope) {
-        let (model, tuples) = (self.authorization_model_id, self.contextual_tuples.tuple_keys);
+        let model = self.authorization_model_id;
+        let tuples = self.contextual_tuples.tuple_keys;
         (self.tuple_key, OwnedScope::new(model, self.context, tuples))
     }
 }

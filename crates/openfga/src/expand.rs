@@ -2,13 +2,13 @@
 
 use inforce_api::Ulid;
 use inforce_index::relate::Unanswerable;
-use inforce_model::{Context, Malformed, Object};
+use inforce_model::{Context, Malformed, Object, Rewrite};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::empty::{or_default, or_none};
 use crate::tuples::TupleKeys;
-use crate::{Failure, Model, OwnedScope};
+use crate::{Code, Failure, Model, OwnedScope};
 
 /// `POST /stores/{store}/expand`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,9 +42,9 @@ impl Expand {
         let object = Object::parse(object).ok_or(Unanswerable::Malformed(Malformed::Object))?;
         let kind = model.type_definitions.iter().find(|it| it["type"] == object.kind);
         let rewrite = kind.and_then(|kind| kind["relations"].get(relation));
-        let root =
-            Tree { object, relation, users }.node(rewrite.ok_or(Unanswerable::UnknownRelation)?)?;
-        Ok(json!({"tree": {"root": root}}))
+        let rewrite = Rewrite::deserialize(rewrite.ok_or(Unanswerable::UnknownRelation)?);
+        let rewrite = rewrite.map_err(|error| Code::InternalError.because(error))?;
+        Ok(json!({"tree": {"root": Tree { object, relation, users }.node(&rewrite)?}}))
     }
 }
 
@@ -55,43 +55,36 @@ struct Tree<'a, 'b> {
 }
 
 impl Tree<'_, '_> {
-    fn node(&mut self, rewrite: &Value) -> Result<Value, Failure> {
-        let operator = ["union", "intersection"].into_iter().find(|&it| !rewrite[it].is_null());
-        let (kind, content) = if let Some(operator) = operator {
-            let operands = rewrite[operator]["child"].as_array().into_iter().flatten();
-            let nodes: Vec<_> = operands.map(|it| self.node(it)).collect::<Result<_, _>>()?;
-            (operator, json!({"nodes": nodes}))
-        } else if let Some(both) = field(rewrite, ["difference"]) {
-            let (base, subtract) = (self.node(&both["base"])?, self.node(&both["subtract"])?);
-            ("difference", json!({"base": base, "subtract": subtract}))
-        } else {
-            ("leaf", self.leaf(rewrite)?)
-        };
-        Ok(json!({"name": format!("{}#{}", self.object, self.relation), kind: content}))
-    }
-
-    fn leaf(&mut self, rewrite: &Value) -> Result<Value, Failure> {
+    fn node(&mut self, rewrite: &Rewrite) -> Result<Value, Failure> {
         let object = self.object;
-        if let Some(relation) = computed(rewrite) {
-            return Ok(json!({"computed": {"userset": format!("{object}#{relation}")}}));
-        }
-        let Some(from) = field(rewrite, ["tupleToUserset", "tuple_to_userset"]) else {
-            return Ok(json!({"users": {"users": (self.users)(object, self.relation)?}}));
+        let mut node = match rewrite {
+            Rewrite::Union(operands) => json!({"union": {"nodes": self.nodes(operands)?}}),
+            Rewrite::Intersection(operands) => {
+                json!({"intersection": {"nodes": self.nodes(operands)?}})
+            }
+            Rewrite::Difference(sides) => {
+                let [base, subtract] = &**sides;
+                json!({"difference": {"base": self.node(base)?, "subtract": self.node(subtract)?}})
+            }
+            Rewrite::This => {
+                json!({"leaf": {"users": {"users": (self.users)(object, self.relation)?}}})
+            }
+            Rewrite::Computed(relation) => {
+                json!({"leaf": {"computed": {"userset": format!("{object}#{relation}")}}})
+            }
+            Rewrite::From { tupleset, relation } => {
+                let userset = |linked| json!({"userset": format!("{linked}#{relation}")});
+                let computed =
+                    Vec::from_iter((self.users)(object, tupleset)?.into_iter().map(userset));
+                let tupleset = format!("{object}#{tupleset}");
+                json!({"leaf": {"tupleToUserset": {"tupleset": tupleset, "computed": computed}}})
+            }
         };
-        let link = from["tupleset"]["relation"].as_str().unwrap_or_default();
-        let relation = computed(from).unwrap_or_default();
-        let userset = |linked| json!({"userset": format!("{linked}#{relation}")});
-        let usersets = Vec::from_iter((self.users)(object, link)?.into_iter().map(userset));
-        Ok(
-            json!({"tupleToUserset": {"tupleset": format!("{object}#{link}"), "computed": usersets}}),
-        )
+        node["name"] = format!("{object}#{}", self.relation).into();
+        Ok(node)
     }
-}
 
-fn computed(rewrite: &Value) -> Option<&str> {
-    field(rewrite, ["computedUserset", "computed_userset"])?["relation"].as_str()
-}
-
-fn field<'a, const N: usize>(of: &'a Value, spellings: [&str; N]) -> Option<&'a Value> {
-    spellings.into_iter().map(|name| &of[name]).find(|value| !value.is_null())
+    fn nodes(&mut self, operands: &[Rewrite]) -> Result<Vec<Value>, Failure> {
+        operands.iter().map(|operand| self.node(operand)).collect()
+    }
 }

@@ -1,7 +1,5 @@
 //! Errors as OpenFGA's clients read them.
 
-use std::fmt;
-
 use axum::Json;
 use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
@@ -61,7 +59,8 @@ impl Code {
 }
 
 /// The body of an error. It is a [`Problem`] as well, so that our own client can read it.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
 pub struct Failure {
     pub(crate) code: Code,
     pub(crate) message: String,
@@ -126,14 +125,6 @@ impl From<BadText> for Failure {
         Code::ValidationError.because(bad)
     }
 }
-
-impl fmt::Display for Failure {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.message)
-    }
-}
-
-impl std::error::Error for Failure {}
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {

@@ -110,8 +110,12 @@ impl Operation {
         strict: bool,
         old_condition: OldCondition,
     ) -> Result<Change, BadText> {
-        let (user, relation, object) = (user.try_into()?, relation.try_into()?, object.try_into()?);
-        let (store, model, expires_at) = (store.clone(), model.cloned(), None);
+        let user = user.try_into()?;
+        let relation = relation.try_into()?;
+        let object = object.try_into()?;
+        let store = store.clone();
+        let model = model.cloned();
+        let expires_at = None;
         Ok(match self {
             Self::Write => Change::WriteTuple {
                 store,

@@ -5,8 +5,9 @@
 //! its lease let that cache answer from before the write.
 //!
 //! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
-//! Rules are cited by the names that ARCHITECTURE.md gives them: C1 to C7 for a cache, K1 to K3
-//! for a check, N1 to N4 for a node, W1 for a write, H1 for histories and R1 to R3 for the roster.
+//! Rules are cited by the names that docs/rules.md gives them: C1 to C7 for a cache, K1 to K4
+//! for a check, N1 to N5 for a node, W1 for a write, H1 to H3 for histories and R1 to R3 for the
+//! roster.
 
 pub mod cache;
 pub mod node;
@@ -32,13 +33,13 @@ pub use backoff::Backoff;
 pub use head::{Head, Membership, Range};
 pub use history::{Author, History, Mark, Misfit, Span};
 pub use message::{
-    Census, Condition, FromFeeder, Gossip, Grant, LeaseReply, LeaseRequest, Pause, Renewal, Report,
+    Census, FromFeeder, Gossip, Grant, Health, LeaseReply, LeaseRequest, Pause, Renewal, Report,
     RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};
-pub use time::{BadLeaseLength, LeaseLength, MAX_LEASE, Moment};
+pub use time::{BadLeaseLength, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment};
 pub use token::{BadToken, Origin, Token};
 pub use version::{BadVersion, Version};

@@ -28,6 +28,7 @@ macro_rules! name {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         #[serde(try_from = "ArrayString<MAX_NAME_BYTES>")]
+        #[cfg_attr(feature = "schema", derive(utoipa::ToSchema), schema(value_type = String))]
         pub struct $name(ArrayString<MAX_NAME_BYTES>);
 
         impl $name {

@@ -3,25 +3,25 @@
 //! No right answer depends on this module. A policy sees the grantor's records only by shared
 //! reference, and never sees a floor or a vouch. The simulation shows it by running a random policy.
 
-mod congestion;
+mod delay;
 pub(crate) mod feeder;
-mod fleet;
+mod flow;
 pub(crate) mod length;
-mod load;
+mod pacer;
 mod pauses;
-mod progress;
+pub(crate) mod rescue;
+pub(crate) mod rota;
 mod suppression;
 pub(crate) mod tuning;
-pub(crate) mod turns;
-mod window;
 
 use std::fmt::Debug;
 
-pub use congestion::FleetLag;
-pub use load::FeedLoad;
+pub use delay::{DelayMeter, Probe};
+pub use flow::{Backlog, Flow, Step};
+pub use length::FeedLoad;
+pub use pacer::{LONGEST_ROUND, Pacer};
 pub use pauses::PauseDetector;
 pub use suppression::Suppression;
-pub use window::WriteWindow;
 
 use crate::node::Record;
 use crate::{CacheName, LeaseLength, LeaseRequest, Moment, Position, Report, Withheld};
@@ -49,7 +49,7 @@ pub trait Policy {
     /// `report` has arrived. The cache's record does not reflect it yet.
     fn on_report(&mut self, _now: Moment, _report: Report, _cache: Cache<'_, Self::Account>) {}
 
-    /// Shows the policy all caches, every [`SURVEY_EVERY`](crate::node::SURVEY_EVERY).
+    /// Shows the policy all caches, every [`SURVEY_EVERY`](crate::node::SURVEY_EVERY) unless there are thousands.
     fn on_survey(&mut self, _now: Moment, _caches: &mut [Cache<'_, Self::Account>]) {}
 
     /// Whether `status` should show the cache as suppressed.

@@ -58,19 +58,22 @@ impl Rosters {
     pub fn settle(&mut self, position: Position) {
         let count = self.unsettled.partition_point(|&(at, _)| at <= position);
         if let Some((at, roster)) = self.unsettled.drain(..count).next_back() {
-            (self.settled_at, self.settled) = (at, roster);
+            self.settled_at = at;
+            self.settled = roster;
         }
     }
 
     /// R1: the highest P that a majority of the roster at P-1 has vouched for, with every earlier
     /// roster change in force. `vouched` must not exceed the applied position.
     pub fn in_force(&self, vouched: impl Fn(&NodeName) -> Position) -> Position {
-        let (mut since, mut roster) = (self.settled_at, &self.settled);
+        let mut since = self.settled_at;
+        let mut roster = &self.settled;
         for (at, next) in &self.unsettled {
             if roster.reached_by_majority(&vouched) < *at {
                 break;
             }
-            (since, roster) = (*at, next);
+            since = *at;
+            roster = next;
         }
         since.max(roster.reached_by_majority(&vouched))
     }

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 /// No lease is longer, so a node that has forgotten its leases knows how long to wait (N4).
 pub const MAX_LEASE: Duration = Duration::from_secs(2);
 
+/// For this long after a lease has lapsed, a check waits for the renewal rather than fail, unless its
+/// handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
+pub const GRACE_PERIOD: Duration = Duration::from_secs(1);
+
 /// Shorter leases would be spent on their own round trip.
 const MIN_LEASE: Duration = Duration::from_millis(20);
 

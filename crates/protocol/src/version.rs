@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 pub struct Version(u32);
 
 impl Version {
-    /// The oldest that this release speaks: the first that could be negotiated.
-    pub const OLDEST: Self = Self(5);
+    /// The oldest that this release speaks. Lower numbers belong to builds that were never released.
+    pub const OLDEST: Self = Self(7);
     /// Adds enrolment.
-    pub const ENROLMENT: Self = Self(6);
+    pub const ENROLMENT: Self = Self(8);
     /// Adds stores, models and tuples. It came in the same release.
     pub const STORES: Self = Self::ENROLMENT;
     /// The newest that this release speaks.

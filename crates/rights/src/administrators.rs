@@ -238,7 +238,8 @@ impl Administrators {
         let Some(id) = &act.id else {
             return self.perform(position, context, act).map(|()| Done::Now);
         };
-        let (id, action) = (digest(id), digest(&act.action));
+        let id = digest(id);
+        let action = digest(&act.action);
         match self.attempts.iter().find(|attempt| attempt.id == id) {
             Some(first) if first.action != action => return Err(Refusal::IdReused),
             Some(first) => return first.result.clone().map(Done::Before),

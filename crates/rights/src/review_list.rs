@@ -113,7 +113,10 @@ impl ReviewList {
         }
         match &access.review {
             None => Arc::make_mut(access).review = Some(review),
-            Some(first) if first.by == review.by && first.note == review.note => {
+            Some(first)
+                if *first
+                    == Review { position: first.position, time: first.time, ..review.clone() } =>
+            {
                 return Ok(Done::Before(first.position));
             }
             Some(first) => {

@@ -23,16 +23,25 @@ pub(crate) struct Access<'a> {
     pin: OnceCell<Option<Pin>>,
     is_administrator: &'a dyn Fn(&str) -> bool,
     changes: Vec<Change>,
-    /// How many of them count towards the limits on a request, and the bytes of their names.
-    counted: (usize, usize),
-    /// Whether they leave members that the operation must still take out.
+    /// How many of them count towards the limits on a request.
+    counted_changes: usize,
+    /// The bytes of the names in those.
+    counted_bytes: usize,
+    /// Whether they leave members or tuples that the operation must still take out.
     pub(crate) is_partial: bool,
 }
 
 impl<'a> Access<'a> {
     pub(crate) fn new(ledger: &'a Ledger, is_administrator: &'a dyn Fn(&str) -> bool) -> Self {
-        let (pin, changes, counted) = Default::default();
-        Self { ledger, pin, is_administrator, changes, counted, is_partial: false }
+        Self {
+            ledger,
+            pin: Default::default(),
+            is_administrator,
+            changes: Default::default(),
+            counted_changes: 0,
+            counted_bytes: 0,
+            is_partial: false,
+        }
     }
 
     pub(crate) fn finish(self) -> Vec<Change> {
@@ -49,7 +58,11 @@ impl<'a> Access<'a> {
     pub(crate) fn is_reserved(&self, name: &Name) -> bool {
         also_covered(name).is_some()
             || self.has_members(name)
-            || (self.is_deactivated(name) && (self.is_administrator)(name))
+            || (self.is_deactivated(name) && self.is_administrator(name))
+    }
+
+    pub(crate) fn is_administrator(&self, name: &str) -> bool {
+        (self.is_administrator)(name)
     }
 
     pub(crate) fn has_members(&self, name: &Name) -> bool {
@@ -83,8 +96,13 @@ impl<'a> Access<'a> {
 
     /// Suspends the group each time, so that the user is locked out whatever was done to it.
     pub(crate) fn deactivate(&mut self, user: &Name) {
-        self.take_away(Change::Suspend { subject: deactivated() });
+        self.suspend(&deactivated());
         self.take_away(Change::Join { subject: user.clone(), group: deactivated() });
+    }
+
+    /// Only an administrator can end this.
+    pub(crate) fn suspend(&mut self, subject: &Name) {
+        self.take_away(Change::Suspend { subject: subject.clone() });
     }
 
     pub(crate) fn activate(&mut self, user: &Name) -> Result<(), Error> {
@@ -96,7 +114,7 @@ impl<'a> Access<'a> {
 
     /// Joins a member whom the directory lists too. That takes twice the time, and so counts twice.
     pub(crate) fn enroll(&mut self, member: Name, group: Name) -> Result<(), Error> {
-        self.counted.0 += 1;
+        self.counted_changes += 1;
         self.join(member, group)
     }
 
@@ -122,16 +140,15 @@ impl<'a> Access<'a> {
                 continue;
             }
             if suspended == Some(true) {
-                self.take_away(Change::Suspend { subject: member.clone() });
+                self.suspend(&member);
             }
             self.take_away(Change::Leave { subject: member, group: now.clone() });
         }
     }
 
-    /// Vacates a group's name, and takes every member out, whoever put them there.
+    /// Takes every member out of a group that has been offboarded, whoever put them there. After
+    /// `revoke_all`, a `leave` offboards its bound tuple, and so lifts no block.
     pub(crate) fn disband(&mut self, group: &Name) {
-        // After `revoke_all`, a `leave` offboards its bound tuple, and so lifts no block.
-        self.offboard(group);
         self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
     }
 
@@ -143,18 +160,27 @@ impl<'a> Access<'a> {
         self.remove(listed.into_iter().chain(self.ledger.members_of(group, others)), [group; 2]);
     }
 
-    /// Vacates a name, and treats the tuples whose object it is as `revoke_all` treats its own.
+    /// Vacates a name, and treats the tuples whose object it is as `revoke_all` treats its own. If
+    /// those are too many for one position, it takes some, and [is partial](Self::is_partial).
     pub(crate) fn offboard(&mut self, name: &Name) {
-        let on_it = self.pin().into_iter().flat_map(|pin| pin.tuples_on(name));
-        let changes = on_it.filter(|it| !it.is_bound).filter_map(StoredTuple::offboard);
-        self.changes.append(&mut changes.collect());
+        let pin = self.pin().cloned();
+        let on_it = pin.iter().flat_map(|pin| pin.tuples_on(name)).filter(|it| !it.is_bound);
+        let mut bytes = 0;
+        for tuple in on_it {
+            if self.changes.len() >= MAX_UNLISTED || bytes > MAX_CONDITION_BYTES / 2 {
+                self.is_partial = true;
+                break;
+            }
+            bytes += tuple.condition.as_ref().map_or(0, |it| condition_bytes(&it.context));
+            self.changes.extend(tuple.offboard());
+        }
         self.vacate(name);
     }
 
     /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
     fn vacate(&mut self, name: &Name) {
         if self.ledger.is_in_suspended_group(name) {
-            self.take_away(Change::Suspend { subject: name.clone() });
+            self.suspend(name);
         }
         self.take_away(Change::RevokeAll { subject: name.clone() });
     }
@@ -225,18 +251,19 @@ impl<'a> Access<'a> {
 
     /// A short operation can stand for a long write, which must keep to the limits on a request.
     fn push(&mut self, change: Change) -> Result<(), Error> {
-        let (changes, bytes) = &mut self.counted;
-        *changes += 1;
+        self.counted_changes += 1;
         let op = Op::from(&change);
         if let Some((fact, _)) = op.fact() {
-            *bytes += fact.names().map(str::len).sum::<usize>();
+            self.counted_bytes += fact.names().map(str::len).sum::<usize>();
         }
-        *bytes += op.tuple().map_or(0, |it| it.user.len() + it.relation.len() + it.object.len());
+        self.counted_bytes +=
+            op.tuple().map_or(0, |it| it.user.len() + it.relation.len() + it.object.len());
         if let Op::WriteTuple { condition: Some((_, context)), .. } = op {
-            *bytes += condition_bytes(context) * (MAX_REQUEST_BYTES / MAX_CONDITION_BYTES);
+            self.counted_bytes +=
+                condition_bytes(context) * (MAX_REQUEST_BYTES / MAX_CONDITION_BYTES);
         }
         self.changes.push(change);
-        if *changes > MAX_CHANGES || *bytes > MAX_REQUEST_BYTES {
+        if self.counted_changes > MAX_CHANGES || self.counted_bytes > MAX_REQUEST_BYTES {
             Err(Error::TooMany)
         } else {
             Ok(())

@@ -1,6 +1,7 @@
 //! The users and groups as the provider has described them, at one position.
 
 mod follow;
+mod people;
 mod provision;
 
 use std::hash::{BuildHasher, RandomState};
@@ -128,7 +129,8 @@ impl Directory {
     }
 
     fn unlink(&mut self, id: Id) {
-        let (members, groups) = (self.members.clone(), self.groups.clone());
+        let members = self.members.clone();
+        let groups = self.groups.clone();
         paired(&members, id).for_each(|member| self.set_member(id, member, false));
         paired(&groups, id).for_each(|group| self.set_member(group, id, false));
     }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use inforce_index::{Question, Reader, Reason, is_abandoned};
-use inforce_protocol::{Position, Token};
+use inforce_protocol::{GRACE_PERIOD, Position, Token};
 
 use crate::decisions::Decisions;
-use crate::demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via};
+use crate::demand::{Answered, Decision, Demand, Via};
 use crate::error::{CheckError, Refusal, unless_refused, validate};
 use crate::floors::{Floor, Floors};
 use crate::neighbours::{Neighbour, Neighbours, Reply};
@@ -53,7 +53,7 @@ impl Cache {
             path: None,
             source: ArcSwapOption::empty(),
             floors: Floors::default(),
-            grace: DEFAULT_GRACE,
+            grace: GRACE_PERIOD,
             neighbours: Neighbours::default(),
             decisions: Decisions::from_environment(),
         }

@@ -4,12 +4,6 @@ use std::time::Duration;
 
 use inforce_protocol::{Position, Token};
 
-/// How long after its lease lapsed a cache is expected back, unless a handle says otherwise.
-///
-/// No estimate foresees a first stall. With this, a lease of 100 ms rides out as long a stall as
-/// one of 500 ms does without it.
-pub const DEFAULT_GRACE: Duration = Duration::from_millis(300);
-
 /// What a check may ask for beyond being current.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {

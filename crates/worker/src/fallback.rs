@@ -61,7 +61,9 @@ impl Cache {
         let config = config(fallback)?;
         let bearer = fallback.token.as_deref().map(bearer).transpose()?;
         let agents = fallback.urls.iter().map(|url| {
-            let (uri, config, bearer) = (endpoint(url)?, config.clone(), bearer.clone());
+            let uri = endpoint(url)?;
+            let config = config.clone();
+            let bearer = bearer.clone();
             Ok(Box::new(Agent { uri, config, bearer, pool: ArcSwapOption::empty() }) as _)
         });
         Ok(self.with_neighbours(agents.collect::<Result<_, _>>()?))
@@ -89,7 +91,8 @@ fn config(Fallback { ca_file, timeout, .. }: &Fallback) -> Result<Config, BadFal
 }
 
 fn authorities(file: &Path) -> io::Result<RootCerts> {
-    let (pem, mut certificates) = (fs::read(file)?, Vec::new());
+    let pem = fs::read(file)?;
+    let mut certificates = Vec::new();
     for item in parse_pem(&pem) {
         if let PemItem::Certificate(certificate) = item.map_err(ureq::Error::into_io)? {
             certificates.push(certificate);
@@ -174,7 +177,8 @@ impl Agent {
                 check[key] = Value::from(*name);
             }
             if let Some(scope) = scope {
-                (check["store"], check["model"]) = (scope.store.into(), scope.model.into());
+                check["store"] = scope.store.into();
+                check["model"] = scope.model.into();
             }
             check
         };
@@ -201,7 +205,8 @@ impl Agent {
     fn pool(&self) -> Arc<Pool> {
         let owner = process::id();
         self.pool.load_full().filter(|pool| pool.owner == owner).unwrap_or_else(|| {
-            let (connector, resolver) = (DefaultConnector::new(), ResolveOnce::default());
+            let connector = DefaultConnector::new();
+            let resolver = ResolveOnce::default();
             let client = ureq::Agent::with_parts(self.config.clone(), connector, resolver);
             let pool = Arc::new(Pool { owner, client });
             self.pool.store(Some(Arc::clone(&pool)));

@@ -31,7 +31,7 @@ mod private;
 
 pub use cache::Cache;
 pub use decisions::Decisions;
-pub use demand::{Answered, DEFAULT_GRACE, Decision, Demand, Via, Wait};
+pub use demand::{Answered, Decision, Demand, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 #[cfg(feature = "fallback")]
 pub use fallback::{BadFallback, Fallback};
@@ -39,7 +39,7 @@ pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
-pub use inforce_protocol::{LeaseLength, NodeAddress, Position, Token};
+pub use inforce_protocol::{GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token};
 pub use neighbours::{Neighbour, Reply};
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};

@@ -89,6 +89,12 @@ impl<'a> Conditions<'a> {
         Spans::of(self.stranded.iter().filter(|it| it.0.contains(&server)).map(|it| it.1))
     }
 
+    /// Whether a fault on workers was lifted in `span`, as in every round that it had frozen.
+    pub(crate) fn thaws_workers(&self, span: Span) -> bool {
+        let mut faults = self.faults.iter().filter(|fault| fault.reach == Reach::Workers);
+        faults.any(|fault| (span.from..=span.to).contains(&fault.held.to))
+    }
+
     pub(crate) fn nodes_are_well(&self, span: Span) -> bool {
         self.node_trouble.meeting(span).is_empty()
     }

@@ -7,7 +7,7 @@ use crate::history::{Moment, Server};
 /// How many breaches of one rule are spelled out.
 const EXAMPLES: usize = 8;
 
-/// What a history can break. `docs/guarantees.md` lists the promise behind each.
+/// What a history can break. `docs/testing.md` lists the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
     /// A write follows every write acknowledged before it was sent, at a position of its own.
@@ -24,7 +24,7 @@ pub enum Rule {
     Retryable,
     /// Failing caches delay a write by one lease at most.
     Wait,
-    /// A healthy server refuses nothing.
+    /// A healthy server refuses nothing, and keeps no check waiting for long.
     Available,
     /// One handle's positions never go back.
     Monotonic,

@@ -72,7 +72,8 @@ pub(crate) struct Requests<'a> {
 impl<'a> Requests<'a> {
     pub(crate) fn gather(events: &'a [Event]) -> Self {
         let stories = stories(events);
-        let (mut acknowledged, mut upcoming) = (Vec::new(), Vec::new());
+        let mut acknowledged = Vec::new();
+        let mut upcoming = Vec::new();
         for story in &stories {
             if let Fate::Applied(position, attempt) = story.fate() {
                 acknowledged.push((attempt.span.to, position));

@@ -209,7 +209,8 @@ impl Store {
     }
 
     fn relates(&self, model: &Model, relation: &Formula, side: Side, question: Triple) -> bool {
-        let (user, patient) = (question.subject(), question.resource());
+        let user = question.subject();
+        let patient = question.resource();
         let has = |kind, user, object| self.counts(Tuple(kind, user, object), side);
         let by_a_team = |kind| self.teams(user, side).iter().any(|&team| has(kind, team, patient));
         match relation {

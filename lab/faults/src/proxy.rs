@@ -61,7 +61,8 @@ impl Proxy {
         let _runtime = RUNTIME.enter();
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
-        let (address, controls) = (listener.local_addr()?, Controls::default());
+        let address = listener.local_addr()?;
+        let controls = Controls::default();
         let task =
             RUNTIME.spawn(accept(TcpListener::from_std(listener)?, target, controls.clone()));
         Ok(Self { address, controls, task: task.abort_handle() })
@@ -99,7 +100,8 @@ async fn accept(listener: TcpListener, target: SocketAddr, controls: Controls) {
     loop {
         let (dialer, _) = listener.accept().await.expect("a proxy accepts");
         while connections.try_join_next().is_some() {}
-        let (controls, mut resets) = (controls.clone(), controls.resets.subscribe());
+        let controls = controls.clone();
+        let mut resets = controls.resets.subscribe();
         connections.spawn(async move {
             tokio::select! {
                 _ = carry(dialer, target, &controls) => {}
@@ -117,7 +119,8 @@ async fn carry(mut dialer: TcpStream, target: SocketAddr, controls: &Controls) -
     let mut target = TcpStream::connect(target).await?;
     dialer.set_nodelay(true)?;
     target.set_nodelay(true)?;
-    let ((from_dialer, to_dialer), (from_target, to_target)) = (dialer.split(), target.split());
+    let (from_dialer, to_dialer) = dialer.split();
+    let (from_target, to_target) = target.split();
     tokio::join!(
         pump(from_dialer, to_target, controls.forward.subscribe()),
         pump(from_target, to_dialer, controls.back.subscribe()),

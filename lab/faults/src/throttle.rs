@@ -30,7 +30,8 @@ impl CpuCap {
     pub fn new(pid: u32, cores: f64) -> Result<Self> {
         let period = LEAST_CPU_QUOTA.div_f64(cores.max(1e-6)).clamp(CPU_PERIOD, LONGEST_CPU_PERIOD);
         let quota = period.mul_f64(cores).max(LEAST_CPU_QUOTA).as_micros();
-        let (period, version_1) = (period.as_micros(), Path::new("/sys/fs/cgroup/cpu"));
+        let period = period.as_micros();
+        let version_1 = Path::new("/sys/fs/cgroup/cpu");
         let (root, controller, settings) = if version_1.exists() {
             let period = ("cpu.cfs_period_us", period.to_string());
             (version_1, "cpu", vec![period, ("cpu.cfs_quota_us", quota.to_string())])
@@ -110,7 +111,8 @@ impl Drop for Shaper {
 
 /// `rate` is in bytes a second. The bucket holds 1 ms of that, and at least an Ethernet frame.
 fn set_rate(class: &str, rate: f64) -> Result<()> {
-    let (rate, burst) = (rate.max(1.0) as u64, (rate / 1e3).max(1_600.0) as u64);
+    let burst = (rate / 1e3).max(1_600.0) as u64;
+    let rate = rate.max(1.0) as u64;
     let limits = format!("rate {rate}bps burst {burst} cburst {burst} quantum 65536");
     tc(&format!("class replace dev lo parent 1: classid {class} htb {limits}")).map(drop)
 }

@@ -41,7 +41,8 @@ impl Tracer {
 
     /// Makes a value of a named type, whose definition `make` leaves as the shape.
     fn define<T>(&mut self, make: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
-        let (name, was_pruning) = (without_paths(type_name::<T>()), self.pruning);
+        let name = without_paths(type_name::<T>());
+        let was_pruning = self.pruning;
         self.pruning |= self.within.contains(&type_name::<T>());
         self.within.push(type_name::<T>());
         let value = make(self)?;
@@ -200,7 +201,8 @@ impl Deserializer<'static> for &mut Tracer {
             }
             let key = type_name::<V::Value>();
             let explored = tracer.explored.get(key).copied().unwrap_or_default();
-            let (index, outer) = (explored % variants.len(), take(&mut tracer.unfinished));
+            let index = explored % variants.len();
+            let outer = take(&mut tracer.unfinished);
             let value = visitor.visit_enum(Variant { tracer, index })?;
             let explored = variants.len().min(explored + usize::from(!tracer.unfinished));
             tracer.explored.insert(key, explored);

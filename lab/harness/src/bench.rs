@@ -25,6 +25,7 @@ mod scale;
 mod scenario;
 mod servers;
 mod size;
+mod slow_node;
 mod starvation;
 mod traffic;
 mod usage;

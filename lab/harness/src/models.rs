@@ -86,19 +86,7 @@ pub(crate) fn model(definitions: &[Definition]) -> ModelJson {
 
 /// Adds the tuple of this user, relation and object.
 pub(crate) fn write(store: StoreName, tuple: [String; 3]) -> Change {
-    let [user, relation, object] = tuple.map(name);
-    Change::WriteTuple {
-        condition: None,
-        store,
-        user,
-        relation,
-        object,
-        model: None,
-        expires_at: None,
-        strict: false,
-        old_condition: inforce_api::OldCondition::Replace,
-        tombstone: false,
-    }
+    Change::write_tuple(store, tuple.map(name), None)
 }
 
 /// Removes it.

@@ -1,30 +1,30 @@
 //! The product under test: a node's state machine, and a cache that is fed its deltas.
 
+mod node;
 mod wire;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context as _, Result};
 use inforce_api::{Administration, Problem, Ulid, WriteRequest};
 use inforce_index::relate::{self, Scope, Stop, Unanswerable};
-use inforce_index::{Space, Verdict, Writer};
+use inforce_index::{Edge, Space, Verdict, Writer};
 use inforce_ledger::Pin;
 use inforce_model::Given;
-use inforce_node::Standalone;
 use inforce_protocol::{Incarnation, Origin};
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Projection, Revision, View};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use self::node::Node;
 pub(crate) use self::wire::context;
 use crate::names::{Entity, Link, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Emergency, NewTuple, Provision, Request, WAIT_MINUTES};
 use crate::world::{Check, Context, Venue};
 
 pub(crate) struct Product {
-    pub(crate) node: Standalone,
+    pub(crate) node: Node,
     /// The state after the last step.
     pub(crate) pin: Pin,
     cache: Writer,
@@ -40,8 +40,7 @@ pub(crate) fn read<T: DeserializeOwned>(json: &Value) -> T {
 
 impl Product {
     pub(crate) fn new(now_ms: u64) -> Self {
-        // A history is too short to fill a segment of the trail, so none is ever written.
-        let node = Standalone::new(Path::new("/dev/null"), now_ms).expect("there is memory");
+        let node = Node::new(now_ms);
         let pin = node.pin();
         let full_context = Given {
             context: context(Context::Full).parse().expect("it is JSON"),
@@ -63,6 +62,11 @@ impl Product {
         Ok(is_behind)
     }
 
+    /// Whether some user's tuples are taken only by a mark, since the sweep has not come to them.
+    pub(crate) fn is_departing(&self) -> bool {
+        self.cache.view().contains(Edge::DEPARTING)
+    }
+
     pub(crate) fn restart(&mut self) -> Result<()> {
         self.node.restart()?;
         self.cache = cache_of(&self.node.pin());
@@ -73,7 +77,7 @@ impl Product {
     pub(crate) fn encode(&self, request: &Request) -> WriteRequest {
         let changes = request.changes.iter().map(|it| self.change_json(it));
         let refuse = Vec::from_iter(request.is_guarded.then_some("lifts_lockout"));
-        let id = format!("at-{}", self.node.now_ms);
+        let id = format!("at-{}", self.node.machine.now_ms);
         read(&json!({"id": id, "refuse": refuse, "changes": Value::from_iter(changes)}))
     }
 
@@ -174,7 +178,7 @@ impl Product {
 
     /// What SCIM's `GET` gives.
     pub(crate) fn document(&self, entity: Entity) -> Option<Value> {
-        scim_view().get(self.node.directory(), self.id(entity)).ok()
+        scim_view().get(self.node.machine.directory(), self.id(entity)).ok()
     }
 
     /// The id by which a check is pinned to a model that is not the newest.

@@ -80,10 +80,8 @@ impl Trial {
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
-        self.product.node.now_ms = world.now_ms;
-        if needs_swept_state(step) {
-            self.product.node.reclaim(usize::MAX);
-        }
+        self.product.node.machine.now_ms = world.now_ms;
+        let was_departing = self.product.is_departing();
         let mut next = world.clone();
         let mut receipt = None;
         let is_applied = match *step {
@@ -104,9 +102,15 @@ impl Trial {
         let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
         let is_behind = self.product.settle(sweeps)?;
         self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
+        let is_departing = self.product.is_departing();
+        self.coverage.note_if(is_departing, Seen::JudgedDuringDeparture);
         let world = if is_applied { next } else { world };
-        let position = self.product.node.position();
         let asked = if let Step::Write(request) = step { &request.changes[..] } else { &[] };
+        let writes_tuple =
+            is_applied && asked.iter().any(|it| matches!(it, Change::WriteTuple(..)));
+        self.coverage
+            .note_if(was_departing && is_departing && writes_tuple, Seen::WrittenDuringDeparture);
+        let position = self.product.node.position();
         let touched = world.facts_beyond(self.world()).chain(self.world().facts_beyond(&world));
         let mentions = asked.iter().cloned().chain(touched).map(|it| it.mentions()).collect();
         self.moments.push(Moment {
@@ -128,12 +132,14 @@ impl Trial {
         let dry_run = WriteRequest { dry_run: true, ..write.clone() };
         let tried = send(&dry_run);
         let written = send(&write);
-        // A model may have to wait for its tuples to be indexed, which no dry run brings about.
+        // A change to a store may have to wait for a sweep, which no dry run brings about.
         let was_too_early = tried.as_ref().is_err_and(|it| it.status == 503);
         ensure!(
             tried == written || was_too_early,
             "the dry run gave {tried:?}, and the request {written:?}"
         );
+        let is_model = matches!(request.changes[..], [Change::WriteModel(..)]);
+        self.coverage.note_if(is_model && was_too_early, Seen::ModelOverUnsweptTuples);
         let is_safeguard = |it: &inforce_api::Problem| json!(it.kind) == "lifts_lockout";
         self.coverage.note_if(written.as_ref().is_err_and(is_safeguard), Seen::SafeguardRefusal);
         self.as_is_due(duty, &written)?;
@@ -176,7 +182,8 @@ impl Trial {
         let duty = world.break_glass(emergency);
         let reply = self.product.break_glass(emergency);
         if reply.is_ok() {
-            let access = self.product.node.administrators().review_list.page(&read(&json!({})));
+            let access =
+                self.product.node.machine.administrators().review_list.page(&read(&json!({})));
             let end = access.accesses.first().map(|it| inforce_api::unix_ms(it.expires_at));
             ensure!(
                 end == Some(world.now_ms + WAIT_MINUTES as u64 * 60_000),
@@ -231,14 +238,4 @@ impl Trial {
         }
         Ok(reply.is_ok())
     }
-}
-
-/// Until the sweep, a kind of tuple counts as having those that have ended. The reference model knows
-/// nothing of that, and it shows in a change to a store's models or its binding.
-fn needs_swept_state(step: &Step) -> bool {
-    let Step::Write(request) = step else { return false };
-    matches!(
-        request.changes[..],
-        [Change::WriteModel(..) | Change::RetireModel(_) | Change::BindGroups { .. }]
-    )
 }

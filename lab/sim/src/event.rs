@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use inforce_protocol::policy::Probe;
 use inforce_protocol::{
     Gossip, Grant, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor,
 };
@@ -37,6 +38,8 @@ pub(crate) enum ToNode {
     Gossip(NodeId, Gossip),
     /// A node's answers to the requests that this one relayed.
     Answers(NodeId, Vec<LeaseReply>),
+    Probe(NodeId, Probe),
+    Echo(Probe),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +50,7 @@ pub(crate) enum NodeTimer {
     Vouch,
     Gossip,
     Survey,
+    Probe,
     /// Some cache is due its grants.
     Deliver,
 }

@@ -61,7 +61,8 @@ pub struct Args {
 
 /// Runs the seeds that `args` names, and prints what they exercised.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (started, seeds) = (Instant::now(), args.first..args.first.saturating_add(args.seeds));
+    let started = Instant::now();
+    let seeds = args.first..args.first.saturating_add(args.seeds);
     if args.piece {
         print!("{}", batch::run_piece(seeds)?);
         return Ok(ExitCode::SUCCESS);

@@ -81,12 +81,16 @@ impl Log {
 
     /// A leader with this `run_id` takes over.
     pub(crate) fn elect(&mut self, run_id: u64) {
-        (self.term, self.run_id) = (self.term + 1, run_id);
+        self.term += 1;
+        self.run_id = run_id;
         self.append(Author::Consensus { term: self.term, content: &[] }, |_| {});
     }
 
     pub(crate) fn write(&mut self, command: Bytes, answers: Answers) {
-        self.append(self.leader(), |it| (it.command, it.answers) = (Some(command), answers));
+        self.append(self.leader(), |it| {
+            it.command = Some(command);
+            it.answers = answers;
+        });
     }
 
     pub(crate) fn barrier(&mut self) {
@@ -111,7 +115,8 @@ impl Log {
                 roster: roster_of(&roster),
                 ..Membership::clone(&entry.head.membership)
             });
-            (entry.members, entry.roster) = (members, roster);
+            entry.members = members;
+            entry.roster = roster;
         });
     }
 
@@ -125,7 +130,8 @@ impl Log {
     pub(crate) fn restore(&mut self, position: Position, term: u64) {
         self.dropped = self.entries.split_off(position.0 as usize + 1).into();
         self.snapshots.retain(|snapshot| snapshot.entry.position() <= position);
-        (self.term, self.restored) = (term, true);
+        self.term = term;
+        self.restored = true;
     }
 
     fn leader(&self) -> Author<'static> {
@@ -141,7 +147,8 @@ impl Log {
         }
         self.dropped.clear();
         let mut entry = Entry { author: spelled, ..Entry::clone(self.last()) };
-        (entry.command, entry.after_restore) = (None, self.restored);
+        entry.command = None;
+        entry.after_restore = self.restored;
         entry.head.history.append(author);
         fill(&mut entry);
         self.entries.push(Rc::new(entry));

@@ -26,6 +26,8 @@ pub(crate) struct Wire {
     last_arrival: Time,
     cut: Cut,
     cut_until: Time,
+    /// Added to the latency of every message.
+    pub(crate) delay: Time,
 }
 
 /// Every wire.
@@ -40,7 +42,8 @@ impl Network {
 
 impl Wire {
     pub(crate) fn cut(&mut self, cut: Cut, until: Time) {
-        (self.cut, self.cut_until) = (cut, until.max(self.cut_until));
+        self.cut = cut;
+        self.cut_until = until.max(self.cut_until);
     }
 
     pub(crate) fn is_cut(&self, now: Time) -> bool {
@@ -52,7 +55,7 @@ impl Wire {
         if self.is_cut(now) && matches!(self.cut, Cut::Drops) {
             return None;
         }
-        self.last_arrival = self.last_arrival.max(now.max(self.cut_until) + latency);
+        self.last_arrival = self.last_arrival.max(now.max(self.cut_until) + latency + self.delay);
         Some(self.last_arrival)
     }
 }

@@ -52,7 +52,8 @@ impl<M: Model> Node<M> {
     }
 
     pub(crate) fn crash(&mut self) {
-        (self.process, self.paused_until) = (None, Time::ZERO);
+        self.process = None;
+        self.paused_until = Time::ZERO;
     }
 
     pub(crate) fn handle(&mut self, env: &mut Env, event: ToNode) -> Verdict {
@@ -74,6 +75,14 @@ impl<M: Model> Node<M> {
                 Ok(())
             }
             ToNode::Gossip(from, gossip) => process.gossip(env, from, gossip),
+            ToNode::Probe(from, probe) => {
+                process.answer_probe(env, from, probe);
+                Ok(())
+            }
+            ToNode::Echo(probe) => {
+                process.echo(env, probe);
+                Ok(())
+            }
             ToNode::Answers(from, replies) => {
                 replies.into_iter().for_each(|reply| process.feed.answer(from, reply));
                 Ok(())
@@ -94,6 +103,8 @@ impl<M: Model> Node<M> {
             ToNode::Timer(..)
             | ToNode::FeedLinkClosed(_)
             | ToNode::Gossip(..)
+            | ToNode::Probe(..)
+            | ToNode::Echo(_)
             | ToNode::Answers(..) => {}
         }
     }

@@ -110,12 +110,14 @@ pub(crate) enum Drill {
     CrashingCache,
     DeafCache,
     LaggingFeeder,
+    SlowFeeder,
 }
 
 impl Plan {
     pub(crate) fn draw(regime: Regime, dice: &mut Dice) -> Self {
         let servers = dice.within(1..ServerId::MAX_COUNT + 1);
-        let (usual, mixed) = (dice.pick(&LEASES_MS), dice.chance(0.3));
+        let usual = dice.pick(&LEASES_MS);
+        let mixed = dice.chance(0.3);
         let mut lease = || {
             let length =
                 LeaseLength::clamped(ms(if mixed { dice.pick(&LEASES_MS) } else { usual }));

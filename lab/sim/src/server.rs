@@ -77,7 +77,8 @@ impl<M: Model> Server<M> {
 
     /// Kills the cache. Its region stays as it is, deadline and all.
     pub(crate) fn crash(&mut self) {
-        (self.cache, self.host.paused_until) = (Cache::Down, Time::ZERO);
+        self.cache = Cache::Down;
+        self.host.paused_until = Time::ZERO;
         self.host.run_id.0 += 1;
     }
 

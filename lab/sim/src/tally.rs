@@ -18,6 +18,7 @@ pub(crate) enum Count {
     Leases,
     RequestsRelayed,
     RequestsRepeatedAheadOfABurst,
+    HeldLinksWoken,
     Vouches,
     ChecksAnswered,
     ChecksRefused,
@@ -62,6 +63,7 @@ pub(crate) enum Count {
     CrashingCachesSuppressedAndReadmitted,
     DeafCachesSuppressedAndReadmitted,
     LaggingFeedersLeft,
+    SlowFeedersShunned,
 }
 
 /// How often each thing happened.

@@ -16,6 +16,10 @@ impl Event {
             Self::Worker(_)
                 | Self::Node(
                     _,
+                    ToNode::Probe(..) | ToNode::Echo(_) | ToNode::Timer(_, NodeTimer::Probe)
+                )
+                | Self::Node(
+                    _,
                     ToNode::Timer(_, NodeTimer::Survey | NodeTimer::Gossip | NodeTimer::Deliver)
                 )
                 | Self::Server(_, ToServer::Timer(_, CacheTimer::Round))
@@ -47,6 +51,8 @@ impl Display for ToNode {
             Self::Lease(from, message) => write!(f, "<- {from}: {}", to_grantor(message)),
             Self::Feed(from, _, message) => write!(f, "<- {from}: {}", to_feeder(message)),
             Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
+            Self::Probe(from, _) => write!(f, "<- {from}: a probe"),
+            Self::Echo(_) => write!(f, "<- an echo"),
             Self::Answers(from, replies) => {
                 write!(f, "<- {from}")?;
                 replies

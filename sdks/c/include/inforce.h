@@ -63,7 +63,7 @@ typedef struct {
 #define INFORCE_POLLING (UINT32_MAX - 2)
 
 /* What a check may ask for beyond being current. With NULL, or all zeroes, a check blocks only if
- * the lease has just lapsed: until the renewal, or until 300 ms after the lapse. */
+ * the lease has just lapsed: until the renewal, or until 1 s after the lapse. */
 typedef struct {
     inforce_text at_least; /* Refuse unless the answer reflects the write with this token. */
     uint32_t wait_ms;      /* Rather than refuse, block and keep trying for this long. */

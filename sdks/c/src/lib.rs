@@ -118,7 +118,8 @@ unsafe extern "C" fn inforce_store(
     error: *mut Error,
 ) -> Option<Box<Handle>> {
     let name = |text: &Text| text.get().unwrap_or_default().to_owned();
-    let (store, model) = (name(&scope.store), scope.model.given().map(name));
+    let store = name(&scope.store);
+    let model = scope.model.given().map(name);
     let given = scope.given.given().map(Text::as_bytes);
     // SAFETY: the caller gives room for an error, or null.
     unsafe { opened(|| cache.expect("a handle, not NULL").store(store, model, given), error) }
@@ -201,7 +202,8 @@ fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {
 
 /// As much of `text` as fits before a NUL.
 fn terminated<const N: usize>(text: &str) -> [u8; N] {
-    let (mut buffer, length) = ([0; N], text.floor_char_boundary(N - 1));
+    let mut buffer = [0; N];
+    let length = text.floor_char_boundary(N - 1);
     buffer[..length].copy_from_slice(&text.as_bytes()[..length]);
     buffer
 }

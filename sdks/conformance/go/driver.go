@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"inforce"
@@ -72,6 +73,9 @@ func run(words []string) string {
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
+	case "burst":
+		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
+		return burst(config, number(words[4]), number(words[5]), number(words[6]), words[7])
 	case "receipt":
 		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4], words[5:])
 	case "fake":
@@ -137,6 +141,30 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 		return failure(err)
 	}
 	return fmt.Sprintf("in_force %d %s %s", receipt.Position, receipt.Token, receipt.Created)
+}
+
+func burst(config inforce.AdminConfig, clients, atOnce, count int, prefix string) string {
+	admins := make([]*inforce.Admin, clients)
+	for at := range admins {
+		admins[at], _ = inforce.NewAdmin(config)
+	}
+	var writers sync.WaitGroup
+	var inForce atomic.Int64
+	began := time.Now()
+	for writer := range atOnce {
+		writers.Add(1)
+		go func() {
+			defer writers.Done()
+			for at := writer; at < count; at += atOnce {
+				changes := []inforce.Change{inforce.Revoke(prefix+strconv.Itoa(at), "read", "ward/4")}
+				if _, err := admins[writer%clients].Write(context.Background(), inforce.Request{Changes: changes}); err == nil {
+					inForce.Add(1)
+				}
+			}
+		}()
+	}
+	writers.Wait()
+	return fmt.Sprint(inForce.Load(), time.Since(began).Milliseconds())
 }
 
 func receipt(dryRun bool, config inforce.AdminConfig, id string, words []string) string {

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -83,6 +84,7 @@ final class Driver {
         case "check", "many" -> check(words);
         case "store" -> choose(words.get(1), words.get(2), from(words, 3));
         case "write" -> write(words);
+        case "burst" -> burst(words);
         case "receipt" -> receipt(words);
         case "fake" -> control(words);
         case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
@@ -132,6 +134,30 @@ final class Driver {
     Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
     String created = receipt.created() == null ? "" : receipt.created();
     return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
+  }
+
+  String burst(List<String> words) throws InterruptedException {
+    var timeout = Duration.ofMillis(Long.parseLong(words.get(1)));
+    var admins =
+        Stream.generate(() -> admin(words.get(3), words.get(2), timeout))
+            .limit(Integer.parseInt(words.get(4)))
+            .toList();
+    var inForce = new AtomicInteger();
+    var writes = new ArrayList<Callable<Integer>>();
+    for (int at = 0; at < Integer.parseInt(words.get(6)); at++) {
+      Admin admin = admins.get(at % admins.size());
+      Change revoke = Change.revoke(words.get(7) + at, "read", "ward/4");
+      writes.add(
+          () -> {
+            admin.write(revoke);
+            return inForce.incrementAndGet();
+          });
+    }
+    var pool = Executors.newFixedThreadPool(Integer.parseInt(words.get(5)));
+    long began = System.nanoTime();
+    pool.invokeAll(writes);
+    pool.shutdown();
+    return inForce + " " + (System.nanoTime() - began) / 1_000_000;
   }
 
   String receipt(List<String> words) throws InterruptedException {

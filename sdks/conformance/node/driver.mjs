@@ -40,6 +40,21 @@ const commands = {
     return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 
+  async burst(timeout, bearer, urls, clients, atOnce, count, prefix) {
+    const connect = () => new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
+    const admins = Array.from({ length: Number(clients) }, connect);
+    const began = performance.now();
+    let inForce = 0;
+    const writers = Array.from({ length: Number(atOnce) }, async (_, writer) => {
+      for (let at = writer; at < Number(count); at += Number(atOnce)) {
+        const writing = admins[writer % admins.length].write([change.revoke(prefix + at, "read", "ward/4")]);
+        await writing.then(() => inForce++, Boolean);
+      }
+    });
+    await Promise.all(writers);
+    return `${inForce} ${Math.round(performance.now() - began)}`;
+  },
+
   async receipt(mode, bearer, url, id, ...words) {
     const admin = url === "fake" ? fake.admin : new Admin([url], bearer);
     return JSON.stringify(await admin.write(batch(words), { id, dryRun: mode === "dry" }));

@@ -79,6 +79,21 @@ def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
 
 
+def burst(
+    timeout_ms: str, bearer: str, urls: str, clients: str, at_once: str, count: str, prefix: str
+) -> str:
+    admins = [admin(urls, bearer, int(timeout_ms) / 1000) for _ in range(int(clients))]
+
+    def revoke(at: int) -> None:
+        admins[at % len(admins)].write([change.revoke(f"{prefix}{at}", "read", "ward/4")])
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(int(at_once)) as pool:
+        writes = [pool.submit(revoke, at) for at in range(int(count))]
+    in_force = sum(write.exception() is None for write in writes)
+    return f"{in_force} {round((time.monotonic() - began) * 1000)}"
+
+
 def receipt(mode: str, bearer: str, url: str, id: str, *words: str) -> str:
     writing = admin(url, bearer, 30).write_async(batch(words), id=id, dry_run=mode == "dry")
     return json.dumps(dataclasses.asdict(asyncio.run(writing)))
@@ -165,6 +180,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "many": many,
     "store": choose,
     "write": write,
+    "burst": burst,
     "receipt": receipt,
     "threads": threads,
     "fake": control,

@@ -11,7 +11,8 @@ fn main() {
         let words: Vec<&str> = line.split('\t').collect();
         let rounds: u32 = words[1].parse().expect("a number of rounds");
         let (questions, _) = words[2..].as_chunks();
-        let (started, mut allowed) = (Instant::now(), 0);
+        let started = Instant::now();
+        let mut allowed = 0;
         for _ in 0..rounds {
             for &[subject, action, resource] in black_box(questions) {
                 let decision = cache.check(subject, action, resource).expect("a current cache");

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 pub use inforce_worker::Question;
-use inforce_worker::{Cache, DEFAULT_GRACE, Demand, Fallback, Token, Wait};
+use inforce_worker::{Cache, Demand, Fallback, GRACE_PERIOD, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
 pub use crate::handle::Handle;
@@ -60,7 +60,7 @@ pub fn open(options: Options) -> Result<Handle, Failure> {
         return Err(Failure::bad_setting("give the path of a cache, or agents to fall back to"));
     }
     let grace = match grace_ms {
-        0 => DEFAULT_GRACE,
+        0 => GRACE_PERIOD,
         NO_WAIT => Duration::ZERO,
         _ => Duration::from_millis(grace_ms.into()),
     };

@@ -21,7 +21,7 @@ export interface WaitOptions extends CheckOptions {
 }
 
 export interface CacheOptions {
-  /** How long after a lapse checks still wait for the renewal, by default 300 ms. */
+  /** How long after a lapse checks still wait for the renewal, by default 1 s. */
   graceMs?: number;
   /** Agents to ask at once when the cache refuses: https, except on loopback. */
   fallback?: readonly string[];
@@ -257,7 +257,7 @@ export interface WriteOptions {
 
 /** Fails over between nodes, and retries a write under one idempotency key. */
 export class Admin {
-  /** A write is retried for `timeoutMs`, by default 30 s. NODE_EXTRA_CA_CERTS adds authorities. */
+  /** A write takes at most `timeoutMs`, by default 30 s. NODE_EXTRA_CA_CERTS adds authorities. */
   constructor(urls: readonly string[], token: string, options?: { timeoutMs?: number });
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;

@@ -41,7 +41,8 @@ pub struct Settings {
 #[napi]
 pub fn open(settings: Settings) -> Either<External<Arc<Handle>>, Thrown> {
     let Settings { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log } = settings;
-    let (path, ca_file) = (path.map(Into::into), ca_file.map(Into::into));
+    let path = path.map(Into::into);
+    let ca_file = ca_file.map(Into::into);
     let decision_log = decision_log.map(Into::into);
     let options = Options { path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log };
     returning(|| Ok(External::new(Arc::new(inforce_edge::open(options)?))))
@@ -76,9 +77,11 @@ pub fn check(
     wait_ms: u32,
 ) -> Either<f64, Thrown> {
     returning(|| {
-        let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
+        let mut names = <[Name; 3]>::default();
+        let mut allowed = [false];
         read_all(&[subject, action, resource], &mut names)?;
-        let (mut questions, at_least) = ([question(&names)], at_least.as_deref());
+        let mut questions = [question(&names)];
+        let at_least = at_least.as_deref();
         let position = inforce_edge::check(cache, &mut questions, &mut allowed, at_least, wait_ms)?;
         Ok(pack(position, allowed[0]) as f64)
     })
@@ -134,7 +137,8 @@ impl Page {
         returning(|| {
             let mut questions: Vec<_> =
                 names.as_ref().map_err(Clone::clone)?.iter().map(question).collect();
-            let (mut allowed, at_least) = (vec![false; questions.len()], at_least.as_deref());
+            let mut allowed = vec![false; questions.len()];
+            let at_least = at_least.as_deref();
             let position =
                 inforce_edge::check(cache, &mut questions, &mut allowed, at_least, *wait_ms)?;
             Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
@@ -165,7 +169,9 @@ fn read(string: &JsString, name: &mut Name) -> Option<()> {
     // has, what was cut short is still too long.
     const ROOM: usize = MAX_UNITS + 2;
     let mut buffer = MaybeUninit::<[u16; ROOM]>::uninit();
-    let (string, units, mut length) = (string.value(), buffer.as_mut_ptr().cast(), 0);
+    let string = string.value();
+    let units = buffer.as_mut_ptr().cast();
+    let mut length = 0;
     // SAFETY: the value belongs to this call. Node writes at most `ROOM` units, and says how many.
     let units = unsafe {
         let status =

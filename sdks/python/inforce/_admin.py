@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import os
 import random
 import re
 import ssl
@@ -10,28 +11,35 @@ import threading
 import time
 import uuid
 from collections.abc import Iterable
-from concurrent.futures import Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
-from typing import Literal
+from typing import Any, Literal
 from urllib.parse import SplitResult, urlsplit
 
+from inforce._budget import WINDOW, RetryBudget
 from inforce._errors import BadArgument, WriteError
+from inforce._liveness import PATIENCE, PROBE_AFTER, Liveness, Probe, in_background
 from inforce._receipt import Receipt, read_receipt
 from inforce.change import Change
 
 # One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
-# nodes adds as much again, so that a huge batch gets through in the end. No attempt gets less,
-# because an attempt that times out leaves the write's outcome unknown.
+# nodes adds as much again, so that a huge batch gets through in the end.
 ATTEMPT_TIMEOUT = 3.0
+MIN_ATTEMPT = 0.25
 MAX_BACKOFF = 0.25
 
-# A small write that has no reply after this long probes its node. If that node is silent and the
-# next is not, the write moves on at once. A slow fleet answers probes, and so gets nothing twice.
-PROBE_AFTER = 0.1
-PROBE_TIMEOUT = 0.15
+# Shorter than an attempt, so that a node which cannot be reached is known to have got nothing.
+CONNECT_TIMEOUT = 2.5
+
+# A larger request costs too much to send again on a suspicion.
 MAX_HEDGED_BYTES = 64 << 10
+
+# A node that knows itself to be much slower than the others says so in every reply.
+SLOW_HEADER = "inforce-slow"
 
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 
@@ -39,10 +47,43 @@ RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
 Safeguard = Literal["unknown_subject", "lifts_lockout"]
 
 
+@dataclass
+class _Write:
+    body: bytes
+    deadline: float
+    in_doubt: bool = False
+    # Whether a token has been taken for the next attempt already.
+    has_token: bool = False
+    waited_for_token: bool = False
+
+    def time_left(self) -> float:
+        return self.deadline - time.monotonic()
+
+    def back_off(self) -> bool:
+        """Pauses, unless that leaves too little time: an attempt cut short ends in doubt."""
+        delay = random.uniform(0, MAX_BACKOFF)
+        if self.time_left() < delay + MIN_ATTEMPT:
+            return False
+        time.sleep(delay)
+        return True
+
+
+class _Shared:
+    """What the writes of one process share. A fork starts afresh, since it has none in flight."""
+
+    def __init__(self, probes: list[Probe]) -> None:
+        self.pid = os.getpid()
+        self.window = threading.Semaphore(WINDOW)
+        self.budget = RetryBudget()
+        self.liveness = [
+            Liveness(it, probes[at + 1 :] + probes[:at]) for at, it in enumerate(probes)
+        ]
+
+
 class Admin:
     """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
 
-    `timeout` is how long a write is retried, in seconds.
+    `timeout` is the longest that a write takes, retries included, in seconds.
     """
 
     def __init__(
@@ -61,7 +102,10 @@ class Admin:
         self._bearer = f"Bearer {token.strip()}"
         self._timeout = timeout
         self._tls = tls or ssl.create_default_context()
-        self._preferred = 0
+        # Modulo the number of nodes, this is the node to write to.
+        self._turn = 0
+        self._probes: list[Probe] = [partial(self._answers, node) for node in self._nodes]
+        self._shared = _Shared(self._probes)
 
     def write(
         self,
@@ -101,60 +145,91 @@ class Admin:
         )
 
     def _deliver(self, body: bytes) -> Receipt:
-        deadline, in_doubt = time.monotonic() + self._timeout, False
-        first, count = self._preferred, len(self._nodes)
+        write = _Write(body, time.monotonic() + self._timeout)
+        if self._shared.pid != os.getpid():
+            self._shared = _Shared(self._probes)
+        window = self._shared.window
+        if not window.acquire(timeout=self._timeout):
+            raise WriteError("it was not sent in time", "overloaded", "not_applied")
+        try:
+            return self._retry(write)
+        finally:
+            window.release()
+
+    def _retry(self, write: _Write) -> Receipt:
         attempts = itertools.count()
         while True:
-            rounds, offset = divmod(next(attempts), count)
-            node = (first + offset) % count
-            time.sleep(random.uniform(0, MAX_BACKOFF) if rounds else 0)
-            left = max(deadline - time.monotonic(), ATTEMPT_TIMEOUT)
-            timeout = min(ATTEMPT_TIMEOUT * (rounds + 1), left)
+            attempt = next(attempts)
+            turn = self._turn
+            timeout = ATTEMPT_TIMEOUT * (attempt // len(self._nodes) + 1)
             try:
-                if rounds == 0 and count > 1 and len(body) <= MAX_HEDGED_BYTES:
-                    return self._send_unless_silent(node, body, timeout)
-                return self._send(self._nodes[node], body, timeout)
+                receipt = self._hedge(turn, write, timeout)
+                self._shared.budget.deposit(write.waited_for_token)
+                return receipt
             except WriteError as error:
-                in_doubt |= error.outcome == "unknown"
-                if error.reason in RETRYABLE and time.monotonic() < deadline:
-                    self._preferred = (node + 1) % count
-                    continue
+                write.in_doubt |= error.outcome == "unknown"
+                if error.reason in RETRYABLE:
+                    self._pass_over(turn)
+                    is_first_round = attempt + 1 < len(self._nodes)
+                    has_time = write.time_left() > 0 and (is_first_round or write.back_off())
+                    if has_time and (write.has_token or self._wait_for_token(write)):
+                        continue
                 # Only id_reused, which comes from the log, settles an earlier attempt's outcome.
-                if in_doubt and error.reason != "id_reused":
+                if write.in_doubt and error.reason != "id_reused":
                     error.outcome = "unknown"
                 raise
 
-    def _send_unless_silent(self, index: int, body: bytes, timeout: float) -> Receipt:
-        node, following = self._nodes[index], self._nodes[(index + 1) % len(self._nodes)]
-        reply: Future[Receipt] = Future()
+    def _wait_for_token(self, write: _Write) -> bool:
+        while not self._shared.budget.withdraw():
+            write.waited_for_token = True
+            if not write.back_off():
+                return False
+        return True
 
-        def send() -> None:
-            try:
-                reply.set_result(self._send(node, body, timeout))
-            except Exception as error:
-                reply.set_exception(error)
+    def _pass_over(self, turn: int) -> None:
+        """Moves the client to the next node, once for all the writes that failed in this turn."""
+        self._turn = max(self._turn, turn + 1)
 
-        threading.Thread(target=send, daemon=True).start()
-        late = wait([reply], PROBE_AFTER).not_done
-        if late and not self._is_alive(node) and self._is_alive(following) and not reply.done():
-            raise WriteError(f"{node.netloc} is silent")
+    def _hedge(self, turn: int, write: _Write, timeout: float) -> Receipt:
+        """One attempt, which is abandoned if the node falls silent and there is a token."""
+        node = self._nodes[turn % len(self._nodes)]
+        liveness = self._shared.liveness[turn % len(self._nodes)]
+        hedges = len(self._nodes) > 1 and len(write.body) <= MAX_HEDGED_BYTES
+        write.has_token = False
+        sent_at = time.monotonic()
+        reply = in_background(partial(self._send, turn, write.body, PATIENCE * timeout))
+        wait([reply], min(PROBE_AFTER, write.time_left()))
+        while not reply.done():
+            if hedges and liveness.is_silent(sent_at):
+                self._pass_over(turn)
+                write.has_token = self._shared.budget.withdraw()
+            time_left = min(liveness.time_left(sent_at, timeout), write.time_left())
+            if write.has_token or time_left <= 0:
+                raise WriteError(f"{node.netloc} is silent")
+            events: list[Future[Any]] = [reply, liveness.check()] if hedges else [reply]
+            wait(events, time_left, FIRST_COMPLETED)
         return reply.result()
 
-    def _is_alive(self, node: SplitResult) -> bool:
+    def _answers(self, node: SplitResult) -> bool:
         try:
-            with closing(self._connect(node, PROBE_TIMEOUT)) as connection:
-                connection.request("GET", "/healthz")
+            with closing(self._connect(node, ATTEMPT_TIMEOUT)) as connection:
+                connection.request("HEAD", "/healthz")
                 connection.getresponse().close()
         except (OSError, HTTPException, WriteError):
             return False
         return True
 
-    def _send(self, node: SplitResult, body: bytes, timeout: float) -> Receipt:
+    def _send(self, turn: int, body: bytes, timeout: float) -> Receipt:
+        index = turn % len(self._nodes)
+        node = self._nodes[index]
         headers = {"Authorization": self._bearer, "Content-Type": "application/json"}
         with closing(self._connect(node, timeout)) as connection:
             try:
                 connection.request("POST", "/v1/changes", body, headers)
                 response = connection.getresponse()
+                self._shared.liveness[index].heard()
+                if response.getheader(SLOW_HEADER):
+                    self._pass_over(turn)
                 reply = json.load(response)
                 if response.status == 200:
                     return read_receipt(reply)
@@ -165,15 +240,16 @@ class Admin:
 
     def _connect(self, node: SplitResult, timeout: float) -> HTTPConnection:
         connection = (
-            HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+            HTTPSConnection(node.netloc, timeout=CONNECT_TIMEOUT, context=self._tls)
             if node.scheme == "https"
-            else HTTPConnection(node.netloc, timeout=timeout)
+            else HTTPConnection(node.netloc, timeout=CONNECT_TIMEOUT)
         )
         try:
             connection.connect()
         except OSError as error:
             message = f"{node.netloc} cannot be reached: {error}"
             raise WriteError(message, outcome="not_applied") from error
+        connection.sock.settimeout(timeout)
         return connection
 
 

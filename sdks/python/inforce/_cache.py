@@ -51,7 +51,7 @@ class Cache:
     ) -> "Cache":
         """Checks are refused until an agent keeps a cache at `path`, and follow its restarts.
 
-        They wait for a renewal until `grace` seconds after a lapse, by default 0.3. `fallback`
+        They wait for a renewal until `grace` seconds after a lapse, by default 1. `fallback`
         lists agents to ask first: https, except on loopback. Each is sent the bearer `token`, is
         verified against `ca_file` or the system's authorities, and may take `timeout` seconds, by
         default 0.25. With no `path`, they answer every check.

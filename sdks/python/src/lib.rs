@@ -67,7 +67,8 @@ impl Handle {
     ) -> PyResult<Decision> {
         let py = subject.py();
         raising(py, || {
-            let (mut questions, mut allowed) = ([question(subject, action, resource)?], [false]);
+            let mut questions = [question(subject, action, resource)?];
+            let mut allowed = [false];
             let position = self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms)?;
             Ok(Decision { allowed: allowed[0], position })
         })

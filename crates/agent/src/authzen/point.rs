@@ -4,7 +4,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use inforce_api::authzen::{Context, Decision, Evaluation, Semantic};
-use inforce_api::{Check, ChecksRequest, Name, Problem, ProblemKind, StoreName, Verdict};
+use inforce_api::{Check, Name, Problem, ProblemKind, StoreName, Verdict};
 use inforce_http::authzen::expect_json;
 use tokio::task::yield_now;
 
@@ -47,8 +47,7 @@ impl DecisionPoint {
                 ..asked.relation_check(defaults)?
             },
         };
-        let request = ChecksRequest { checks: vec![check], at_least: None, wait_ms: None };
-        Ok(Decision::of(&api.decide(&request).await?))
+        Ok(Decision::of(&api.decide_plain(vec![check]).await?))
     }
 
     /// Lists a decision for each of `items`, up to the one at which `semantic` stops.
@@ -88,7 +87,8 @@ async fn at_one_position(
     defaults: &Evaluation,
 ) -> Result<Vec<Decision>, Problem> {
     let checks: Vec<_> = items.map(|it| it?.check(defaults)).collect();
-    let reply = api.decide_plain(checks.iter().flatten().cloned().collect()).await?;
+    let reply =
+        api.decide_plain(checks.iter().flatten().cloned().map(Check::from).collect()).await?;
     let mut verdicts = reply.decisions.into_iter();
     let mut answered = |_| Decision {
         decision: verdicts.next() == Some(Verdict::Allow),

@@ -1,4 +1,4 @@
-//! The client's calls for status, exports and backups.
+//! The client's downloads: exports, backups, audit segments and the log.
 
 use bytes::Bytes;
 use inforce_protocol::Position;
@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::{Client, Error, send, within};
-use crate::{POSITION_HEADER, Problem, ProblemKind, Status};
+use crate::{LogQuery, POSITION_HEADER, Problem, ProblemKind, SegmentQuery};
 
 /// A file that is arriving: the grants, a backup or an audit segment, as of one position.
 pub struct Export {
@@ -18,6 +18,13 @@ pub struct Export {
 }
 
 impl Export {
+    fn new(body: Response) -> Result<Self, Error> {
+        let header = body.headers().get(POSITION_HEADER);
+        let position = header.and_then(|value| value.to_str().ok()?.parse().ok()).map(Position);
+        let missing = || Problem::new(ProblemKind::Internal, "no position was named");
+        Ok(Self { position: position.ok_or_else(|| Error::Problem(missing()))?, body })
+    }
+
     /// The next piece of the file, or none at its end. A file that is cut short is an error.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
         Ok(self.body.chunk().await?)
@@ -25,11 +32,6 @@ impl Export {
 }
 
 impl Client {
-    /// The cluster and its caches, as the first node that answers sees them.
-    pub async fn status(&self) -> Result<Status, Error> {
-        self.get("/v1/status", &()).await
-    }
-
     /// Starts to download every grant.
     pub async fn export(&self) -> Result<Export, Error> {
         self.download("/v1/export", &()).await
@@ -45,31 +47,29 @@ impl Client {
         self.download("/v1/backup", &()).await
     }
 
-    pub(super) async fn download_once(
+    /// Starts to download a sealed segment of the audit trail from [`only(node)`](Self::only). It
+    /// asks exactly once, since a segment may be lost for good.
+    pub async fn audit_segment_once(&self, node: usize, spine: String) -> Result<Export, Error> {
+        let request = self.request(node, Method::GET, "/v1/audit/volume");
+        let reply = send(request.query(&SegmentQuery { spine }));
+        Export::new(within(Instant::now() + self.timeout, reply).await?)
+    }
+
+    /// The next committed entries, in the archive's encoding. It asks [`only(node)`](Self::only),
+    /// and once, because another node may still have what this one has compacted.
+    pub async fn log_once(&self, node: usize, query: &LogQuery) -> Result<Bytes, Error> {
+        let request = self.request(node, Method::GET, "/v1/log").query(query);
+        let reply = async { Ok(send(request).await?.bytes().await?) };
+        within(Instant::now() + self.timeout, reply).await
+    }
+
+    pub(super) async fn download(
         &self,
-        node: usize,
         path: &str,
         query: &(impl Serialize + Sync),
     ) -> Result<Export, Error> {
-        let request = self.request(node, Method::GET, path).query(query);
-        let body = within(Instant::now() + self.timeout, send(request)).await?;
-        Ok(Export { position: position_of(&body)?, body })
-    }
-
-    async fn download(&self, path: &str, query: &(impl Serialize + Sync)) -> Result<Export, Error> {
-        let (position, body) = self.stream(path, query).await?;
-        Ok(Export { position, body })
-    }
-
-    /// Starts a reply whose header names a position.
-    pub(super) async fn stream(
-        &self,
-        path: &str,
-        query: &(impl Serialize + Sync),
-    ) -> Result<(Position, Response), Error> {
-        let body =
-            self.retry(|node| send(self.request(node, Method::GET, path).query(query))).await?;
-        Ok((position_of(&body)?, body))
+        let start = |node| send(self.request(node, Method::GET, path).query(query));
+        Export::new(self.retry(start).await?)
     }
 
     pub(super) async fn get<T: DeserializeOwned>(
@@ -83,11 +83,4 @@ impl Client {
         })
         .await
     }
-}
-
-fn position_of(reply: &Response) -> Result<Position, Error> {
-    let header = reply.headers().get(POSITION_HEADER);
-    let position = header.and_then(|value| value.to_str().ok()?.parse().ok());
-    let missing = || Error::Problem(Problem::new(ProblemKind::Internal, "no position was named"));
-    position.map(Position).ok_or_else(missing)
 }

@@ -12,7 +12,11 @@ use super::BadConfig;
 const PING_AFTER: Duration = Duration::from_millis(200);
 
 /// A node that takes longer than this to answer a ping, or to accept a connection, is given up.
-const SILENCE: Duration = Duration::from_millis(600);
+pub(super) const SILENCE: Duration = Duration::from_millis(600);
+
+/// The same for a ping that may queue behind a window of writes. Probes find a silent node sooner,
+/// so this only ends a connection that has broken by itself.
+pub(super) const SILENCE_BEHIND_WRITES: Duration = Duration::from_secs(3);
 
 /// Reads a URL that is either https or on loopback.
 pub fn secure_url(text: &str) -> Result<Url, BadConfig> {
@@ -41,7 +45,11 @@ pub fn trusting(urls: &[Url], pem: Option<&[u8]>) -> Result<ClientBuilder, BadCo
     Ok(http.tls_certs_only(Certificate::from_pem_bundle(pem)?))
 }
 
-pub(super) fn to_nodes(http: ClientBuilder, token: &str) -> Result<ClientBuilder, BadConfig> {
+pub(super) fn to_nodes(
+    http: ClientBuilder,
+    token: &str,
+    silence: Duration,
+) -> Result<ClientBuilder, BadConfig> {
     let mut bearer =
         HeaderValue::try_from(format!("Bearer {}", token.trim())).or(Err(BadConfig::Token))?;
     bearer.set_sensitive(true);
@@ -50,6 +58,6 @@ pub(super) fn to_nodes(http: ClientBuilder, token: &str) -> Result<ClientBuilder
         .no_proxy()
         .http2_prior_knowledge()
         .http2_keep_alive_interval(PING_AFTER)
-        .http2_keep_alive_timeout(SILENCE)
+        .http2_keep_alive_timeout(silence)
         .connect_timeout(SILENCE))
 }

@@ -58,7 +58,8 @@ impl Reader {
         }
         let tuples = self.tuples_at(position, &model, [user, object], present)?;
 
-        let (mut ledger, store) = (ledger_of(&lock_outs)?, model.store.as_str());
+        let mut ledger = ledger_of(&lock_outs)?;
+        let store = model.store.as_str();
         apply(
             &mut ledger,
             vec![Op::CreateStore { name: store, id: Some(store), allow_same_name: true }],
@@ -132,8 +133,9 @@ impl Reader {
                 |it: &Label| !it.name.rsplit('@').next().is_some_and(|it| it.contains(['#', ':']));
             model.label(tuple).is_some_and(|label| label.is_mirrored || !is_plain(label))
         };
-        let (mut walked, mut objects, mut tuples) =
-            (BTreeSet::new(), BTreeSet::from([object]), Vec::new());
+        let mut walked = BTreeSet::new();
+        let mut objects = BTreeSet::from([object]);
+        let mut tuples = Vec::new();
         while !objects.is_empty() {
             if walked.len() + objects.len() > MAX_STARTS {
                 return Err(Unanswerable::TooComplex.into());

@@ -6,12 +6,12 @@ use std::io;
 use std::net::SocketAddr;
 
 use inforce_link::{
-    Credentials, Frame, HANDSHAKE_TIMEOUT, Identity, Limits, Link, LinkError, Listener, Purpose,
-    Spool, Spooler,
+    Arrival, Credentials, Frame, HANDSHAKE_TIMEOUT, Limits, LinkError, Listener, Purpose, Spool,
+    Spooler,
 };
 use inforce_protocol::sharing::{Offer, PASSED_ON_WITHIN, SHARED_FOR, Ticket};
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -44,7 +44,8 @@ impl Relay {
 
     /// A cache that presents the offer's ticket receives every frame pushed to the spooler.
     pub(super) fn begin(&self) -> (Offer, Spooler) {
-        let (ticket, spooler) = (Ticket(rand::random()), Spooler::default());
+        let ticket = Ticket(rand::random());
+        let spooler = Spooler::default();
         self.latest.send_replace(Some(Offered { ticket, spool: spooler.spool() }));
         (Offer { port: self.port, ticket }, spooler)
     }
@@ -59,7 +60,8 @@ pub(super) async fn serve(
     credentials: Credentials,
     offers: watch::Receiver<Option<Offered>>,
 ) -> io::Result<()> {
-    let mut listener = Listener::start(TcpListener::from_std(listener)?, credentials, LIMITS);
+    let socket = TcpListener::from_std(listener)?;
+    let mut listener = Listener::start(socket, credentials, LIMITS, Handle::current());
     let mut closing = std::pin::pin!(sharing_ends(offers.clone()));
     let mut links = JoinSet::new();
     loop {
@@ -84,7 +86,7 @@ async fn sharing_ends(mut offers: watch::Receiver<Option<Offered>>) {
 }
 
 pub(super) async fn pass_on(
-    (identity, purpose, mut link): (Identity, Purpose, Link),
+    Arrival { peer: identity, purpose, mut link }: Arrival,
     offered: Offered,
 ) -> Result<(), LinkError> {
     let shown = timeout(HANDSHAKE_TIMEOUT, link.receive_frame()).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_link::{Acceptor, Authority, Credentials, Dialer, Frame, Identity, Spooler};
+use inforce_link::{Acceptor, Credentials, Dialer, Frame, Identity, Spooler};
 use inforce_protocol::sharing::{PASSED_ON_WITHIN, SHARED_FOR, Source, Ticket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -11,6 +11,7 @@ use tokio::time::{Instant, advance};
 
 use super::relay::{Offered, pass_on, serve};
 use super::stream::{Peer, PeerError};
+use crate::test_authority::TestAuthority;
 
 /// A cache that has a snapshot, and what another needs in order to load from it.
 struct Pair {
@@ -20,7 +21,7 @@ struct Pair {
     spooler: Spooler,
     dialer: Dialer,
     source: Source,
-    _directory: tempfile::TempDir,
+    _authority: TestAuthority,
     _clock_is_held: std::sync::mpsc::Sender<()>,
 }
 
@@ -28,14 +29,13 @@ fn pair() -> Pair {
     // A paused clock leaps ahead whenever a socket is waited for, unless a blocking task runs.
     let (_clock_is_held, held) = std::sync::mpsc::channel();
     spawn_blocking(move || held.recv());
-    let (_directory, name) = (tempfile::tempdir().unwrap(), "web".parse().unwrap());
-    let (authority, tls) =
-        (Authority::create(_directory.path()).unwrap(), _directory.path().join("tls"));
-    authority.issue(&Identity::Cache(name), Authority::DEFAULT_LIFETIME, &tls).unwrap();
-    let credentials = Credentials::load(&tls).unwrap();
+    let name = "web".parse().unwrap();
+    let authority = TestAuthority::new();
+    let credentials = authority.issue(Identity::Cache(name));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let (address, ticket) = (listener.local_addr().unwrap().to_string(), Ticket([7; 16]));
+    let address = listener.local_addr().unwrap().to_string();
+    let ticket = Ticket([7; 16]);
     let spooler = Spooler::default();
     Pair {
         listener,
@@ -44,7 +44,7 @@ fn pair() -> Pair {
         spooler,
         dialer: Dialer::new(credentials, Vec::new()),
         source: Source { name, address, ticket, hops: 1 },
-        _directory,
+        _authority: authority,
         _clock_is_held,
     }
 }
@@ -57,7 +57,8 @@ async fn time_given_to_a_source(interval: Duration) -> Duration {
         let socket = listener.accept().await.unwrap().0;
         pass_on(Acceptor::new(pair.credentials).accept(socket).await?, pair.offered).await
     });
-    let (mut peer, frame) = (Peer::new(pair.source, pair.dialer), Frame::encode(&"a part"));
+    let mut peer = Peer::new(pair.source, pair.dialer);
+    let frame = Frame::encode(&"a part");
     pair.spooler.push(&frame);
     peer.receive(frame.digest()).await.unwrap();
     let began = Instant::now();

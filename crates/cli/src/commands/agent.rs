@@ -68,9 +68,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(token) = enrolment {
         server.enrol(&token).await?;
     }
-    let (nodes, routes) = (server.nodes.clone(), server.routes.clone());
+    let nodes = server.nodes.clone();
+    let routes = server.routes.clone();
     tokio::spawn(async move { inforce_enrol::keep_renewed(&server).await });
-    let (stop, dialer) = (interrupted()?, Dialer::new(member.credentials()?, routes));
+    let stop = interrupted()?;
+    let dialer = Dialer::new(member.credentials()?, routes);
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {
         wait_for_port(endpoint).await;

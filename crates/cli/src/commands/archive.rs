@@ -63,7 +63,8 @@ enum Fetched {
 }
 
 pub(crate) async fn run(Args { dir, connection }: Args, output: Output) -> Result<()> {
-    let (client, archive) = (connection.client()?, dir.join(ARCHIVE_DIR));
+    let client = connection.client()?;
+    let archive = dir.join(ARCHIVE_DIR);
     become_member(output)?;
     let interrupted = interrupted()?;
     let writer = Writer::open(&archive).with_context(|| archive.display().to_string())?;
@@ -96,10 +97,8 @@ impl Archiver {
                     self.writer.append(&batch).context("cannot write the archive")?;
                     let unix_ms = batch.unix_ms().unwrap_or(self.query.unix_ms);
                     let after = batch.upto.mark.position;
-                    (self.query, end) = (
-                        LogQuery { after, unix_ms, after_gap: false, ..self.query },
-                        Some(batch.upto),
-                    );
+                    self.query = LogQuery { after, unix_ms, after_gap: false, ..self.query };
+                    end = Some(batch.upto);
                     if was_failing {
                         tracing::info!("archiving again, at position {after}");
                     }

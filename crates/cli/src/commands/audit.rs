@@ -145,7 +145,8 @@ async fn each_entry(
             wording::note_spellings(&page.resources);
         }
         page.entries.iter().take(most).try_for_each(&mut visit)?;
-        (query.after, most) = (page.next, most.saturating_sub(page.entries.len()));
+        query.after = page.next;
+        most = most.saturating_sub(page.entries.len());
         if query.after.is_none() || most == 0 {
             return Ok(());
         }

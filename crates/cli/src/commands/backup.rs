@@ -81,7 +81,8 @@ pub(super) async fn take(
         "missing": saved.missing,
     });
     output.show(&json, wrote + &saved.describe(&dir))?;
-    let (file, lost) = (file.display(), count(saved.missing.len(), "audit segment"));
+    let file = file.display();
+    let lost = count(saved.missing.len(), "audit segment");
     ensure!(saved.missing.is_empty(), "{file} can be restored, but its trail lacks {lost}");
     Ok(())
 }
@@ -90,7 +91,8 @@ async fn save_segments(client: &Client, dir: &SavedSegments, check_for: Duration
     let metas = client.audit_segments().await?.spines;
     let metas: Option<Vec<_>> = metas.iter().map(|text| SegmentMeta::decode(text)).collect();
     let metas = metas.context("the list of segments is in another release's format")?;
-    let (listed, scanned) = (metas.len(), dir.clone());
+    let listed = metas.len();
+    let scanned = dir.clone();
     // Another backup could quarantine, or delete, what this one counts as saved.
     let _lock = (listed > 0).then(|| SegmentStore::open(&dir.0)).transpose()?;
     let scan = spawn_blocking(move || scanned.scan(&metas, check_for)).await?;
@@ -109,7 +111,8 @@ impl Saved {
         if self.listed == 0 {
             return String::new();
         }
-        let (segments, checked) = (count(self.present(), "audit segment"), self.scan.checked);
+        let segments = count(self.present(), "audit segment");
+        let checked = self.scan.checked;
         let mut text = format!(", with {segments} in {}", dir.0.display());
         if checked > 0 {
             text += &format!("\nchecked {} that had been saved before", count(checked, "segment"));

@@ -58,11 +58,14 @@ pub(crate) enum Command {
     },
     /// Mark somebody else's emergency access as reviewed
     #[command(
-        after_help = "Example:\n  inforce break-glass review 17 --note justified --cluster demo"
+        after_help = "Example:\n  inforce break-glass review 17 --unjustified --note 'no emergency' --cluster demo"
     )]
     Review {
         /// Its position, as `list` shows it.
         position: u64,
+        /// Record that it should not have been taken. This does not end the access.
+        #[arg(long)]
+        unjustified: bool,
         /// What you found.
         #[arg(long)]
         note: Option<Reason>,
@@ -78,7 +81,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             let id = id.unwrap_or_else(RequestId::random);
             let request = BreakGlassRequest { id, action, resource, store, via, reason, seconds };
             let reply = advise(connection.client()?.break_glass(&request).await, &request.id)?;
-            let (heading, end) = (describe(&reply.write), reply.expires_at);
+            let heading = describe(&reply.write);
+            let end = reply.expires_at;
             let place = reply
                 .store
                 .as_ref()
@@ -89,7 +93,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             output.show(&reply, text)
         }
         Command::List { reviewed, connection } => {
-            let (client, mut accesses) = (connection.client()?, Vec::new());
+            let client = connection.client()?;
+            let mut accesses = Vec::new();
             let mut query = ReviewQuery { reviewed, ..ReviewQuery::default() };
             loop {
                 let page = client.review_list(&query).await?;
@@ -100,8 +105,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
                 }
             }
         }
-        Command::Review { position, note, connection } => {
-            let request = ReviewRequest { position: Position(position), note };
+        Command::Review { position, unjustified, note, connection } => {
+            let request = ReviewRequest { position: Position(position), unjustified, note };
             let reply = connection.client()?.review(&request).await?;
             output.show(&reply, format!("reviewed at position {}", reply.position))
         }
@@ -111,7 +116,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
 fn tabulate(accesses: &[EmergencyAccess]) -> String {
     let row = |it: &EmergencyAccess| {
         let review = it.review.as_ref().map(|review| {
-            format!("{} {:?}", harmless(&review.by), review.note.as_deref().unwrap_or_default())
+            let verdict = if review.unjustified { "UNJUSTIFIED" } else { "justified" };
+            let note = review.note.as_deref().unwrap_or_default();
+            format!("{verdict}: {} {note:?}", harmless(&review.by))
         });
         [
             it.position.to_string(),

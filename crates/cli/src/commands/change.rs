@@ -172,32 +172,17 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
         Command::Grant {
             grant,
             store: Some(store),
-            expires: expires_at,
+            expires,
             condition,
             context,
             remove_condition,
             write,
         } => {
-            let Names { subject: user, action: relation, resource: object } = grant;
-            let (model, strict, context) = (None, false, context.unwrap_or_default());
+            let names = [grant.subject, grant.action, grant.resource];
+            let context = context.unwrap_or_default();
             let condition = condition.map(|name| TupleCondition { name, context });
-            let old_condition =
-                if remove_condition { OldCondition::Remove } else { OldCondition::Replace };
-            (
-                Change::WriteTuple {
-                    store,
-                    user,
-                    relation,
-                    object,
-                    model,
-                    expires_at,
-                    strict,
-                    condition,
-                    old_condition,
-                    tombstone: false,
-                },
-                write.into(),
-            )
+            let old = if remove_condition { OldCondition::Remove } else { OldCondition::Replace };
+            (Change::write_tuple_if(store, names, expires, condition, old), write.into())
         }
         Command::Revoke { grant, store: Some(store), write } => {
             let Names { subject: user, action: relation, resource: object } = grant;
@@ -279,7 +264,6 @@ impl Previewable {
 }
 
 impl Write {
-    /// Sends a change to who may administer, and says that it is in force.
     pub(super) async fn send_ceiling(self, bytes: u64, output: Output) -> Result<()> {
         let id = self.id.unwrap_or_else(RequestId::random);
         let request = CeilingRequest { id, bytes, reason: self.reason };
@@ -287,6 +271,7 @@ impl Write {
         output.show(&reply, describe(&reply))
     }
 
+    /// Sends a change to who may administer, and says that it is in force.
     pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
         let id = self.id.unwrap_or_else(RequestId::random);
         let request = RightsRequest { id, reason: self.reason, change };
@@ -312,8 +297,8 @@ pub(super) fn describe(reply: &WriteReply) -> String {
         0 => String::new(),
         fenced => format!(", {fenced} fenced out and refusing"),
     };
-    let (caches, WriteReply { position, waited_ms, token, .. }) =
-        (count(reply.caches, "cache"), reply);
+    let caches = count(reply.caches, "cache");
+    let WriteReply { position, waited_ms, token, .. } = reply;
     format!(
         "in force after {waited_ms} ms: on {caches}{fenced} (position {position}, token {token})"
     )

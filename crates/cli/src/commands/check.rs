@@ -70,7 +70,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "TOKEN")]
     at_least: Option<Token>,
     /// Wait this long for the cache to become current before refusing; 0s does not wait [default:
-    /// until 300 ms after the lease lapsed]
+    /// until 1 s after the lease lapsed]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
     /// Record each check in this directory, as JSON lines.
@@ -115,12 +115,13 @@ enum Verdict {
     Allow,
     Deny,
     Refused,
+    Error,
 }
 
 #[derive(Serialize)]
 struct Answer {
     decision: Verdict,
-    /// With a refusal, the position of this worker's latest answer.
+    /// With a refusal or an error, the position of this worker's latest answer.
     position: Position,
     #[serde(flatten)]
     why: Option<Why>,
@@ -147,7 +148,9 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
     let cache = args.neighbours.serve(cache).context(BadInput)?;
     match (&args.cache, &args.tls) {
         (None, Some(tls)) if !args.nodes.is_empty() => {
-            let (tls, nodes, routes) = (tls.clone(), args.nodes.clone(), args.routes.clone());
+            let tls = tls.clone();
+            let nodes = args.nodes.clone();
+            let routes = args.routes.clone();
             let config = PrivateConfig { tls, nodes, routes, lease: args.lease };
             ask(&*PrivateCache::serve(cache, config).context(BadInput)?, args, output)
         }
@@ -171,7 +174,9 @@ fn contextual_tuple(text: &str) -> Result<ContextualTuple> {
 impl Neighbours {
     fn serve(&self, cache: Cache) -> Result<Cache> {
         let token = self.token_file.as_ref().map(connection::read).transpose()?;
-        let (urls, ca_file, timeout) = (self.urls.clone(), self.ca_file.clone(), self.timeout);
+        let urls = self.urls.clone();
+        let ca_file = self.ca_file.clone();
+        let timeout = self.timeout;
         Ok(cache.with_fallback(&Fallback { urls, token, ca_file, timeout })?)
     }
 }
@@ -187,7 +192,8 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     else {
         return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
     };
-    let (context, contextual_tuples) = (args.context.unwrap_or_default(), args.contextual_tuples);
+    let context = args.context.unwrap_or_default();
+    let contextual_tuples = args.contextual_tuples;
     let names = Grant { subject, action, resource }.into();
     let answer = worker.answer(CheckRequest { context, contextual_tuples, ..names });
     let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
@@ -195,8 +201,8 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     Ok(match answer.decision {
         Verdict::Allow => ExitCode::SUCCESS,
         Verdict::Deny => DENIED.into(),
-        Verdict::Refused if answer.why.is_some_and(|why| !why.retryable) => NO_ANSWER.into(),
         Verdict::Refused => TRY_AGAIN.into(),
+        Verdict::Error => NO_ANSWER.into(),
     })
 }
 
@@ -207,11 +213,11 @@ impl Worker<'_> {
         while input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? > 0 {
             let answer = if line.len() as u64 == MAX_LINE_BYTES && !line.ends_with(b"\n") {
                 input.skip_until(b'\n')?;
-                self.refuse("bad_request", "the line is too long", false)
+                self.fail(Verdict::Error, "bad_request", "the line is too long")
             } else {
                 match serde_json::from_slice(&line) {
                     Ok(request) => self.answer(request),
-                    Err(error) => self.refuse("bad_request", error, false),
+                    Err(error) => self.fail(Verdict::Error, "bad_request", error),
                 }
             };
             Output::Json.show(&answer, "")?;
@@ -221,28 +227,19 @@ impl Worker<'_> {
     }
 
     fn answer(&mut self, request: CheckRequest) -> Answer {
+        let CheckRequest { ref subject, ref action, ref resource, store, model, .. } = request;
         let given =
             Given { context: request.context, contextual_tuples: request.contextual_tuples };
         let given = Some(&given).filter(|it| !it.is_empty());
-        let CheckRequest {
-            ref subject,
-            ref action,
-            ref resource,
-            store,
-            model,
-            at_least,
-            wait_ms,
-            ..
-        } = request;
         let scope = store.as_deref().map(Scope::new).or(self.scope);
         if (model.is_some() || given.is_some()) && scope.is_none() {
             let detail = "`model`, `context` and `contextual_tuples` need a `store`";
-            return self.refuse("bad_request", detail, false);
+            return self.fail(Verdict::Error, "bad_request", detail);
         }
         let scope = scope.map(|it| Scope { model: model.as_deref().or(it.model), given, ..it });
-        let wait = wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
+        let wait = request.wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
         let wait = wait.map_or(Wait::Grace, Wait::For);
-        let demand = Demand { at_least: at_least.or(self.at_least), wait };
+        let demand = Demand { at_least: request.at_least.or(self.at_least), wait };
         match self.cache.ask(Question { subject, action, resource, scope }, demand) {
             Ok(Decision { allowed, position, .. }) => {
                 self.answered = position;
@@ -250,15 +247,16 @@ impl Worker<'_> {
                 Answer { decision, position, why: None }
             }
             Err(CheckError::NotCurrent(refusal)) => {
-                self.refuse(refusal.code(), self.cache.explain(refusal), true)
+                self.fail(Verdict::Refused, refusal.code(), self.cache.explain(refusal))
             }
-            Err(CheckError::BadName(error)) => self.refuse("bad_request", error, false),
-            Err(CheckError::Unanswerable(why)) => self.refuse(why.code(), why, false),
+            Err(CheckError::BadName(error)) => self.fail(Verdict::Error, "bad_request", error),
+            Err(CheckError::Unanswerable(why)) => self.fail(Verdict::Error, why.code(), why),
         }
     }
 
-    fn refuse(&self, reason: &'static str, detail: impl ToString, retryable: bool) -> Answer {
+    fn fail(&self, decision: Verdict, reason: &'static str, detail: impl ToString) -> Answer {
+        let retryable = matches!(decision, Verdict::Refused);
         let why = Some(Why { reason, detail: detail.to_string(), retryable });
-        Answer { decision: Verdict::Refused, position: self.answered, why }
+        Answer { decision, position: self.answered, why }
     }
 }

@@ -148,7 +148,8 @@ async fn cluster(connection: &Connection) -> Verdict {
     let Some(leader) = status.leader else { anyhow::bail!("no leader; see `inforce status`") };
     let serving = status.nodes.iter().filter(|node| node.state == NodeState::Serving).count();
     let current = status.caches.iter().filter(|cache| cache.state == CacheState::Current).count();
-    let (nodes, caches) = (status.nodes.len(), status.caches.len());
+    let nodes = status.nodes.len();
+    let caches = status.caches.len();
     let grade = if (serving, current) == (nodes, caches) { Grade::Ok } else { Grade::Warning };
     Ok((
         grade,

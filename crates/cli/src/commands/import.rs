@@ -54,11 +54,13 @@ pub(super) struct Imported {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let (started, client) = (Instant::now(), args.connection.client()?);
+    let started = Instant::now();
+    let client = args.connection.client()?;
     let source = check(&args.file)?;
     let noun = if source.has_changes { "change" } else { "grant" };
     let imported = send(source, &client, args.reason, args.resume).await?;
-    let (grants, seconds) = (count(imported.grants, noun), started.elapsed().as_secs_f64());
+    let grants = count(imported.grants, noun);
+    let seconds = started.elapsed().as_secs_f64();
     let position = imported.position;
     output.show(&imported, format!("{grants} in force after {seconds:.1} s (position {position})"))
 }
@@ -78,14 +80,16 @@ pub(super) async fn send(
 ) -> Result<Imported> {
     // An empty write names the cluster's history, which a bookmark is only good for.
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
-    let mut bookmark = Bookmark::open(source.digest(), last.token.origin, resume)?;
-    let (grants, skipped) = (source.grants(), bookmark.grants_done());
+    let mut bookmark = Bookmark::open(source.digest, last.token.origin, resume)?;
+    let grants = source.grants;
+    let skipped = bookmark.grants_done;
     let bar = progress_bar("importing {wide_bar} {human_pos}/{human_len} grants, {eta} left");
     bar.set_length(grants);
     bar.set_position(skipped);
     // Unlike grants, changes depend on their order: a model before its tuples, and blocks first.
     let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
-    let (mut batches, run) = (source.batches(skipped), bookmark.run().clone());
+    let mut batches = source.batches(skipped);
+    let run = bookmark.run.clone();
     let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
         .map(async |batch| {
             let batch = batch.context("the file changed during the import")?;
@@ -100,7 +104,7 @@ pub(super) async fn send(
         })
         .buffered(in_flight);
     while let Some(reply) = replies.next().await {
-        let done = bookmark.grants_done();
+        let done = bookmark.grants_done;
         let (end, reply) = reply.with_context(|| {
             format!(
                 "stopped with the first {done} of {grants} grants in force; go on with --resume"
@@ -110,7 +114,7 @@ pub(super) async fn send(
         bar.set_position(end);
         last = std::cmp::max_by_key(last, reply, |reply| reply.position);
     }
-    anyhow::ensure!(bookmark.grants_done() == grants, "the file changed during the import");
+    anyhow::ensure!(bookmark.grants_done == grants, "the file changed during the import");
     bookmark.finish();
     Ok(Imported { grants, position: last.position, token: last.token })
 }

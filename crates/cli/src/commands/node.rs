@@ -21,7 +21,7 @@ use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
 use crate::runtime::interrupted;
-use crate::startup::{become_member, wait_for_port};
+use crate::startup::{become_member, purge_in_the_background, reserve_open_files, wait_for_port};
 use crate::times::lease_length;
 use crate::watermarks;
 
@@ -143,6 +143,8 @@ impl Admission {
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     become_member(output)?;
+    reserve_open_files();
+    purge_in_the_background()?;
     // The log's library makes its files by the umask, and they hold names.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // Threads inherit this, so it comes before any is started.
@@ -178,13 +180,15 @@ async fn serve(args: Args) -> Result<()> {
     } = args;
     // Unless it is caught, this signal turns a limit on the size of files into a silent death.
     let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
-    let (stop, credentials) = (interrupted()?, member.credentials()?);
+    let stop = interrupted()?;
+    let credentials = member.credentials()?;
     let console = inforce_console::router(admission.console())?;
     let access = admission.load()?;
     wait_for_port(&http).await;
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
-    let (min_retention, caches_per_server) = (args.audit_min_retention, args.caches_per_server);
+    let min_retention = args.audit_min_retention;
+    let caches_per_server = args.caches_per_server;
     let watermark =
         watermarks::place(args.watermark_dir.as_deref(), &member.tls, credentials.identity())?;
     let config = Config {
@@ -202,7 +206,12 @@ async fn serve(args: Args) -> Result<()> {
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
-    tokio::spawn(http::serve(listener, node.clone(), access, console));
+    // On a thread of its own, which answers probes while the runtime is busy with a burst.
+    let serving = http::serve(listener, node.clone(), access, console);
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::Builder::new()
+        .name("http-lobby".into())
+        .spawn(move || runtime.block_on(serving))?;
     tokio::select! {
         () = stop => {}
         error = node.stopped() => return Err(error.into()),

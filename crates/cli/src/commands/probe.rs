@@ -157,7 +157,8 @@ impl Probe {
             }
         }
         self.answered += step.answered;
-        let (answered, refused) = (step.answered, step.refused.len());
+        let answered = step.answered;
+        let refused = step.refused.len();
         let text =
             format!("{op:6} at {position} in {waited_ms} ms: {answered} right, {refused} refused");
         self.output.show(&step, text)

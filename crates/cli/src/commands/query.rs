@@ -120,7 +120,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             output.show(&explanation, wording::explanation(&check.names(), &explanation))
         }
         Command::Names { kind, prefix, contains, connection } => {
-            let (prefix, contains) = (prefix.unwrap_or_default(), contains.unwrap_or_default());
+            let prefix = prefix.unwrap_or_default();
+            let contains = contains.unwrap_or_default();
             let query = NamesQuery { kind, prefix, contains, after: None, limit };
             show_names(query, &connection, output).await
         }

@@ -113,7 +113,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 pub(crate) async fn drain(DrainArgs { node, options }: DrainArgs, output: Output) -> Result<()> {
-    let (client, drain) = (options.connection.client()?, Drain { node, force: options.force });
+    let client = options.connection.client()?;
+    let drain = Drain { node, force: options.force };
     let done = pursue(&options, output, async || client.drain(&drain).await).await?;
     output.show(&done, format!("{node} may be stopped now."))
 }
@@ -123,7 +124,8 @@ async fn pursue(
     output: Output,
     step: impl AsyncFn() -> Result<Progress, client::Error>,
 ) -> Result<Progress> {
-    let (started, mut told) = (Instant::now(), String::new());
+    let started = Instant::now();
+    let mut told = String::new();
     loop {
         let progress = step().await?;
         let Some(lack) = progress.waiting_for else { return Ok(progress) };

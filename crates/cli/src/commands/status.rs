@@ -68,7 +68,8 @@ fn summary(status: &Status) -> String {
         );
     }
     if !status.upgrade_waits_for.is_empty() {
-        let (version, awaited) = (status.version, status.upgrade_waits_for.join(", "));
+        let version = status.version;
+        let awaited = status.upgrade_waits_for.join(", ");
         summary += &format!("\nThe cluster stays at version {version} for {awaited}.");
     }
     if let Some(size) = status.size {
@@ -97,7 +98,8 @@ fn nodes(status: &Status) -> String {
             true => "voter",
             false => "learner",
         };
-        let (name, vouched) = (node.name.to_string(), node.vouched.to_string());
+        let name = node.name.to_string();
+        let vouched = node.vouched.to_string();
         [name, node.address.clone(), role.to_owned(), word(node.state), vouched]
     });
     table(["NODE", "ADDRESS", "ROLE", "STATE", "VOUCHED"], rows)

@@ -134,7 +134,8 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
             tombstones::run(args, output).await.map(|()| ExitCode::SUCCESS)
         }
         StoreCommand::List { store, connection } => {
-            let (client, mut stores) = (connection.client()?, Vec::new());
+            let client = connection.client()?;
+            let mut stores = Vec::new();
             let mut query = Some(StoresQuery { store, ..StoresQuery::default() });
             while let Some(this) = query {
                 let page = client.stores(&this).await?;
@@ -151,7 +152,7 @@ pub(crate) async fn model(command: ModelCommand, output: Output) -> Result<ExitC
     match command {
         ModelCommand::Add { store, file, write } => {
             let parsed = connection::read(&file).context(BadInput)?.parse();
-            let definition = parsed.context("the model is no JSON object").context(BadInput)?;
+            let definition = parsed.context("cannot read the model").context(BadInput)?;
             send(Change::WriteModel { store, definition, id: None }, write, output).await
         }
         ModelCommand::Retire { store, model, write } => {

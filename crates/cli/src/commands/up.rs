@@ -52,7 +52,7 @@ pub(crate) struct Args {
     /// A grants file to start with. Resuming does not import the same file again.
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
-    /// Start with a small made-up hospital, and keep it at work [default: 12 servers, 2s leases]
+    /// Start with a small made-up hospital, and keep it at work [default: 12 servers]
     #[arg(long)]
     demo: bool,
 }
@@ -101,7 +101,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     .await?;
     // Before there are servers, which then load one snapshot and not every batch.
     if let Some(source) = source {
-        let digest = source.digest().to_string();
+        let digest = source.digest.to_string();
         if !shape.imported.contains(&digest) {
             import::send(source, &fleet.client(), None, false).await?;
             shape.imported.push(digest);
@@ -121,10 +121,7 @@ impl Shape {
         let path = args.dir.join(SHAPE_FILE);
         let before = match fs::read(&path) {
             Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
-            // The longest lease gives a visitor time to see a write wait for it.
-            Err(_) if args.demo => {
-                Self { nodes: 3, servers: 12, lease: Some(LeaseLength::MAX), imported: vec![] }
-            }
+            Err(_) if args.demo => Self { nodes: 3, servers: 12, lease: None, imported: vec![] },
             Err(_) => Self { nodes: 3, servers: 4, lease: None, imported: vec![] },
         };
         Ok(Self {

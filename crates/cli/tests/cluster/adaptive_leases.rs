@@ -17,11 +17,12 @@ use crate::harness::{Cluster, eventually, reader};
 const SHORT_MS: u64 = 250;
 
 /// Longer than a short lease and the checks' grace period together.
-const OUTAGE: Duration = Duration::from_secs(1);
+const OUTAGE: Duration = Duration::from_secs(2);
 
 async fn start(shape: impl FnOnce(&mut Config)) -> Cluster {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.server.lease) = (2, None);
+        config.servers = 2;
+        config.server.lease = None;
         shape(config);
     });
     let cluster = cluster.await;
@@ -41,7 +42,9 @@ async fn until_leases_are_short(cluster: &Cluster) {
 #[tokio::test]
 async fn a_frozen_server_is_fenced_after_the_short_lease_that_status_shows() {
     let cluster = start(|_| {}).await;
-    let (mut frozen, mut healthy, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let mut frozen = cluster.worker(0);
+    let mut healthy = cluster.worker(1);
+    let ana = reader("ana");
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(frozen.check_waiting(&ana).await, Allow);
     cluster.inforce("status").run().await.ended(0, "Leases last");
@@ -94,9 +97,13 @@ async fn a_frozen_feeder_refuses_no_check() {
 
 #[tokio::test]
 async fn a_cache_that_reaches_one_node_answers_until_that_node_is_cut_from_the_others() {
-    let cluster =
-        start(|config| (config.server.proxied, config.proxied_nodes) = (true, true)).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let cluster = start(|config| {
+        config.server.proxied = true;
+        config.proxied_nodes = true;
+    })
+    .await;
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     let cut = |member: &str| {
         for node in ["node-2", "node-3"] {
             cluster.network.set(member, node, Flow::Cut);

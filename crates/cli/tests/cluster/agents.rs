@@ -13,7 +13,8 @@ use crate::harness::{Cluster, Worker, eventually, lease_if_fixed, reader};
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
     let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);
 
@@ -28,7 +29,8 @@ async fn a_stopping_agent_gives_up_its_leases() {
 #[tokio::test]
 async fn a_worker_rides_out_its_agents_absence_and_restarts() {
     let cluster = Cluster::start(0).await;
-    let (server, ana) = (cluster.plan_server(&cluster.config().server).unwrap(), reader("ana"));
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    let ana = reader("ana");
     let mut worker = cluster.worker(0);
     assert_eq!(worker.check(&ana).await, Refused);
     server.start().unwrap();
@@ -54,10 +56,12 @@ async fn a_worker_rides_out_its_agents_absence_and_restarts() {
 #[tokio::test]
 async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_power_cut() {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (1, vec!["--snapshot-every=50".into()]);
+        config.servers = 1;
+        config.node_args = vec!["--snapshot-every=50".into()];
     })
     .await;
-    let (server, ana) = (cluster.server(0), reader("ana"));
+    let server = cluster.server(0);
+    let ana = reader("ana");
     eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
     cluster.write([ana.clone().grant()]).await;
     for _ in 0..50 {
@@ -85,7 +89,9 @@ async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
     const DOWNTIME: Duration = Duration::from_secs(1);
     const UPTIME: Duration = Duration::from_secs(2);
     let cluster = Cluster::start(3).await;
-    let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    let server = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     let crashes = async |_: &_| {
         for crash in 0..5 {
             server.kill();
@@ -110,7 +116,9 @@ async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
     const PAUSE: Duration = Duration::from_millis(750);
     const HEALTHY: Duration = Duration::from_millis(2_200);
     let cluster = Cluster::start(3).await;
-    let (server, mut worker, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    let server = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     let pauses = async |_: &_| {
         for pause in 0..7 {
             server.freeze();
@@ -129,10 +137,33 @@ async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
     cluster.under_load(pauses).await;
 }
 
+/// As under a backup of its machine. No suppression could last until the next pause.
+#[tokio::test]
+async fn an_agent_whose_pauses_are_far_apart_is_never_suppressed() {
+    let cluster = Cluster::start(3).await;
+    let server = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
+    let pauses = async |_: &_| {
+        for pause in 0..5 {
+            server.freeze();
+            sleep(Duration::from_millis(1_100)).await;
+            server.thaw();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(worker.check(&ana).await, Deny, "after pause {pause}");
+            sleep(Duration::from_millis(3_400)).await;
+        }
+    };
+    cluster.under_load(pauses).await;
+}
+
 #[tokio::test]
 async fn a_second_agent_does_not_disturb_the_first() {
-    let cluster =
-        Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.server.http = false;
+    })
+    .await;
     let second = cluster.server(0).argv()[1..].join(" ");
     cluster.inforce(&second).run().await.ended(1, "error");
     cluster.write([reader("ana").grant()]).await;
@@ -141,9 +172,13 @@ async fn a_second_agent_does_not_disturb_the_first() {
 
 #[tokio::test]
 async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
-    let cluster =
-        Cluster::start_with(|config| (config.servers, config.server.proxied) = (1, true)).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.server.proxied = true;
+    })
+    .await;
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     for (deaf, mute) in [(Flow::Cut, Flow::Cut), (Flow::Cut, Flow::Open), (Flow::Open, Flow::Cut)] {
         cluster.write([ana.clone().grant()]).await;
         assert_eq!(worker.check_waiting(&ana).await, Allow);
@@ -159,7 +194,8 @@ async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
 #[tokio::test]
 async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     let cluster = Cluster::start(0).await;
-    let (server, ana) = (cluster.plan_server(&cluster.config().server).unwrap(), reader("ana"));
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    let ana = reader("ana");
     let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
     assert_eq!((paused.check_waiting(&ana).await, other.check_waiting(&ana).await), (Deny, Deny));
     assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 2);
@@ -195,7 +231,11 @@ async fn a_server_that_returns_with_an_empty_disk_stops_counting_as_fenced() {
 #[tokio::test]
 async fn an_agent_logs_once_when_it_starts_refusing_and_once_when_it_stops() {
     const OUTAGE: Duration = Duration::from_secs(2);
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 1)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 1;
+    })
+    .await;
     let lines = || -> Vec<String> {
         let log = std::fs::read_to_string(cluster.server(0).log()).unwrap();
         log.lines().filter(|it| it.contains("refusing checks")).map(String::from).collect()

@@ -65,7 +65,7 @@ impl Cluster {
         files(self.dir(), "backup")
     }
 
-    fn lose_every_disk(&self) {
+    pub(crate) fn lose_every_disk(&self) {
         self.nodes().iter().for_each(|node| node.kill());
         self.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     }
@@ -99,7 +99,8 @@ impl Cluster {
 
     async fn wait_until_held(&self) {
         for server in 0..self.config().servers {
-            let (mut worker, question) = (self.worker(server), json!(reader("ana")).to_string());
+            let mut worker = self.worker(server);
+            let question = json!(reader("ana")).to_string();
             let is_held = async || worker.ask(&question).await["reason"] == "held";
             eventually("the server says that it is held", is_held).await;
         }
@@ -253,7 +254,8 @@ async fn a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries()
 #[tokio::test]
 async fn a_hold_outlasts_restarts_and_compaction_and_only_root_ends_it() {
     let compact_often = |config: &mut inforce_local::Config| {
-        (config.servers, config.node_args) = (2, vec!["--snapshot-every=10".into()]);
+        config.servers = 2;
+        config.node_args = vec!["--snapshot-every=10".into()];
     };
     let cluster = Cluster::start_with(compact_often).await;
     cluster.write(["ana", "bo"].map(|name| reader(name).grant())).await;
@@ -346,7 +348,8 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
     assert!(fs::read_to_string(archiver.log()).unwrap().contains("THE ARCHIVE HAS A GAP"));
     assert!(cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>() >= 1.0);
 
-    let (newest, file) = (cluster.backups().len() - 1, cluster.archive_files().pop().unwrap());
+    let newest = cluster.backups().len() - 1;
+    let file = cluster.archive_files().pop().unwrap();
     let restores = async |backup, why: &str, rows: &[&str]| {
         let restored = cluster.restore_from(backup, "--replay --json").await.json();
         assert!(

@@ -45,7 +45,8 @@ impl Cluster {
 
     /// A node's whole trail, newest first, once it says when the last entry was in force.
     async fn last_stamped(&self, node: usize) -> Vec<AuditEntry> {
-        let (client, all) = (self.client.only(node), AuditQuery::default());
+        let client = self.client.only(node);
+        let all = AuditQuery::default();
         let trail = async || client.audit(&all).await.unwrap().entries;
         eventually("the last entry has both times", async || {
             trail().await[0].in_force_by.is_some()

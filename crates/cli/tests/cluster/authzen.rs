@@ -116,7 +116,8 @@ async fn a_malformed_item_of_a_batch_is_false_and_spoils_no_other() {
 
 /// All the results of a search, read two at a time and from each node in turn.
 async fn search(cluster: &Cluster, sought: &str, mut asked: Value) -> Value {
-    let (path, mut results) = (format!("/access/v1/search/{sought}"), Vec::new());
+    let path = format!("/access/v1/search/{sought}");
+    let mut results = Vec::new();
     asked["page"] = json!({"limit": 2});
     for node in (0..3).cycle() {
         let (status, page) = reply(cluster.http(node, Method::POST, &path).json(&asked)).await;

@@ -91,7 +91,7 @@ async fn a_bad_line_gets_one_answer_and_the_worker_goes_on() {
     let nameless = json!({"subject": "", "action": "a", "resource": "r"}).to_string();
     for line in ["", "nonsense", &nameless, &"x".repeat(40_000)] {
         let answer = worker.ask(line).await;
-        assert_eq!((&answer["decision"], &answer["retryable"]), (&json!("refused"), &json!(false)));
+        assert_eq!((&answer["decision"], &answer["retryable"]), (&json!("error"), &json!(false)));
         assert_eq!(worker.check(&reader("ana")).await, Deny);
     }
 }

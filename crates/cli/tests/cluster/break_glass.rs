@@ -18,7 +18,8 @@ async fn nurse(cluster: &Cluster) -> String {
 #[tokio::test]
 async fn the_right_alone_gives_a_short_access_to_oneself_and_never_past_a_suspension() {
     let cluster = Cluster::start(1).await;
-    let (ana, mut worker) = (nurse(&cluster).await, cluster.worker(0));
+    let ana = nurse(&cluster).await;
+    let mut worker = cluster.worker(0);
     cluster.run_all(&["set-parent ward/5 clinic"]).await;
     let refusal = async |line| cluster.run_as(&ana, line).await;
     let outside = refusal("break-glass open read ward/5 --reason x").await;
@@ -75,7 +76,11 @@ async fn a_grant_that_is_held_already_is_never_shortened() {
 #[tokio::test]
 async fn somebody_else_reviews_it_and_the_list_outlasts_a_snapshot() {
     let flags = ["--snapshot-every", "5"].map(String::from).into();
-    let cluster = Cluster::start_with(|it| (it.nodes, it.node_args) = (1, flags)).await;
+    let cluster = Cluster::start_with(|it| {
+        it.nodes = 1;
+        it.node_args = flags;
+    })
+    .await;
     let ana = nurse(&cluster).await;
     cluster.run_as(&ana, OPEN).await.succeeded();
     let opened = cluster.run_as(&ana, &format!("{OPEN} --json")).await.json();
@@ -91,6 +96,7 @@ async fn somebody_else_reviews_it_and_the_list_outlasts_a_snapshot() {
     let first = cluster.run_as(&auditor, &review).await.succeeded();
     assert_eq!(cluster.run_as(&auditor, &review).await.succeeded(), first);
     cluster.inforce(&review).run().await.ended(2, "reviewed it already");
+    cluster.run_as(&auditor, &format!("{review} --unjustified")).await.ended(2, "already");
     cluster.inforce("audit --actor otto").run().await.ended(0, "break-glass review");
 
     for person in 0..30 {
@@ -103,4 +109,30 @@ async fn somebody_else_reviews_it_and_the_list_outlasts_a_snapshot() {
     assert_eq!(waiting["accesses"].as_array().unwrap().len(), 1);
     let scrape = cluster.http(0, Method::GET, "/metrics").send().await.unwrap();
     assert!(scrape.text().await.unwrap().contains("inforce_break_glass_unreviewed 1\n"));
+}
+
+#[tokio::test]
+async fn a_review_says_whether_the_access_was_justified() {
+    let cluster = Cluster::start(1).await;
+    let ana = nurse(&cluster).await;
+    for (flag, listed) in [("", "justified: root"), (" --unjustified", "UNJUSTIFIED: root")] {
+        let opened = cluster.run_as(&ana, &format!("{OPEN} --json")).await.json();
+        let review = format!("break-glass review {}{flag}", opened["position"]);
+        cluster.inforce(&review).run().await.succeeded();
+        cluster.inforce("break-glass list --reviewed").run().await.ended(0, listed);
+        cluster.inforce("audit --actor root").run().await.ended(0, &format!("{review}\n"));
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_does_not_log_an_old_access_again() {
+    let cluster = Cluster::start_with(|it| it.nodes = 1).await;
+    let ana = nurse(&cluster).await;
+    cluster.run_as(&ana, OPEN).await.succeeded();
+    let node = &cluster.nodes()[0];
+    node.stop().await;
+    node.start().unwrap();
+    cluster.write([reader(0).grant()]).await;
+    let log = std::fs::read_to_string(node.log()).unwrap();
+    assert_eq!(log.matches("the glass was broken").count(), 1, "{log}");
 }

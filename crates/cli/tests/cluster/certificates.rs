@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use inforce_api::WriteRequest;
 use inforce_index::Reader;
 use inforce_link::{
-    Acceptor, Certificate, Credentials, Dialer, Frame, Link, LinkError, NodeAddress, Purpose,
+    Acceptor, Arrival, Certificate, Credentials, Dialer, Frame, Link, LinkError, NodeAddress,
+    Purpose,
 };
 use inforce_protocol::{
-    Condition, FromFeeder, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId,
+    FromFeeder, Health, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId,
     ToFeeder, ToGrantor, Withheld,
 };
 use rustls::pki_types::pem::PemObject;
@@ -27,9 +29,15 @@ pub(crate) fn dialer(tls: &Path) -> Dialer {
 }
 
 fn request(incarnation: u8) -> LeaseRequest {
-    let (incarnation, length) = (Incarnation([incarnation; 16]), MAX_LEASE.try_into().unwrap());
-    let (id, applied, condition) = Default::default();
-    LeaseRequest { incarnation, id, length, applied, condition }
+    let incarnation = Incarnation([incarnation; 16]);
+    let length = MAX_LEASE.try_into().unwrap();
+    LeaseRequest {
+        incarnation,
+        id: Default::default(),
+        length,
+        applied: Default::default(),
+        health: Default::default(),
+    }
 }
 
 async fn ask(link: &mut Link, incarnation: u8) -> Result<LeaseReply, LinkError> {
@@ -40,7 +48,8 @@ async fn ask(link: &mut Link, incarnation: u8) -> Result<LeaseReply, LinkError> 
 #[tokio::test]
 async fn a_caches_certificate_cannot_speak_raft_vouch_write_or_run_a_node() {
     let cluster = Cluster::start(1).await;
-    let (cache, node) = (dialer(&cluster.server(0).tls), &cluster.nodes()[0]);
+    let cache = dialer(&cluster.server(0).tls);
+    let node = &cluster.nodes()[0];
     // Proposals reach the leader over Raft links, and the HTTP API takes no certificate at all.
     for purpose in [Purpose::Raft, Purpose::Vouch, Purpose::Operate] {
         let refused = cache.dial(&node.address, purpose).await.unwrap_err();
@@ -61,8 +70,8 @@ async fn lie_about(
     let mut applied = Mark::default();
     for id in (0..2).map(RequestId) {
         let length = Duration::from_millis(20).try_into().unwrap();
-        let condition = Condition::default();
-        let request = LeaseRequest { incarnation: victim, id, length, applied, condition };
+        let health = Health::default();
+        let request = LeaseRequest { incarnation: victim, id, length, applied, health };
         lease.send(&ToGrantor::Request(request)).await?;
         applied = lease.receive::<LeaseReply>().await?.latest;
     }
@@ -75,7 +84,8 @@ async fn lie_about(
 #[tokio::test]
 async fn a_cache_cannot_report_or_leave_for_another() {
     let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);
     let victim = Reader::open(&cluster.server(0).cache).unwrap().incarnation();
@@ -98,7 +108,9 @@ async fn a_cache_cannot_report_or_leave_for_another() {
 #[tokio::test]
 async fn a_revoked_server_is_shut_out_until_it_is_renewed_and_nobody_restarts() {
     let cluster = Cluster::start(2).await;
-    let (mut revoked, mut other, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let mut revoked = cluster.worker(0);
+    let mut other = cluster.worker(1);
+    let ana = reader("ana");
     let revoke =
         "cert revoke tls/server-1/cert.pem --ca ca --publish tls/node-1 tls/node-2 tls/node-3";
     cluster.inforce(revoke).run().await.ended(0, "3 members");
@@ -118,7 +130,9 @@ async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_sna
         config.node_args = vec!["--snapshot-every=4".into()];
     })
     .await;
-    let (mut revoked, mut other, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let mut revoked = cluster.worker(0);
+    let mut other = cluster.worker(1);
+    let ana = reader("ana");
     let thief = dialer(&cluster.server(0).tls);
     let idle = cluster.nodes().iter().map(|node| thief.dial(&node.address, Purpose::Lease));
     let idle = join_all(idle).await;
@@ -176,7 +190,8 @@ async fn a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_ap
 #[tokio::test]
 async fn a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing() {
     let cluster = Cluster::start(1).await;
-    let (thief, nodes) = (dialer(&cluster.server(0).tls), cluster.nodes());
+    let thief = dialer(&cluster.server(0).tls);
+    let nodes = cluster.nodes();
     cluster.inforce("cert revoke tls/server-1/cert.pem").run().await.ended(0, "in force");
     nodes.iter().for_each(|node| node.kill());
     std::fs::remove_dir_all(&nodes[0].data).unwrap();
@@ -207,14 +222,16 @@ async fn relayed_and_direct_requests_share_one_rate_limit() {
         config.node_args = vec!["--caches-per-server=2".into()];
     })
     .await;
-    let (rogue, node) = (dialer(&cluster.server(0).tls), &cluster.nodes()[0].address);
+    let rogue = dialer(&cluster.server(0).tls);
+    let node = &cluster.nodes()[0].address;
     cluster.server(0).kill();
     let dial = async |purpose| loop {
         if let Ok(link) = rogue.dial(node, purpose).await {
             break link;
         }
     };
-    let (answered, start) = (Cell::new(0.0), Instant::now());
+    let answered = Cell::new(0.0);
+    let start = Instant::now();
     let direct = async {
         let mut link = dial(Purpose::Lease).await;
         loop {
@@ -223,8 +240,10 @@ async fn relayed_and_direct_requests_share_one_rate_limit() {
         }
     };
     let relayed = [0, 1].map(async |id| {
-        let (mut link, request) = (dial(Purpose::Feed).await, request(id));
-        let (incarnation, applied) = (request.incarnation, request.applied);
+        let mut link = dial(Purpose::Feed).await;
+        let request = request(id);
+        let incarnation = request.incarnation;
+        let applied = request.applied;
         link.send(&ToFeeder::Follow { incarnation, applied, relayed: true }).await.unwrap();
         let length = Duration::from_millis(20).try_into().unwrap();
         while answered.get() < 8.0 * A_SECOND {
@@ -245,8 +264,10 @@ async fn relayed_and_direct_requests_share_one_rate_limit() {
 #[tokio::test]
 async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
-    let (node, stolen) = (&cluster.nodes()[2], Credentials::load(&cluster.nodes()[2].tls).unwrap());
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
+    let node = &cluster.nodes()[2];
+    let stolen = Credentials::load(&cluster.nodes()[2].tls).unwrap();
     node.kill();
     cluster.inforce("cert revoke tls/node-3/cert.pem").run().await.ended(0, "in force");
     cluster.write([ana.clone().grant()]).await;
@@ -257,7 +278,8 @@ async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
     let mut caches_seen = 0;
     while caches_seen < 3 {
         let socket = impostor.accept().await.unwrap().0;
-        if let Ok((_, Purpose::Lease, mut link)) = acceptor.accept(socket).await {
+        if let Ok(Arrival { purpose: Purpose::Lease, mut link, .. }) = acceptor.accept(socket).await
+        {
             link.receive::<ToGrantor>().await.unwrap_err();
             caches_seen += 1;
         }
@@ -272,7 +294,8 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     })
     .await;
     cluster.server(1).kill();
-    let (rogue, node) = (dialer(&cluster.server(1).tls), &cluster.nodes()[0].address);
+    let rogue = dialer(&cluster.server(1).tls);
+    let node = &cluster.nodes()[0].address;
     let dial = async |purpose| loop {
         // The node may not have noticed yet that the last link has closed.
         if let Ok(link) = rogue.dial(node, purpose).await {
@@ -305,9 +328,32 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
 }
 
 #[tokio::test]
+async fn a_cache_cannot_save_up_reports_to_send_at_once() {
+    const SAVED: usize = 1_200;
+    let cluster = Cluster::start(1).await;
+    cluster.server(0).kill();
+    let rogue = dialer(&cluster.server(0).tls);
+    let LeaseRequest { incarnation, applied, .. } = request(0);
+    // Nearly every write makes a frame of its own.
+    for _ in 0..SAVED * 5 / 4 {
+        let write = WriteRequest::new(vec![reader("ana").grant()]);
+        cluster.client.only(0).write(&write).await.unwrap();
+    }
+    let mut feed = rogue.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
+    feed.send(&ToFeeder::Follow { incarnation, applied, relayed: true }).await.unwrap();
+    for _ in 0..SAVED {
+        feed.receive_frame().await.unwrap();
+    }
+    feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); SAVED]).await.ok();
+    let closed = async { while feed.receive_frame().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_running_node_presents_its_renewed_certificate() {
     let cluster = Cluster::start(1).await;
-    let (cache, node) = (&cluster.server(0).tls, &cluster.nodes()[0].address);
+    let cache = &cluster.server(0).tls;
+    let node = &cluster.nodes()[0].address;
     let revoke = "cert revoke tls/node-1/cert.pem --ca ca --publish tls/server-1";
     cluster.inforce(revoke).run().await.succeeded();
     assert!(matches!(dialer(cache).dial(node, Purpose::Lease).await, Err(LinkError::Revoked)));
@@ -337,7 +383,8 @@ async fn an_operators_own_authority_works_and_shuts_out_the_former_one() {
     assert!(made.as_ref().unwrap().status.success(), "{made:?}");
     cluster.nodes().iter().for_each(|node| node.start().unwrap());
     cluster.server(0).start().unwrap();
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     assert_eq!(worker.check_waiting(&ana).await, Deny);
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check_waiting(&ana).await, Allow);

@@ -58,7 +58,8 @@ async fn a_flag_beats_a_variable_which_beats_the_file() {
 async fn a_setting_satisfies_a_flag_that_requires_it_and_requires_what_its_flag_does() {
     let home = TempDir::new().unwrap();
     let node = "node --tls none --data d --listen 127.0.0.1:1 --http 127.0.0.1:2 --token-file t";
-    let (issuer, audience) = ("oidc-issuer = 'https://a.example'", "oidc-audience = 'inforce'");
+    let issuer = "oidc-issuer = 'https://a.example'";
+    let audience = "oidc-audience = 'inforce'";
     let cases = [
         (audience, format!("{node} --oidc-issuer https://a.example"), 1, "cannot use none"),
         (issuer, node.into(), 2, "--oidc-audience"),
@@ -79,7 +80,9 @@ async fn an_agent_runs_from_a_config_file_alone() {
     let cluster = Cluster::start(0).await;
     let server = cluster.plan_server(&cluster.config().server).unwrap();
     let nodes: Vec<String> = cluster.node_addresses().iter().map(ToString::to_string).collect();
-    let (tls, cache, data) = (&server.tls, &server.cache, &server.data);
+    let tls = &server.tls;
+    let cache = &server.cache;
+    let data = &server.data;
     let file =
         format!("tls = {tls:?}\ncache = {cache:?}\nnode = {nodes:?}\n[agent]\ndata = {data:?}");
     fs::write(cluster.dir().join("server.toml"), file).unwrap();

@@ -32,9 +32,15 @@ fn flag(directory: &TempDir) -> Vec<String> {
 
 #[tokio::test]
 async fn each_check_is_recorded_once_whoever_answers_it() {
-    let (log, wait_ms) = (TempDir::new().unwrap(), TIMEOUT.as_millis() as u32 / 2);
-    let cluster = Cluster::start_with(|it| (it.servers, it.server.args) = (1, flag(&log))).await;
-    let (server, url) = (cluster.server(0), cluster.server(0).url.clone().unwrap());
+    let log = TempDir::new().unwrap();
+    let wait_ms = TIMEOUT.as_millis() as u32 / 2;
+    let cluster = Cluster::start_with(|it| {
+        it.servers = 1;
+        it.server.args = flag(&log);
+    })
+    .await;
+    let server = cluster.server(0);
+    let url = cluster.server(0).url.clone().unwrap();
     let written = cluster.write([reader("ana").grant()]).await;
     let check = |line: &str| {
         inforce(line).env("INFORCE_DECISION_LOG", log.path()).env("INFORCE_SERVER_NAME", "ward-7")

@@ -26,6 +26,7 @@ pids() { for host in node-{1..5} web-{1,2}; do ssh $host "systemctl show --value
 async fn the_operators_pages_work_as_printed() {
     let mut runbook = Page::of(include_str!("../../../../docs/runbook.md"));
     let mut nodes = Page::of(include_str!("../../../../docs/nodes.md"));
+    let mut backups = Page::of(include_str!("../../../../docs/backups.md"));
     let mut certificates = Page::of(include_str!("../../../../docs/certificates.md"));
     let mut admin = boot().await;
 
@@ -34,7 +35,7 @@ async fn the_operators_pages_work_as_printed() {
     runbook.take("Runbook").replay(&mut admin).await;
     admin.run("ip route add 10.20.0.0/16 via 10.10.0.1").await;
     runbook.take("A network that loses packets").replay(&mut admin).await;
-    nodes.take("Backups").replay(&mut admin).await;
+    backups.take("Backups").replay(&mut admin).await;
     rotate_keys(&mut admin, &mut certificates).await;
     restart_everything(&mut admin, &mut runbook, &mut nodes).await;
     lose_every_disk(&mut admin, &mut runbook).await;
@@ -45,7 +46,7 @@ async fn the_operators_pages_work_as_printed() {
 
     // Only a test's own log can write such an entry, so poison.rs runs this section.
     runbook.take("An entry that crashes every node");
-    [runbook, nodes, certificates].iter().for_each(Page::assert_nothing_is_left);
+    [runbook, nodes, backups, certificates].iter().for_each(Page::assert_nothing_is_left);
 }
 
 /// A shell on the operator's machine, in a directory that holds the packages.
@@ -66,7 +67,8 @@ async fn rotate_keys(admin: &mut Shell, certificates: &mut Page<'_>) {
     let keys = "ssh node-5 cat /etc/inforce/tls/key.pem | cksum
         ssh web-2 cat /var/lib/inforce-agent/tls/key.pem | cksum";
     let before = admin.run(keys).await;
-    certificates.take("Certificates").replay(admin).await;
+    certificates.take("Renewing").replay(admin).await;
+    certificates.take("Issuing and revoking").replay(admin).await;
     certificates.take("Enrolling servers").replay(admin).await;
     assert_all_differ(&before, &admin.run(keys).await);
     admin.run("everywhere cy allow").await;
@@ -120,7 +122,8 @@ async fn setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit() {
     let secrets =
         || ["ca/ca.pem", "operator/key.pem", "a/tls/key.pem", "nodes/root.token"].map(read);
     setup("a b").await.succeeded();
-    let (before, edit) = (secrets(), "# Ours.\ncaches-per-server = 9\n");
+    let before = secrets();
+    let edit = "# Ours.\ncaches-per-server = 9\n";
     fs::write(home.path().join("nodes/node.toml"), read("nodes/node.toml") + edit).unwrap();
 
     setup("a c=::1").await.succeeded();

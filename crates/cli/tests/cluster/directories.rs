@@ -20,8 +20,11 @@ fn exposed(path: &Path) -> Vec<PathBuf> {
 
 #[tokio::test]
 async fn a_second_agent_with_the_same_data_directory_refuses_to_start() {
-    let cluster =
-        Cluster::start_with(|config| (config.servers, config.server.http) = (1, false)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.server.http = false;
+    })
+    .await;
     let server = cluster.server(0);
     let second =
         server.argv()[1..].join(" ").replace(server.cache.to_str().unwrap(), "other-cache");
@@ -58,7 +61,9 @@ async fn whatever_holds_names_is_private() {
 #[tokio::test]
 async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
     let cluster = Cluster::start(1).await;
-    let (server, mut old, ana) = (cluster.server(0), cluster.worker(0), reader("ana"));
+    let server = cluster.server(0);
+    let mut old = cluster.worker(0);
+    let ana = reader("ana");
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(old.check_waiting(&ana).await, Allow);
 
@@ -73,8 +78,10 @@ async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
 #[tokio::test]
 async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in() {
     let cluster = Cluster::start(1).await;
-    let (server, dir) = (cluster.server(0), cluster.dir().join("memory"));
-    let (old, region) = (server.cache.to_str().unwrap(), dir.join("cache"));
+    let server = cluster.server(0);
+    let dir = cluster.dir().join("memory");
+    let old = server.cache.to_str().unwrap();
+    let region = dir.join("cache");
     server.stop().await;
     fs::create_dir(&dir).unwrap();
     fs::set_permissions(&dir, fs::Permissions::from_mode(0o2710)).unwrap();
@@ -94,7 +101,8 @@ async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_i
 async fn a_node_whose_data_directory_is_read_only_says_so_and_stops_and_the_others_go_on() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes()[0];
-    let (usual, data) = (node.argv(), node.data.to_str().unwrap());
+    let usual = node.argv();
+    let data = node.data.to_str().unwrap();
     node.stop().await;
     let script = r#"mount --bind -o ro "$0" "$0" && exec "$@""#;
     let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, data];

@@ -18,7 +18,8 @@ use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, reader};
 
 async fn start() -> Cluster {
     Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (2, vec!["--snapshot-every=200".to_owned()]);
+        config.servers = 2;
+        config.node_args = vec!["--snapshot-every=200".to_owned()];
     })
     .await
 }
@@ -51,7 +52,8 @@ async fn waits_for(cluster: &Cluster, node: usize, member: &str) {
 #[tokio::test]
 async fn empty_old_and_damaged_disks_are_repaired_under_load_with_no_check_refused() {
     let cluster = start().await;
-    let (nodes, old) = (cluster.nodes(), cluster.dir().join("old-disk"));
+    let nodes = cluster.nodes();
+    let old = cluster.dir().join("old-disk");
     let refused = cluster.under_load(async |load| {
         let restart = async |index: usize, fault: &dyn Fn(&Node)| {
             nodes[index].kill();
@@ -115,7 +117,8 @@ async fn the_whole_cluster_comes_back_by_itself_even_with_one_disk_lost() {
 async fn power_cuts_that_drop_every_unsynced_byte_lose_nothing_acknowledged() {
     let cluster = start().await;
     syncs::watch(&cluster).await;
-    let (nodes, mut dropped) = (cluster.nodes(), 0);
+    let nodes = cluster.nodes();
+    let mut dropped = 0;
     let cuts = cluster.under_load(async |load| {
         for _ in 0..6 {
             nodes.iter().for_each(|node| node.signal(Signal::KILL));
@@ -133,10 +136,12 @@ async fn power_cuts_that_drop_every_unsynced_byte_lose_nothing_acknowledged() {
 #[tokio::test]
 async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_its_ranges() {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (1, vec!["--snapshot-every=50".into()]);
+        config.servers = 1;
+        config.node_args = vec!["--snapshot-every=50".into()];
     })
     .await;
-    let (nodes, server) = (cluster.nodes(), cluster.server(0));
+    let nodes = cluster.nodes();
+    let server = cluster.server(0);
     syncs::watch(&cluster).await;
     syncs::restart_watched(&cluster, &server, &server.data);
     eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
@@ -217,8 +222,13 @@ async fn a_member_that_is_gone_for_good_is_waited_for_until_an_operator_excuses_
 #[tokio::test]
 async fn with_a_member_dead_a_restart_of_three_and_a_power_cut_of_five_need_no_operator() {
     for (size, victims) in [(3, 1..2), (5, 1..5)] {
-        let cluster = Cluster::start_with(|it| (it.nodes, it.servers) = (size, 1)).await;
-        let (dead, victims) = (&cluster.nodes()[0], &cluster.nodes()[victims]);
+        let cluster = Cluster::start_with(|it| {
+            it.nodes = size;
+            it.servers = 1;
+        })
+        .await;
+        let dead = &cluster.nodes()[0];
+        let victims = &cluster.nodes()[victims];
         cluster.write([reader("ana").grant(), reader("bo").grant()]).await;
         dead.kill();
         cluster.write([reader("ana").revoke()]).await;
@@ -327,7 +337,8 @@ async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there
         cluster.write((0..20_000).map(|subject| reader(subject).grant())).await;
         let leader = cluster.leader().await.unwrap();
         let mut followers = cluster.nodes().iter().filter(|node| node.name != leader.name);
-        let (down, follower) = (followers.next().unwrap(), followers.next().unwrap());
+        let down = followers.next().unwrap();
+        let follower = followers.next().unwrap();
         down.kill();
         cluster.write([reader(0).revoke()]).await;
 

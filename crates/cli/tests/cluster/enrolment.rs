@@ -27,7 +27,8 @@ impl Cluster {
 
     /// Enrols the directory `tls` with the token of `name`, or renews it, at one node.
     async fn enrol(&self, name: &str, tls: &str, node: usize) -> Ran {
-        let (token, node) = (format!("tokens/{name}.token"), &self.nodes()[node].address);
+        let token = format!("tokens/{name}.token");
+        let node = &self.nodes()[node].address;
         let line = format!("cert enrol --tls {tls} --enrol-token-file {token} --node {node}");
         self.inforce(&line).run().await
     }
@@ -84,7 +85,8 @@ async fn a_token_works_once_across_nodes_leaders_snapshots_and_a_lost_reply() {
     lost.iter().for_each(|ran| ran.ended(1, "has been used already"));
 
     // The server has made its key and sent its request, and dies with the leader that took it.
-    let (key, leader) = (new_key().unwrap(), cluster.leader().await.unwrap());
+    let key = new_key().unwrap();
+    let leader = cluster.leader().await.unwrap();
     fs::create_dir(cluster.dir().join("own")).unwrap();
     fs::write(cluster.dir().join("own/key.pem"), key.serialize_pem()).unwrap();
     let mut link =
@@ -141,11 +143,18 @@ async fn a_token_expires_pins_its_authority_and_opens_no_other_link() {
 #[tokio::test]
 async fn a_nodes_issuer_can_make_no_node_or_operator_and_its_revocation_ends_what_it_made() {
     let cluster = Cluster::start(0).await;
-    let (home, node) = (&cluster.nodes()[0].tls, &cluster.nodes()[1].address);
+    let home = &cluster.nodes()[0].tls;
+    let node = &cluster.nodes()[1].address;
     let forge = |identity: &str| {
-        let (dir, key) = (cluster.dir().join(identity), new_key().unwrap());
-        let holder = (&identity.parse().unwrap(), Generation::default());
-        let chain = Issuer::open(home).unwrap().sign(holder, &key, Duration::from_hours(1));
+        let dir = cluster.dir().join(identity);
+        let key = new_key().unwrap();
+        let holder = identity.parse().unwrap();
+        let chain = Issuer::open(home).unwrap().sign(
+            &holder,
+            Generation::default(),
+            &key,
+            Duration::from_hours(1),
+        );
         copy(home, &dir);
         fs::write(dir.join("cert.pem"), chain.unwrap()).unwrap();
         fs::write(dir.join("key.pem"), key.serialize_pem()).unwrap();
@@ -171,8 +180,10 @@ async fn a_nodes_issuer_can_make_no_node_or_operator_and_its_revocation_ends_wha
 #[tokio::test]
 async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_restore() {
     let cluster = Cluster::start(0).await;
-    let (server, dir) = (cluster.add_enrolled_server().await, cluster.dir());
-    let (ana, mut worker) = (reader("ana"), cluster.worker(0));
+    let server = cluster.add_enrolled_server().await;
+    let dir = cluster.dir();
+    let ana = reader("ana");
+    let mut worker = cluster.worker(0);
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check_waiting(&ana).await, Allow);
     // A thief has renewed a copy, and an unused token lies about, and so does a manual certificate.
@@ -232,7 +243,7 @@ async fn enrolment_waits_until_every_member_has_been_upgraded() {
     cluster.servers().iter().for_each(|server| server.kill());
     for (index, node) in cluster.nodes().iter().enumerate() {
         let early = cluster.inforce("cert tokens web-1 --out tokens --timeout 5s").run().await;
-        early.ended(75, "needs cluster version 6");
+        early.ended(75, "needs cluster version 8");
         upgrade(node).await;
         cluster.wait_for_node(index).await.unwrap();
     }
@@ -245,7 +256,8 @@ fn forge(home: &Path, names: &[&str], dir: &Path) {
     let [issuer, issuer_key] =
         ["issuer.pem", "issuer-key.pem"].map(|it| fs::read_to_string(home.join(it)).unwrap());
     let signer = rcgen::Issuer::from_ca_cert_pem(&issuer, KeyPair::from_pem(&issuer_key).unwrap());
-    let (key, names) = (new_key().unwrap(), Vec::from_iter(names.iter().map(ToString::to_string)));
+    let key = new_key().unwrap();
+    let names = Vec::from_iter(names.iter().map(ToString::to_string));
     let forged = CertificateParams::new(names).unwrap().signed_by(&key, &signer.unwrap()).unwrap();
     copy(home, dir);
     fs::write(dir.join("cert.pem"), forged.pem() + &issuer).unwrap();
@@ -289,7 +301,8 @@ async fn a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it() {
     // The first node is asked first, and leaves it to the next.
     cluster.make_tokens("web-1").await;
     cluster.enrol("web-1", "web-1", 1).await.succeeded();
-    let (tls, node) = (cluster.dir().join("web-1"), &cluster.nodes()[0].address);
+    let tls = cluster.dir().join("web-1");
+    let node = &cluster.nodes()[0].address;
     let key = KeyPair::from_pem(&fs::read_to_string(tls.join("key.pem")).unwrap()).unwrap();
     let mut link = dialer(&tls).dial(node, Purpose::Enrol).await.unwrap();
     link.send(&Request { public_key: key.subject_public_key_info() }).await.unwrap();
@@ -313,7 +326,8 @@ async fn a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead() {
     let cluster = Cluster::start(0).await;
     cluster.make_tokens("web-1").await;
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
-    let (wrong, ahead) = (&cluster.nodes()[2], cluster.dir().join("ahead"));
+    let wrong = &cluster.nodes()[2];
+    let ahead = cluster.dir().join("ahead");
     fs::write(&ahead, (10 * 86_400).to_string()).unwrap();
     let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
     let prefix = ["env".to_owned(), preload, format!("AHEAD={}", ahead.display())];

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use inforce_api::{Change, Grant, Timestamp, TrimRequest, WriteRequest};
+use inforce_api::{AuditQuery, Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_faults::Flow;
 use reqwest::Method;
 
@@ -41,7 +41,8 @@ pub(crate) fn build_false_clock(dir: &Path) -> PathBuf {
 #[tokio::test]
 async fn a_grant_ends_at_its_time_unless_it_was_renewed() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, end) = (cluster.worker(0), Timestamp::now() + LIFETIME);
+    let mut worker = cluster.worker(0);
+    let end = Timestamp::now() + LIFETIME;
     cluster.write(["locum", "renewed", "hired"].map(|name| until(end, reader(name)))).await;
     cluster
         .write([until(end + 1_000 * LIFETIME, reader("renewed")), reader("hired").grant()])
@@ -57,9 +58,13 @@ async fn a_grant_ends_at_its_time_unless_it_was_renewed() {
 
 #[tokio::test]
 async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue() {
-    let cluster =
-        Cluster::start_with(|config| (config.servers, config.proxied_nodes) = (1, true)).await;
-    let (mut worker, locum) = (cluster.worker(0), reader("locum"));
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.proxied_nodes = true;
+    })
+    .await;
+    let mut worker = cluster.worker(0);
+    let locum = reader("locum");
     cluster.write([until(Timestamp::now() + LIFETIME, locum.clone())]).await;
     assert_eq!(overdue_seconds(&cluster, 0).await, 0.0);
 
@@ -75,6 +80,32 @@ async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue(
     cluster.network.heal();
     eventually("it expires", async || worker.check(&locum).await == Deny).await;
     eventually("nothing is overdue", async || !anywhere(0.0).await).await;
+}
+
+/// If it did, a large request could get in between, and the second expiry would wait for two.
+#[tokio::test]
+async fn an_expiry_is_appended_without_waiting_for_the_one_before_it() {
+    const DELAY: Duration = Duration::from_millis(100);
+    const APART: Duration = Duration::from_millis(20);
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 0;
+        config.proxied_nodes = true;
+    })
+    .await;
+    let first = Timestamp::now() + LIFETIME;
+    cluster.write((0..150).map(|n| until(first + n * APART, reader(n)))).await;
+
+    // Like a large request, this keeps each entry from being applied for a while.
+    cluster.network.set_where(|_, _| true, Flow::Delayed(DELAY));
+    let since = Some(Timestamp::now());
+    eventually("all expire", async || cluster.export().await.is_empty()).await;
+    cluster.network.heal();
+
+    let query = AuditQuery { since, oldest_first: true, ..AuditQuery::default() };
+    let expiries = cluster.client.audit(&query).await.unwrap().entries;
+    let times = Vec::from_iter(expiries.iter().map(|entry| entry.time));
+    let within_a_round_trip = |pair: &[Timestamp]| pair[1] < pair[0] + 2 * DELAY;
+    assert!(times.windows(2).any(within_a_round_trip), "one at a time: {times:?}");
 }
 
 #[tokio::test]

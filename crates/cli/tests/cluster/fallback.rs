@@ -12,8 +12,10 @@ use crate::harness::{Cluster, Worker, eventually, http, inforce, lease_if_fixed,
 
 #[tokio::test]
 async fn a_neighbour_answers_for_a_frozen_or_dead_agent_and_a_refusal_names_both_causes() {
-    let (cluster, ana) = (Cluster::start(2).await, reader("ana"));
-    let (own, neighbour) = (cluster.server(0), cluster.server(1));
+    let cluster = Cluster::start(2).await;
+    let ana = reader("ana");
+    let own = cluster.server(0);
+    let neighbour = cluster.server(1);
     let mut worker = Worker::with_fallback(&own.cache, neighbour.url.as_ref().unwrap());
     cluster.write([ana.clone().grant()]).await;
     assert_eq!(worker.check(&ana).await, Allow);

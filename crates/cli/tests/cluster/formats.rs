@@ -108,11 +108,13 @@ async fn a_worker_refuses_another_releases_region_and_an_agent_replaces_it_and_i
 #[tokio::test]
 async fn with_json_every_line_of_a_members_log_is_an_object_even_its_last_words() {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (1, vec!["--json".into()]);
+        config.servers = 1;
+        config.node_args = vec!["--json".into()];
         config.server.args.push("--json".into());
     });
     let cluster = cluster.await;
-    let (node, server) = (&cluster.nodes()[0], cluster.server(0));
+    let node = &cluster.nodes()[0];
+    let server = cluster.server(0);
     node.stop().await;
     fs::remove_file(node.tls.join("key.pem")).unwrap();
     node.start().unwrap();
@@ -123,7 +125,8 @@ async fn with_json_every_line_of_a_members_log_is_an_object_even_its_last_words(
         let text = fs::read_to_string(log).unwrap();
         text.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
     };
-    let (mut of_node, of_agent) = (lines(node.log()), lines(server.log()));
+    let mut of_node = lines(node.log());
+    let of_agent = lines(server.log());
     assert!(of_node.pop().unwrap()["error"].as_str().unwrap().contains("key.pem"));
     assert!(of_node.iter().any(|line| line["node"] == "node-1"));
     assert!(of_agent.iter().any(|line| line["cache"] == server.cache.to_str().unwrap()));

@@ -70,7 +70,8 @@ impl Cluster {
     }
 
     pub(crate) async fn start_with(shape: impl FnOnce(&mut Config)) -> Self {
-        let (_turn, dir) = (turn().await, TempDir::with_prefix("inforce-test-").unwrap());
+        let _turn = turn().await;
+        let dir = TempDir::with_prefix("inforce-test-").unwrap();
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = lease_if_fixed(LEASE);
         // This saves 4 s of listening for servers. The deployment tests run a plain `init`.

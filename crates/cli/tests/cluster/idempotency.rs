@@ -9,10 +9,12 @@ use crate::harness::{Cluster, reader};
 #[tokio::test]
 async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (1, vec!["--snapshot-every=20".to_owned()]);
+        config.servers = 1;
+        config.node_args = vec!["--snapshot-every=20".to_owned()];
     })
     .await;
-    let (mut worker, grant) = (cluster.worker(0), WriteRequest::new(vec![reader("ana").grant()]));
+    let mut worker = cluster.worker(0);
+    let grant = WriteRequest::new(vec![reader("ana").grant()]);
     let first = cluster.client.write(&grant).await.unwrap();
     cluster.write([reader("ana").revoke()]).await;
     let mut retry_on_every_node = async || {
@@ -50,11 +52,12 @@ async fn copies_that_race_on_every_node_get_one_position() {
 #[tokio::test]
 async fn a_retry_waits_until_the_first_attempt_is_in_force() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     let granted = cluster.write([ana.clone().grant()]).await;
     cluster.server(0).freeze();
-    let (revoke, other_node) =
-        (WriteRequest::new(vec![ana.clone().revoke()]), cluster.client.only(1));
+    let revoke = WriteRequest::new(vec![ana.clone().revoke()]);
+    let other_node = cluster.client.only(1);
     let retry = async {
         while other_node.status().await.unwrap().committed <= granted.position {}
         other_node.write(&revoke).await.unwrap();

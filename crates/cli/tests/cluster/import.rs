@@ -58,7 +58,8 @@ async fn a_resumed_import_does_not_grant_again_what_was_revoked_meanwhile() {
     const ROWS: usize = 600_000;
     let cluster = Cluster::start(1).await;
     fs::write(cluster.dir().join("in.csv"), file((0..ROWS).map(reader))).unwrap();
-    let (mut worker, mut import) = (cluster.worker(0), cluster.inforce("import in.csv").spawn());
+    let mut worker = cluster.worker(0);
+    let mut import = cluster.inforce("import in.csv").spawn();
     eventually("the import has begun", async || worker.check(&reader(0)).await == Allow).await;
     import.kill().await.unwrap();
     cluster.write([reader(0).revoke()]).await;

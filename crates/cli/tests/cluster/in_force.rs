@@ -36,7 +36,9 @@ async fn every_worker_sees_a_change_on_its_first_check_after_the_acknowledgement
 #[tokio::test]
 async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses() {
     let cluster = Cluster::start(3).await;
-    let (mut frozen, mut healthy, ana) = (cluster.worker(0), cluster.worker(1), reader("ana"));
+    let mut frozen = cluster.worker(0);
+    let mut healthy = cluster.worker(1);
+    let ana = reader("ana");
     assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 3);
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Allow, Allow));
 
@@ -80,7 +82,8 @@ async fn the_longest_lease_keeps_the_promised_bound_and_status_names_the_culprit
 async fn killing_the_leader_under_load_loses_nothing_and_refuses_no_check() {
     let cluster = Cluster::start(3).await;
     cluster.write([reader("first").grant()]).await;
-    let (acknowledged, done) = (RefCell::new(vec!["first".to_owned()]), Cell::new(false));
+    let acknowledged = RefCell::new(vec!["first".to_owned()]);
+    let done = Cell::new(false);
     let writers = (0..8).map(async |writer| {
         for subject in (0..).map(|n| format!("w{writer}-{n}")).take_while(|_| !done.get()) {
             cluster.write([reader(&subject).grant()]).await;
@@ -114,11 +117,13 @@ async fn killing_the_leader_under_load_loses_nothing_and_refuses_no_check() {
 async fn a_server_started_amid_revocations_after_compaction_misses_none() {
     const STAFF: usize = 20_000;
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (1, vec!["--snapshot-every=50".to_owned()]);
+        config.servers = 1;
+        config.node_args = vec!["--snapshot-every=50".to_owned()];
     })
     .await;
     cluster.write((0..STAFF).map(|n| reader(n).grant())).await;
-    let (revoked, done) = (Cell::new(0), Cell::new(false));
+    let revoked = Cell::new(0);
+    let done = Cell::new(false);
     let revoker = async {
         while !done.get() && revoked.get() < STAFF - 1 {
             cluster.write([reader(revoked.get()).revoke()]).await;
@@ -155,7 +160,8 @@ async fn a_server_started_amid_revocations_after_compaction_misses_none() {
 #[tokio::test]
 async fn without_a_majority_nothing_is_acknowledged_and_every_check_is_refused() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     cluster.write([ana.clone().grant()]).await;
     cluster.nodes()[1..].iter().for_each(|node| node.kill());
     cluster.inforce("grant bo read ward/4 --timeout 2s").run().await.ended(75, "error");
@@ -167,8 +173,13 @@ async fn without_a_majority_nothing_is_acknowledged_and_every_check_is_refused()
 
 #[tokio::test]
 async fn five_nodes_carry_on_without_two() {
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (5, 1)).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 5;
+        config.servers = 1;
+    })
+    .await;
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     for (change, expected) in [(ana.clone().grant(), Allow), (ana.clone().revoke(), Deny)] {
         cluster.leader().await.unwrap().kill();
         cluster.write([change]).await;

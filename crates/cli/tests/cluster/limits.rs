@@ -71,7 +71,8 @@ async fn tiny_shared_memory(cluster: &Cluster) -> (Process, PathBuf) {
 async fn an_agent_says_how_much_shared_memory_it_needs_and_refuses_until_the_state_fits() {
     let cluster = Cluster::start(0).await;
     let (_holder, tiny) = tiny_shared_memory(&cluster).await;
-    let (server, cache) = (cluster.plan_server(&cluster.config().server).unwrap(), tiny.join("it"));
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    let cache = tiny.join("it");
     server.edit_argv(|argv| {
         let flag = argv.iter().position(|arg| arg == "--cache").unwrap();
         argv[flag + 1] = cache.display().to_string();

@@ -73,7 +73,8 @@ fn check_of(Access { subject, action, resource, .. }: Access) -> Grant {
 }
 
 async fn allowed_by_checks(cluster: &Cluster, server: usize) -> Vec<Grant> {
-    let (mut worker, mut allowed) = (cluster.worker(server), Vec::new());
+    let mut worker = cluster.worker(server);
+    let mut allowed = Vec::new();
     for check in every_check() {
         match worker.check(&check).await {
             Allow => allowed.push(check),
@@ -84,7 +85,8 @@ async fn allowed_by_checks(cluster: &Cluster, server: usize) -> Vec<Grant> {
 }
 
 async fn allowed_by_explanations(cluster: &Cluster, node: usize) -> Vec<Grant> {
-    let (client, mut allowed) = (cluster.client.only(node), Vec::new());
+    let client = cluster.client.only(node);
+    let mut allowed = Vec::new();
     for check in every_check() {
         if client.explain(&check).await.unwrap().decision == Verdict::Allow {
             allowed.push(check);

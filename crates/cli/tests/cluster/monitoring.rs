@@ -29,7 +29,8 @@ struct Prometheus {
 impl Prometheus {
     /// It differs from the shipped one only in looking every second, and without TLS.
     fn watch(cluster: &Cluster) -> Self {
-        let (port, dir) = (Port::any().unwrap(), cluster.dir().join("prometheus"));
+        let port = Port::any().unwrap();
+        let dir = cluster.dir().join("prometheus");
         let targets = |urls: Vec<String>| {
             let targets: Vec<_> = urls.iter().map(|url| url.replace("http://", "")).collect();
             json!([{"targets": targets, "labels": {"__scheme__": "http"}}]).to_string()
@@ -136,7 +137,8 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
         config.server.args = vec![format!("--probe-report={}", report.display())];
     });
     let cluster = cluster.await;
-    let (prometheus, nodes) = (Prometheus::watch(&cluster), cluster.nodes());
+    let prometheus = Prometheus::watch(&cluster);
+    let nodes = cluster.nodes();
     let _archiver = cluster.archiver().await;
     let _probe = cluster.inforce("probe --report").arg(&report).spawn();
     let busy = cluster.under_load(async |_| {
@@ -182,7 +184,8 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
         .raises(&["NoMajority", "ServerRefusing", "ManyServersRefusing", "ExpiryOverdue"])
         .await;
 
-    let (rules, queries) = (shipped("alerts.yml"), dashboard_queries());
+    let rules = shipped("alerts.yml");
+    let queries = dashboard_queries();
     let runbook = shipped("../../docs/runbook.md");
     for metric in metrics_named_in(&[rules, runbook, queries.join(" ")].join(" ")) {
         prometheus.sees(metric).await;

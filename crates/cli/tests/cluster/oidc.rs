@@ -50,7 +50,8 @@ impl Provider {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
         let published = Arc::new(Mutex::new(Value::Null));
-        let (discovery, keys) = (json!({"jwks_uri": format!("{issuer}/keys")}), published.clone());
+        let discovery = json!({"jwks_uri": format!("{issuer}/keys")});
+        let keys = published.clone();
         let router = Router::new()
             .route("/.well-known/openid-configuration", get(Json(discovery)))
             .route("/keys", get(async move || Json(keys.lock().unwrap().clone())));
@@ -60,7 +61,8 @@ impl Provider {
             ["--oidc-issuer", &issuer, "--oidc-audience", AUDIENCE, "--oidc-name-claim", claim];
         let flags = flags.map(String::from).into();
         let cluster = Cluster::start_with(|config| {
-            (config.node_args, config.proxied_nodes) = (flags, proxied)
+            config.node_args = flags;
+            config.proxied_nodes = proxied;
         })
         .await;
         cluster.inforce("admin appoint maria --change").run().await.succeeded();
@@ -94,18 +96,20 @@ async fn refusal(cluster: &Cluster, token: &str) -> Option<ProblemKind> {
 #[tokio::test]
 async fn only_a_current_token_that_the_provider_signed_for_this_service_gets_in() {
     use ProblemKind::{Forbidden, Unauthenticated};
-    let ((provider, cluster), key) = (Provider::start().await, Key::new("one"));
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
     provider.publish(&key);
     let signed = |changed| key.sign(Algorithm::ES256, &provider.claims(changed));
-    let (good, now) = (signed(json!({})), Timestamp::now().as_second());
+    let good = signed(json!({}));
+    let now = Timestamp::now().as_second();
     assert_eq!(refusal(&cluster, &good).await, None);
     assert_eq!(
         cluster.client.audit(&AuditQuery::default()).await.unwrap().entries[0].actor.as_str(),
         "maria"
     );
 
-    let (claims, shared) =
-        (provider.claims(json!({})), EncodingKey::from_secret(b"a public key").unwrap());
+    let claims = provider.claims(json!({}));
+    let shared = EncodingKey::from_secret(b"a public key").unwrap();
     // The header is {"alg":"none"}.
     let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", good.split('.').nth(1).unwrap());
     let cases = [
@@ -153,7 +157,8 @@ async fn a_provider_that_comes_up_late_or_changes_its_key_needs_no_restart() {
 
 #[tokio::test]
 async fn an_email_names_an_administrator_only_if_it_is_said_to_be_verified() {
-    let ((provider, cluster), key) = (Provider::naming_by("email").await, Key::new("one"));
+    let (provider, cluster) = Provider::naming_by("email").await;
+    let key = Key::new("one");
     provider.publish(&key);
     for (verified, gets_in) in
         [(json!(true), true), (json!(false), false), (json!("false"), false), (Value::Null, false)]
@@ -167,7 +172,8 @@ async fn an_email_names_an_administrator_only_if_it_is_said_to_be_verified() {
 #[tokio::test]
 async fn requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log() {
     const ATTEMPTS: u64 = 20;
-    let ((provider, cluster), key) = (Provider::start().await, Key::new("one"));
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
     provider.publish(&key);
     let suspend = Change::Suspend { subject: "maria".parse().unwrap() };
     let first = cluster.client.only(0).write(&WriteRequest::new(vec![suspend])).await.unwrap();
@@ -197,7 +203,8 @@ async fn requests_from_the_unappointed_and_the_locked_out_do_not_grow_the_log() 
 
 #[tokio::test]
 async fn a_node_that_hears_late_does_not_call_a_new_administrator_a_stranger() {
-    let ((provider, cluster), key) = (Provider::start_with("sub", true).await, Key::new("one"));
+    let (provider, cluster) = Provider::start_with("sub", true).await;
+    let key = Key::new("one");
     provider.publish(&key);
     cluster.inforce("drain node-1").run().await.succeeded();
     cluster.network.set_to("node-1", Flow::Delayed(Duration::from_millis(700)));
@@ -212,10 +219,8 @@ async fn a_node_that_hears_late_does_not_call_a_new_administrator_a_stranger() {
 }
 
 #[tokio::test]
-async fn a_deactivation_ends_an_administrators_rights_only_if_the_claim_is_the_user_name() {
-    for (claim, name, afterwards) in
-        [("email", "maria@larkspur.example", Some(ProblemKind::Forbidden)), ("sub", "00u17", None)]
-    {
+async fn a_deactivation_ends_an_administrators_rights_by_user_name_or_external_id() {
+    for (claim, name) in [("email", "maria@larkspur.example"), ("sub", "00u17")] {
         let (provider, cluster) = Provider::naming_by(claim).await;
         let key = Key::new("one");
         provider.publish(&key);
@@ -228,6 +233,26 @@ async fn a_deactivation_ends_an_administrators_rights_only_if_the_claim_is_the_u
         let user = json!({"userName": email, "externalId": "00u17", "active": false});
         let deactivate = cluster.http(0, Method::POST, "/scim/v2/Users").json(&user);
         assert_eq!(reply(deactivate).await.0, 201);
-        assert_eq!(refusal(&cluster, &token).await, afterwards, "by {claim}");
+        assert_eq!(refusal(&cluster, &token).await, Some(ProblemKind::Forbidden), "by {claim}");
     }
+}
+
+#[tokio::test]
+async fn all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_deletion() {
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    let api_token = cluster.appoint("00u17", "--change").await;
+    let signed = key.sign(Algorithm::ES256, &provider.claims(json!({"sub": "00u17"})));
+    let scim = cluster.provider();
+    let user = json!({"userName": "ana@larkspur.example", "externalId": "00u17"});
+    let (path, _) = scim.create("Users", user).await;
+    for active in [true, false, true] {
+        scim.patch(&path, json!({"op": "replace", "path": "active", "value": active})).await;
+        for token in [&signed, &api_token] {
+            assert_eq!(refusal(&cluster, token).await, (!active).then_some(ProblemKind::Forbidden));
+        }
+    }
+    assert_eq!(scim.send(Method::DELETE, &path, Value::Null).await.0, 204);
+    assert_eq!(refusal(&cluster, &api_token).await, Some(ProblemKind::Forbidden));
 }

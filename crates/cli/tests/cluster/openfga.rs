@@ -13,7 +13,8 @@ use crate::harness::{Cluster, eventually, http, reply};
 pub(crate) fn hospital() -> Value {
     let computed = |relation| json!({"computedUserset": {"relation": relation}});
     let admits = |kinds: Value| json!({"directly_related_user_types": kinds});
-    let (this, user) = (json!({"this": {}}), json!({"type": "user"}));
+    let this = json!({"this": {}});
+    let user = json!({"type": "user"});
     let carers = json!([user, {"type": "user", "wildcard": {}}, {"type": "team", "relation": "member"},
                         {"type": "user", "condition": "on_shift"}]);
     let from =
@@ -100,7 +101,8 @@ impl Store {
 
     /// The keys of all the tuples that match `pattern`, sorted.
     pub(crate) async fn read(&self, pattern: &Value) -> Vec<String> {
-        let (mut keys, mut token) = (Vec::new(), json!(""));
+        let mut keys = Vec::new();
+        let mut token = json!("");
         loop {
             let read = json!({"tuple_key": pattern, "page_size": 70, "continuation_token": token});
             let (_, page) = self.post("read", &read).await;
@@ -149,7 +151,11 @@ const READS: &str = "user:ana reader patient:1";
 
 #[tokio::test]
 async fn a_write_and_its_refusal_both_wait_for_a_server_that_is_cut_off() {
-    let cluster = Cluster::start_with(|it| (it.servers, it.server.proxied) = (1, true)).await;
+    let cluster = Cluster::start_with(|it| {
+        it.servers = 1;
+        it.server.proxied = true;
+    })
+    .await;
     let store = Store::on(&cluster).await;
     let agent = store.at(cluster.server(0).url.as_ref().unwrap());
     let writes = [("writes", TREATS), ("deletes", TREATS), ("writes", TREATS)];
@@ -173,14 +179,19 @@ async fn a_write_and_its_refusal_both_wait_for_a_server_that_is_cut_off() {
 
 #[tokio::test]
 async fn a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_server() {
-    let cluster = Cluster::start_with(|it| (it.servers, it.server.proxied) = (1, true)).await;
+    let cluster = Cluster::start_with(|it| {
+        it.servers = 1;
+        it.server.proxied = true;
+    })
+    .await;
     let mut unfollowed = hospital();
     unfollowed["type_definitions"][3]["relations"]["reader"] = json!({"this": {}});
     // No round can succeed if the first attempt waits until the server's lease has ended.
     eventually("a model is logged while the server still answers", async || {
         let create = http(Method::POST, format!("{}/stores", cluster.nodes()[0].url));
         let create = create.bearer_auth(cluster.token()).json(&json!({"name": "hospital"}));
-        let (url, token) = (cluster.nodes()[0].url.clone(), cluster.token().into());
+        let url = cluster.nodes()[0].url.clone();
+        let token = cluster.token().into();
         let store = Store { url, token, id: text(&reply(create).await.1["id"]) };
         let agent = store.at(cluster.server(0).url.as_ref().unwrap());
         assert_eq!(store.post("authorization-models", &unfollowed).await.0, 201);
@@ -189,9 +200,11 @@ async fn a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_serve
 
         cluster.network.set_around("server-1", Flow::Cut);
         let last_answered = async {
-            let (mut answered, mut asked) = (Timestamp::MIN, Timestamp::now());
+            let mut answered = Timestamp::MIN;
+            let mut asked = Timestamp::now();
             while agent.check(READS).await == "false" {
-                (answered, asked) = (asked, Timestamp::now());
+                answered = asked;
+                asked = Timestamp::now();
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             answered
@@ -209,10 +222,16 @@ async fn a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_serve
 
 #[tokio::test]
 async fn a_node_that_is_cut_off_answers_nothing_and_a_5xx_never_applies() {
-    let cluster = Cluster::start_with(|it| (it.servers, it.proxied_nodes) = (0, true)).await;
-    let (store, leader) = (Store::on(&cluster).await, cluster.leader().await.unwrap());
+    let cluster = Cluster::start_with(|it| {
+        it.servers = 0;
+        it.proxied_nodes = true;
+    })
+    .await;
+    let store = Store::on(&cluster).await;
+    let leader = cluster.leader().await.unwrap();
     let other = cluster.nodes().iter().find(|node| node.url != leader.url).unwrap();
-    let (cut_off, healthy) = (store.at(&leader.url), store.at(&other.url));
+    let cut_off = store.at(&leader.url);
+    let healthy = store.at(&other.url);
     cut_off.change("writes", [TREATS]).await;
     cluster.network.set_around(leader.name.as_ref(), Flow::Cut);
 
@@ -278,7 +297,8 @@ async fn rights_and_the_audit_trail_apply() {
         store.check(READS).await;
         Store { token, ..store.clone() }
     };
-    let (clerk, auditor) = (under("clerk", "--change").await, under("auditor", "--read").await);
+    let clerk = under("clerk", "--change").await;
+    let auditor = under("auditor", "--read").await;
     let porter = under("porter", "--change-under tuples:hospital:patient#blocked").await;
     let stranger = Store { token: "guess".into(), ..store.clone() };
     for (sender, status) in [(&stranger, 401), (&auditor, 403), (&porter, 403), (&clerk, 200)] {
@@ -301,11 +321,13 @@ async fn rights_and_the_audit_trail_apply() {
 #[tokio::test]
 async fn every_change_to_a_tuple_is_read_once_whoever_made_it() {
     let cluster = Cluster::start(0).await;
-    let (store, other) = (Store::on(&cluster).await, Store::on(&cluster).await);
+    let store = Store::on(&cluster).await;
+    let other = Store::on(&cluster).await;
     let tuples = [TREATS, "user:bo treats patient:1 17", "user:ana reader chart:1"];
     store.change("writes", tuples).await;
     other.change("writes", ["user:cy treats patient:1"]).await;
-    let (mut token, mut of_charts) = (String::new(), String::new());
+    let mut token = String::new();
+    let mut of_charts = String::new();
     let mut written = store.changes("", &mut token).await;
     written.sort();
     assert_eq!(written, [2, 0, 1].map(|nth| format!("+{}", tuples[nth])));
@@ -334,7 +356,8 @@ async fn batches_and_lists_see_blocks_suspensions_and_conditions() {
         |id| json!({"correlation_id": id, "tuple_key": key(&format!("user:{id} reader chart:1"))}),
     );
     for url in [&cluster.nodes()[1].url, cluster.server(0).url.as_ref().unwrap()] {
-        let (asked, batch) = (store.at(url), json!({"checks": checks}));
+        let asked = store.at(url);
+        let batch = json!({"checks": checks});
         eventually("it answers", async || asked.check(READS).await == "true").await;
         let result = asked.post("batch-check", &batch).await.1["result"].take();
         assert_eq!([&result["ana"]["allowed"], &result["cy"]["allowed"]], [true, false]);

@@ -39,7 +39,8 @@ async fn schemathesis_finds_no_server_error() {
     let cluster = Cluster::start(1).await;
     cluster.write([reader("ana").grant()]).await;
     cluster.provider().create("Users", json!({"userName": "bo"})).await;
-    let (node, agent) = (&cluster.nodes()[0].url, cluster.server(0).url.clone().unwrap());
+    let node = &cluster.nodes()[0].url;
+    let agent = cluster.server(0).url.clone().unwrap();
     // A process each, since its `--workers` are threads that now and then break Python 3.11's parser.
     let fuzz = async |url: &str| {
         let mut run = Command::new("schemathesis");

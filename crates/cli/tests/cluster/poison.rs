@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_faults::Wipe;
-use inforce_link::{Acceptor, Credentials, Dialer};
+use inforce_link::{Acceptor, Arrival, Credentials, Dialer};
 use inforce_local::Node;
 use inforce_log::{Committed, Config, Founding, Log, Machine, WriteSnapshot};
 use tokio::net::TcpListener;
@@ -43,16 +43,18 @@ async fn commit_garbage(cluster: &Cluster, node: &Node) {
         dialer: Dialer::new(credentials.clone(), Vec::new()),
         seeds: cluster.node_addresses(),
         snapshot_every: None,
+        in_force: tokio::sync::watch::channel(Default::default()).1,
         clock: Default::default(),
     };
-    let (log, acceptor) =
-        (Log::start(config, Stranger).unwrap(), Arc::new(Acceptor::new(credentials)));
+    let log = Log::start(config, Stranger).unwrap();
+    let acceptor = Arc::new(Acceptor::new(credentials));
     let listener = TcpListener::bind(flag("--listen")).await.unwrap();
     let serve = async {
         while let Ok((socket, _)) = listener.accept().await {
-            let (log, acceptor) = (log.clone(), acceptor.clone());
+            let log = log.clone();
+            let acceptor = acceptor.clone();
             tokio::spawn(async move {
-                if let Ok((peer, purpose, link)) = acceptor.accept(socket).await {
+                if let Ok(Arrival { peer, purpose, link }) = acceptor.accept(socket).await {
                     log.serve(peer, purpose, link);
                 }
             });
@@ -78,10 +80,10 @@ async fn supervise(cluster: &Cluster) -> Infallible {
     }
 }
 
-/// The position in the command that a node on hold tells the operator to run.
+/// The position in the command that a parked node tells the operator to run.
 fn advised(node: &Node) -> Option<u64> {
     let log = std::fs::read_to_string(node.log()).unwrap();
-    let (_, advice) = log.split_once("on hold after crashes: see the runbook on `inforce skip ")?;
+    let (_, advice) = log.split_once("parked after crashes: see the runbook on `inforce skip ")?;
     advice.split_once('`')?.0.parse().ok()
 }
 

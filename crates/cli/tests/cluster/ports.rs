@@ -43,7 +43,8 @@ fn certificate(cluster: &Cluster) -> ([String; 2], String) {
 #[tokio::test]
 async fn a_node_serves_beyond_loopback_only_over_tls() {
     let cluster = Cluster::start(0).await;
-    let (node, (tls, authority)) = (&cluster.nodes()[0], certificate(&cluster));
+    let node = &cluster.nodes()[0];
+    let (tls, authority) = certificate(&cluster);
     let everywhere = node.url.replace("http://127.0.0.1", "0.0.0.0");
     move_port(node, &everywhere, &[]).await;
     refuses_to_start(node, "only on loopback").await;
@@ -59,8 +60,10 @@ async fn a_node_serves_beyond_loopback_only_over_tls() {
 async fn an_agent_serves_beyond_loopback_only_over_tls_and_with_a_token() {
     const TOKEN: &str = "the-token-of-the-gateway";
     let cluster = Cluster::start(1).await;
-    let (server, (tls, authority)) = (cluster.server(0), certificate(&cluster));
-    let (url, token_file) = (server.url.clone().unwrap(), cluster.dir().join("agent.token"));
+    let server = cluster.server(0);
+    let (tls, authority) = certificate(&cluster);
+    let url = server.url.clone().unwrap();
+    let token_file = cluster.dir().join("agent.token");
     let everywhere = url.replace("http://127.0.0.1", "0.0.0.0");
     fs::write(&token_file, TOKEN).unwrap();
     move_port(&server, &everywhere, &[]).await;
@@ -118,7 +121,8 @@ async fn twenty_thousand_single_writes_at_once_all_land() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client().with_timeout(TIMEOUT);
     let writes = (0..20_000).map(|subject| {
-        let (client, request) = (client.clone(), WriteRequest::new(vec![reader(subject).grant()]));
+        let client = client.clone();
+        let request = WriteRequest::new(vec![reader(subject).grant()]);
         tokio::spawn(async move { client.write(&request).await.unwrap() })
     });
     try_join_all(writes).await.unwrap();

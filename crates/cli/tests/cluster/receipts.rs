@@ -27,7 +27,8 @@ fn dry(request: &Value) -> Value {
 #[tokio::test]
 async fn the_command_line_says_when_the_person_keeps_the_chart() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, run) = (cluster.worker(0), async |line| cluster.inforce(line).run().await);
+    let mut worker = cluster.worker(0);
+    let run = async |line| cluster.inforce(line).run().await;
     cluster
         .run_all(&["grant ana read ward/4", "grant nurses read ward/4", "join ana nurses"])
         .await;
@@ -64,7 +65,8 @@ async fn the_command_line_says_when_the_person_keeps_the_chart() {
 #[tokio::test]
 async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
     let cluster = Cluster::start_with(|config| {
-        (config.servers, config.node_args) = (0, vec!["--snapshot-every=20".to_owned()]);
+        config.servers = 0;
+        config.node_args = vec!["--snapshot-every=20".to_owned()];
     })
     .await;
     cluster
@@ -135,7 +137,11 @@ async fn a_dry_run_is_refused_as_the_write_is_and_misses_no_acknowledged_write()
 
 #[tokio::test]
 async fn a_receipt_tells_nothing_to_an_administrator_who_may_not_read() {
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
     let setup = ["grant oncology read ward/4", "join ana oncology", "join bo firm", "suspend firm"];
     cluster.run_all(&setup).await;
     let token = cluster.appoint("maria", "--change-under ward/4").await;

@@ -13,7 +13,8 @@ fn hospital(inherits: bool) -> Value {
     let named = |relation: &str| json!({"relation": relation});
     let computed = |relation| json!({"computedUserset": named(relation)});
     let admits = |kind: Value| json!({"directly_related_user_types": [kind]});
-    let (this, users) = (json!({"this": {}}), admits(json!({"type": "user"})));
+    let this = json!({"this": {}});
+    let users = admits(json!({"type": "user"}));
     let both = json!({"intersection": {"child": [computed("treats"), computed("clinician")]}});
     let from = json!({"tupleset": named("patient"), "computedUserset": named("reader")});
     let of_chart = if inherits { json!({"tupleToUserset": from}) } else { computed("author") };
@@ -64,6 +65,26 @@ async fn expect(cluster: &Cluster, question: &str, model: Option<&str>, answer: 
 }
 
 #[tokio::test]
+async fn a_model_in_fgas_own_language_gets_the_command_that_converts_it() {
+    const DSL: &str = "# People\nmodel\n  schema 1.1\n\ntype user\n";
+    const COMMAND: &str = "`fga model transform --file model.fga > model.json`";
+    let cluster = Cluster::start(1).await;
+    let created = cluster.inforce("store create hospital --json").run().await.json();
+    fs::write(cluster.dir().join("model.fga"), DSL).unwrap();
+    cluster.inforce("model write hospital model.fga").run().await.ended(2, COMMAND);
+
+    let change = json!({"op": "write_model", "store": "hospital", "definition": DSL});
+    let models = format!("/stores/{}/authorization-models", created["created"].as_str().unwrap());
+    for request in [
+        cluster.http(0, Method::POST, "/v1/changes").json(&json!({"id": "1", "changes": [change]})),
+        cluster.http(0, Method::POST, &models).body(DSL),
+    ] {
+        let (status, problem) = reply(request).await;
+        assert!(status == 400 && problem.to_string().contains(COMMAND), "{status}: {problem}");
+    }
+}
+
+#[tokio::test]
 async fn breaking_the_glass_opens_the_stores_check_or_changes_nothing() {
     let cluster = Cluster::start(1).await;
     cluster.run_all(&["store create hospital", "grant ana break-glass:treats patient:*"]).await;
@@ -91,7 +112,8 @@ async fn breaking_the_glass_opens_the_stores_check_or_changes_nothing() {
 
 #[tokio::test]
 async fn blocks_and_model_changes_are_in_force_on_every_server_and_survive_a_restart() {
-    let (cluster, ana) = (Cluster::start(2).await, "user:ana reader patient:1");
+    let cluster = Cluster::start(2).await;
+    let ana = "user:ana reader patient:1";
     cluster.inforce("store create hospital").run().await.ended(0, "its id is 0");
     let first = write_model(&cluster, &hospital(false)).await;
     for tuple in ["user:ana treats patient:1", "role:nurse#member clinician patient:1"] {
@@ -158,7 +180,8 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
         json!({"computedUserset": {"relation": "x"}});
     let tuple = json!({"op": "write_tuple", "store": id, "user": "user:*", "relation": "treats", "object": "patient:1"});
     let mut conditional = tuple.clone();
-    (conditional["user"], conditional["condition"]) = ("user:ana".into(), json!({"name": "shift"}));
+    conditional["user"] = "user:ana".into();
+    conditional["condition"] = json!({"name": "shift"});
     let cases = [
         (
             json!({"op": "write_model", "store": id, "definition": broken}),

@@ -331,8 +331,8 @@ async fn misleading_appointments_and_tokens_are_refused() {
 async fn one_administrators_flood_is_turned_away_and_nobody_elses_requests_are() {
     let flags = ["--requests-per-second", "1"].map(String::from).into();
     let cluster = Cluster::start_with(|config| config.node_args = flags).await;
-    let (flooder, other) =
-        (cluster.appoint("script", "").await, cluster.appoint("maria", "").await);
+    let flooder = cluster.appoint("script", "").await;
+    let other = cluster.appoint("maria", "").await;
     let whoami = async |token: &str| cluster.status_for(token, Method::GET, "/v1/whoami").await;
     assert_eq!(whoami(&flooder).await, 200);
     eventually("the flood is turned away", async || whoami(&flooder).await == 429).await;

@@ -11,7 +11,9 @@ use crate::harness::{Cluster, LEASE, eventually, reader, reply};
 
 async fn start(nodes: usize, spare_nodes: usize) -> Cluster {
     Cluster::start_with(|config| {
-        (config.nodes, config.spare_nodes, config.servers) = (nodes, spare_nodes, 2);
+        config.nodes = nodes;
+        config.spare_nodes = spare_nodes;
+        config.servers = 2;
         config.node_args = vec!["--snapshot-every=200".to_owned()];
     })
     .await
@@ -75,7 +77,8 @@ async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
 #[tokio::test]
 async fn a_member_moves_to_another_address() {
     let cluster = start(3, 1).await;
-    let (nodes, to) = (cluster.nodes(), &cluster.nodes()[3].address.address);
+    let nodes = cluster.nodes();
+    let to = &cluster.nodes()[3].address.address;
     let refused = cluster.under_load(async |_| {
         nodes[2].kill();
         nodes[2].edit_argv(|argv| {
@@ -108,7 +111,10 @@ async fn a_rolling_restart_of_five_refuses_no_check_and_fails_no_write() {
 
 #[tokio::test]
 async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_follower() {
-    let cluster = Cluster::start_with(|config| (config.servers, config.proxied_nodes) = (2, true));
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 2;
+        config.proxied_nodes = true;
+    });
     let cluster = cluster.await;
     let refused = cluster.under_load(async |load| {
         let leader = cluster.leader().await.unwrap();
@@ -203,7 +209,9 @@ async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
 #[tokio::test]
 async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     let cluster = Cluster::start_with(|config| {
-        (config.spare_nodes, config.servers, config.server.proxied) = (1, 2, true);
+        config.spare_nodes = 1;
+        config.servers = 2;
+        config.server.proxied = true;
     })
     .await;
     let new = &cluster.nodes()[3];
@@ -263,6 +271,8 @@ async fn a_node_is_not_drained_or_removed_while_a_server_reaches_another_only_th
     cluster.wait_for_node(2).await.unwrap();
     waits_for_a_link(&cluster, "drain node-1", "node-3").await;
     waits_for_a_link(&cluster, "roster remove node-1", "node-3").await;
+    let drain = format!("drain node-1 --wait-up-to 1s --url {}", cluster.nodes()[2].url);
+    cluster.inforce(&drain).run().await.ended(1, "server-1 has no link to node-3");
     cluster.network.heal();
     cluster.inforce("drain node-1").run().await.succeeded();
 }

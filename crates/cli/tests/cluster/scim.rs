@@ -110,8 +110,10 @@ fn suspend(subject: &str) -> Change {
 #[tokio::test]
 async fn a_deactivation_returns_only_once_no_server_allows() {
     let cluster = Cluster::start(2).await;
-    let (provider, ana) = (cluster.provider(), reader("ana"));
-    let (mut healthy, mut frozen) = (cluster.worker(0), cluster.worker(1));
+    let provider = cluster.provider();
+    let ana = reader("ana");
+    let mut healthy = cluster.worker(0);
+    let mut frozen = cluster.worker(1);
     let (user, _) = provider.create("Users", json!({"userName": "ana", "active": true})).await;
     cluster.write([ana.clone().grant()]).await;
     assert_eq!((healthy.check(&ana).await, frozen.check(&ana).await), (Allow, Allow));
@@ -128,7 +130,8 @@ async fn a_deactivation_returns_only_once_no_server_allows() {
 #[tokio::test]
 async fn a_deactivation_that_is_repeated_by_hand_shows_and_outlasts_other_updates() {
     let cluster = Cluster::start(1).await;
-    let (provider, mut worker) = (cluster.provider(), cluster.worker(0));
+    let provider = cluster.provider();
+    let mut worker = cluster.worker(0);
     let (ana, _) = provider.create("Users", json!({"userName": "ana", "active": true})).await;
     cluster.write([reader("ana").grant()]).await;
     cluster.run_all(&["join ana scim/deactivated", "suspend scim/deactivated"]).await;
@@ -181,7 +184,8 @@ async fn a_provider_gets_no_administrators_group_even_if_it_is_empty_or_comes_la
 #[tokio::test]
 async fn a_provider_cannot_lift_an_administrators_suspension() {
     let cluster = Cluster::start(1).await;
-    let (provider, mut worker) = (cluster.provider(), cluster.worker(0));
+    let provider = cluster.provider();
+    let mut worker = cluster.worker(0);
     let (ana, _) = provider.create("Users", json!({"userName": "ana"})).await;
     let (_, bo) = provider.create("Users", json!({"userName": "bo"})).await;
     let (_, cy) = provider.create("Users", json!({"userName": "cy"})).await;
@@ -248,10 +252,12 @@ async fn an_activation_that_is_held_up_on_its_way_to_the_log_does_not_undo_a_dea
 async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactivation() {
     const PROVIDERS_TIMEOUT: Duration = Duration::from_secs(1);
     let cluster = Cluster::start(1).await;
-    let (mut worker, body) = (cluster.worker(0), patch(active(true)).to_string());
+    let mut worker = cluster.worker(0);
+    let body = patch(active(true)).to_string();
     // Each node in turn, so that one of them leads when it is frozen.
     for (index, node) in cluster.nodes().iter().enumerate() {
-        let (frozen, other) = (cluster.provider_at(index), cluster.provider_at(index + 1));
+        let frozen = cluster.provider_at(index);
+        let other = cluster.provider_at(index + 1);
         let (user, _) = frozen.create("Users", json!({"userName": index.to_string()})).await;
         cluster.write([reader(index).grant()]).await;
         assert_eq!(worker.check_waiting(&reader(index)).await, Allow);
@@ -274,7 +280,8 @@ async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactiv
 #[tokio::test]
 async fn every_acknowledged_word_of_a_provider_holds_while_each_node_in_turn_is_killed() {
     let cluster = Cluster::start(1).await;
-    let (mut worker, ana) = (cluster.worker(0), reader("ana"));
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
     let (user, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
     cluster.write([ana.clone().grant()]).await;
     for (index, node) in cluster.nodes().iter().enumerate() {

@@ -31,7 +31,8 @@ struct Fixture {
 impl Fixture {
     async fn new() -> Self {
         let cluster = Cluster::start_with(|config| {
-            (config.nodes, config.server.args) = (1, vec!["--share=127.0.0.1:0".into()]);
+            config.nodes = 1;
+            config.server.args = vec!["--share=127.0.0.1:0".into()];
         })
         .await;
         cluster.write((0..READERS).map(|number| reader(number).grant())).await;
@@ -75,7 +76,7 @@ impl Fixture {
         let acceptor = Acceptor::new(Credentials::load(&source.unwrap().tls).unwrap());
         self.cluster.server(0).start().unwrap();
         let (socket, _) = timeout(TIMEOUT, self.listener.accept()).await.unwrap().unwrap();
-        let (_, _, mut link) = acceptor.accept(socket).await.unwrap();
+        let mut link = acceptor.accept(socket).await.unwrap().link;
         assert_eq!(link.receive::<Ticket>().await.unwrap(), TICKET);
         // An agent may hang up on a liar.
         link.send_frames(frames).await.ok();
@@ -90,7 +91,8 @@ impl Fixture {
 }
 
 async fn snapshot(link: &mut Link) -> Vec<Frame> {
-    let (mut frames, end) = (Vec::new(), Frame::encode(&FromFeeder::Part(Default::default())));
+    let mut frames = Vec::new();
+    let end = Frame::encode(&FromFeeder::Part(Default::default()));
     while frames.last() != Some(&end) {
         frames.push(link.receive_frame().await.unwrap());
     }

@@ -15,7 +15,8 @@ use crate::scim::patch;
 fn model(blocks: bool) -> Value {
     let computed = |relation| json!({"computedUserset": {"relation": relation}});
     let kinds = json!([{"type": "user"}, {"type": "user", "wildcard": {}}, {"type": "group", "relation": "member"}]);
-    let (this, admits) = (json!({"this": {}}), json!({"directly_related_user_types": kinds}));
+    let this = json!({"this": {}});
+    let admits = json!({"directly_related_user_types": kinds});
     let but = json!({"difference": {"base": computed("treats"), "subtract": computed("blocked")}});
     json!({"schema_version": "1.1", "type_definitions": [
         {"type": "user"},
@@ -100,6 +101,9 @@ async fn no_rename_and_no_offboarding_by_the_provider_lifts_a_block() {
     assert_eq!(provider.send(Method::DELETE, &ana, Value::Null).await.0, 204);
     provider.create("Users", json!({"userName": "anna", "active": true})).await;
     assert!(!cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
+    let trail = cluster.inforce("audit --subject anna").run().await;
+    trail.ended(0, "removed tuple user:anna treats patient:2 --store ");
+    trail.ended(0, "added tombstone user:anna blocked patient:1 --store ");
     // It is the block that denies, and no deactivation.
     cluster.inforce("revoke user:anna blocked patient:1 --store h").run().await.succeeded();
     assert!(cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
@@ -248,8 +252,8 @@ async fn a_condition_moves_with_its_tuple_and_is_never_guessed_at() {
     let (ana, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
     cluster.provider().patch(&ana, rename("userName", "anna")).await;
 
-    let (export, before) =
-        (cluster.inforce("export --store h").run().await.succeeded(), cluster.export_store().await);
+    let export = cluster.inforce("export --store h").run().await.succeeded();
+    let before = cluster.export_store().await;
     let other = Cluster::start(0).await;
     other.inforce("import -").feed(&export).await.succeeded();
     assert_eq!(other.export_store().await, before);
@@ -519,7 +523,9 @@ async fn a_name_that_two_stores_have_is_an_error_for_checks_queries_and_scopes()
     let second = reply(create).await.1["id"].as_str().unwrap().to_owned();
 
     let check = inforce("check user:ana reader patient:1 --store h --wait 30s --cache");
-    let mut commands = vec![check.arg(&cluster.server(0).cache)];
+    let said = check.arg(&cluster.server(0).cache).run().await;
+    said.ended(2, "several stores");
+    assert!(said.stdout.starts_with("error: "), "no other server could answer: {said:?}");
     let others = [
         "grant user:ana blocked patient:1 --store h",
         "explain user:ana reader patient:1 --store h",
@@ -527,9 +533,8 @@ async fn a_name_that_two_stores_have_is_an_error_for_checks_queries_and_scopes()
         "export --store h",
         "model show h",
     ];
-    commands.extend(others.map(|it| cluster.inforce(it)));
-    for command in commands {
-        let ran = command.run().await;
+    for command in others {
+        let ran = cluster.inforce(command).run().await;
         assert!(ran.code != Some(0) && format!("{ran:?}").contains("several stores"), "{ran:?}");
     }
     for store in ["h", &second] {

@@ -43,7 +43,8 @@ impl Up {
     async fn end(mut self, signal: Signal) -> Option<i32> {
         send(self.child.id().unwrap(), signal);
         let status = self.child.wait().await.unwrap();
-        let (cluster, regions) = (&self.cluster, self.cache().parent().unwrap());
+        let cluster = &self.cluster;
+        let regions = self.cache().parent().unwrap();
         let members = || cluster.nodes.iter().chain(&cluster.servers);
         eventually("nothing is left", async || !members().any(runs) && !regions.exists()).await;
         status.code()
@@ -60,7 +61,8 @@ fn runs(member: &MemberEntry) -> bool {
 
 #[tokio::test]
 async fn the_tour_that_it_prints_works_as_printed() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), "").await;
     assert_eq!((up.cluster.nodes.len(), up.cluster.servers.len()), (3, 4));
     let file = home.path().join("demo/cluster.json").metadata().unwrap();
@@ -78,9 +80,11 @@ async fn the_tour_that_it_prints_works_as_printed() {
 }
 
 #[tokio::test]
-async fn the_demo_shows_a_patients_block_and_offboards_the_firm_from_its_store() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+async fn the_demo_shows_a_patients_block_and_suspends_the_firm_from_its_store() {
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), "--demo --servers 2").await;
+    assert!(!up.cluster.servers[0].argv.join(" ").contains("--lease"), "it has default leases");
     let run = |line: &str| inforce(line).within(home.path()).run();
     let printed = up.welcome.lines().find_map(|line| line.strip_prefix("  inforce ")).unwrap();
     let said = run(printed).await.stdout;
@@ -111,7 +115,8 @@ async fn the_demo_shows_a_patients_block_and_offboards_the_firm_from_its_store()
 
 #[tokio::test]
 async fn the_tour_in_the_readme_prints_what_it_shows() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), &lease_flag()).await;
     Transcript::of(include_str!("../../../../README.md"))
         .replay(&mut Shell::local(home.path(), &[]))
@@ -121,7 +126,8 @@ async fn the_tour_in_the_readme_prints_what_it_shows() {
 
 #[tokio::test]
 async fn it_resumes_however_it_ended_and_imports_only_once() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let grants = "subject,action,resource\nana,read,ward/4\nbo,read,ward/4\n";
     fs::write(home.path().join("grants.csv"), grants).unwrap();
     let mut up =
@@ -142,7 +148,8 @@ async fn it_resumes_however_it_ended_and_imports_only_once() {
 
 #[tokio::test]
 async fn anyone_can_restart_an_emptied_member_from_its_argv() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), &format!("--servers 1 {}", lease_flag())).await;
     let command = |line: &str| inforce(line).env("INFORCE_CLUSTER", home.path().join("demo")).run();
     command("grant ana read ward/4").await.succeeded();
@@ -166,10 +173,12 @@ async fn anyone_can_restart_an_emptied_member_from_its_argv() {
 
 #[tokio::test]
 async fn the_members_need_nothing_from_it_once_it_is_gone() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), &format!("--servers 1 {}", lease_flag())).await;
     inforce("grant ana read ward/4 --cluster demo").within(home.path()).run().await.succeeded();
-    let (cluster, cache) = (up.cluster.clone(), up.cache().to_owned());
+    let cluster = up.cluster.clone();
+    let cache = up.cache().to_owned();
     up.end(Signal::KILL).await;
 
     let members = cluster.nodes.iter().chain(&cluster.servers);
@@ -184,7 +193,8 @@ async fn the_members_need_nothing_from_it_once_it_is_gone() {
 #[tokio::test]
 async fn a_member_started_while_its_predecessor_is_still_dying_waits_for_it() {
     let cluster = Cluster::start(1).await;
-    let (node, server) = (&cluster.nodes()[0], cluster.server(0));
+    let node = &cluster.nodes()[0];
+    let server = cluster.server(0);
     let members: [&Process; 2] = [node, &server];
     let successors = members.map(|member| Process::new(member.argv(), member.log()));
     members.iter().for_each(|member| member.freeze());
@@ -199,7 +209,8 @@ async fn a_member_started_while_its_predecessor_is_still_dying_waits_for_it() {
 
 #[tokio::test]
 async fn it_makes_no_new_cluster_where_the_nodes_have_lost_their_data() {
-    let (_turn, home) = (turn().await, TempDir::new().unwrap());
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
     let up = Up::start(home.path(), "--servers 1").await;
     let nodes: Vec<_> = up.cluster.nodes.iter().map(|node| node.data.clone()).collect();
     up.end(Signal::TERM).await;

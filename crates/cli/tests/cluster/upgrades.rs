@@ -16,7 +16,8 @@ fn oldest_only() -> String {
 pub(crate) async fn start_older() -> Cluster {
     Cluster::start_with(|config| {
         config.node_args = vec![oldest_only(), "--snapshot-every=200".into()];
-        (config.servers, config.server.args) = (2, vec![oldest_only()]);
+        config.servers = 2;
+        config.server.args = vec![oldest_only()];
     })
     .await
 }

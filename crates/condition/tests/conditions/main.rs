@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use inforce_condition::{ContextError, Evaluator, check, fits, panics};
-use inforce_model::{Condition, Context, Failure, Parameter};
+use inforce_model::{Condition, Context, Parameter, Unanswerable};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -22,14 +22,14 @@ fn checked(parameters: &str, expression: &str) -> Result<(), String> {
 }
 
 /// Evaluates on a small stack, whether or not the condition is valid.
-fn unchecked(parameters: &str, expression: &str, context: &Value) -> Result<bool, Failure> {
+fn unchecked(parameters: &str, expression: &str, context: &Value) -> Result<bool, Unanswerable> {
     let text = format!("{parameters}\n{expression}");
     let context: Context = context.to_string().parse().unwrap();
     let evaluate = move || Evaluator::new(&context).holds(Condition(&text), Context::EMPTY);
     thread::Builder::new().stack_size(STACK_BYTES).spawn(evaluate).unwrap().join().unwrap()
 }
 
-fn holds(parameters: &str, expression: &str, context: &Value) -> Result<bool, Failure> {
+fn holds(parameters: &str, expression: &str, context: &Value) -> Result<bool, Unanswerable> {
     assert_eq!(checked(parameters, expression), Ok(()), "{expression}");
     unchecked(parameters, expression, context)
 }
@@ -83,7 +83,8 @@ fn every_type_takes_its_values() {
         ),
         ("any", json!({"a": [1, null]}), "x.a[0] == 1 && type(x.a[0]) == double && x.a[1] == null"),
     ] {
-        let (parameters, context) = (format!("x:{kind}"), json!({"x": value}));
+        let parameters = format!("x:{kind}");
+        let context = json!({"x": value});
         assert_eq!(holds(&parameters, expression, &context), Ok(true), "{expression}");
         assert_eq!(holds(&parameters, &format!("!({expression})"), &context), Ok(false));
     }
@@ -129,8 +130,9 @@ fn a_value_of_another_type_is_an_error() {
         ("map<int", json!([[1], {"a": null}])),
     ] {
         for value in values.as_array().unwrap() {
-            let (parameters, context) = (format!("x:{kind}"), json!({"x": value}));
-            let mistyped = Err(Failure::Mistyped(Parameter::new("x")));
+            let parameters = format!("x:{kind}");
+            let context = json!({"x": value});
+            let mistyped = Err(Unanswerable::MistypedParameter(Parameter::new("x")));
             assert_eq!(holds(&parameters, "true", &context), mistyped, "{kind} {value}");
             let condition = format!("{parameters}\ntrue");
             assert_eq!(
@@ -161,10 +163,10 @@ fn an_error_is_neither_true_nor_false() {
     ] {
         for expression in [expression, &format!("!({expression})")] {
             let outcome = holds("m:map<int s:string ip:ipaddress", expression, &context);
-            assert_eq!(outcome, Err(Failure::Failed), "{expression}");
+            assert_eq!(outcome, Err(Unanswerable::ConditionFailed), "{expression}");
         }
     }
-    let missing = Err(Failure::Missing(Parameter::new("y")));
+    let missing = Err(Unanswerable::MissingParameter(Parameter::new("y")));
     assert_eq!(holds("x:int y:int", "x == 1 || y == 1", &json!({"x": 1})), missing);
 }
 
@@ -220,7 +222,8 @@ fn no_nesting_overflows_a_small_stack_or_stalls_the_checker() {
         ["size([", "x", "]+[])"],
         ["(", "", ""],
     ];
-    let (mut answered, mut refused) = (0, 0);
+    let mut answered = 0;
+    let mut refused = 0;
     for [open, core, close] in shapes {
         for depth in (1..40).chain([100, 2_040 / (open.len() + close.len())]) {
             let expression = [&open.repeat(depth), core, &close.repeat(depth), "==x"].concat();
@@ -256,7 +259,7 @@ fn hostile_work_runs_out_of_budget_and_no_operator_hides_that() {
         let began = Instant::now();
         let outcome = holds("l:list<int s:string", &format!("{expression} || true"), &context);
         println!("{:>10.1?} {expression:.70}", began.elapsed());
-        assert_eq!(outcome, Err(Failure::TooCostly), "{expression}");
+        assert_eq!(outcome, Err(Unanswerable::TooComplex), "{expression}");
     }
     assert_eq!(holds("l:list<int", "l.map(a, a + 1).exists(a, a == 3000)", &context), Ok(true));
 }
@@ -265,7 +268,7 @@ fn hostile_work_runs_out_of_budget_and_no_operator_hides_that() {
 fn a_tuples_value_is_never_replaced_by_the_callers() {
     let renamed = Condition("hour:int end:int\nhour < end");
     let outcome = Evaluator::new(r#"{"hour":9,"end":99}"#).holds(renamed, r#"{"until":5}"#);
-    assert_eq!(outcome, Err(Failure::Undeclared(Parameter::new("until"))));
+    assert_eq!(outcome, Err(Unanswerable::UndeclaredParameter(Parameter::new("until"))));
 }
 
 /// To the engine, each capture group would cost memory for each state.
@@ -288,11 +291,12 @@ fn a_pattern_takes_memory_in_proportion_to_what_it_pays() {
 
 #[test]
 fn the_conditions_of_a_check_share_one_budget() {
-    let (mut evaluator, condition) = (Evaluator::new(Context::EMPTY), Condition("x:int\nx < 2"));
+    let mut evaluator = Evaluator::new(Context::EMPTY);
+    let condition = Condition("x:int\nx < 2");
     let outcomes = std::iter::repeat_with(|| evaluator.holds(condition, r#"{"x":1}"#));
     let answered = outcomes.take(100_000).take_while(|it| *it == Ok(true)).count();
     assert!((1_024..100_000).contains(&answered), "{answered}");
-    assert_eq!(evaluator.holds(Condition("\ntrue"), Context::EMPTY), Err(Failure::TooCostly));
+    assert_eq!(evaluator.holds(Condition("\ntrue"), Context::EMPTY), Err(Unanswerable::TooComplex));
 }
 
 /// Random expressions, mostly ill typed and with values at the edges, must end in some outcome.
@@ -321,7 +325,8 @@ fn random_expressions_end_without_a_crash() {
         PANICS.fetch_add(usize::from(panics::is_contained()), Ordering::Relaxed);
         print(panic);
     }));
-    let (mut random, mut answered) = (StdRng::seed_from_u64(0), 0);
+    let mut random = StdRng::seed_from_u64(0);
+    let mut answered = 0;
     for _ in 0..5_000 {
         let expression = format!("{} == x", expression(&mut random, 3));
         let verdict = checked(parameters, &expression);
@@ -333,4 +338,19 @@ fn random_expressions_end_without_a_crash() {
         openfga::Case::random(&mut random).our_verdicts();
     }
     assert_eq!(PANICS.load(Ordering::Relaxed), 0);
+}
+
+/// The library keeps a map in the order of a hash that differs from one map to the next.
+#[test]
+fn a_macro_goes_through_a_map_in_the_order_of_its_keys() {
+    let context = json!({"x": {"c": 1, "a": 1, "d": 1, "b": 1}});
+    for expression in [
+        "x.map(it, it) == ['a', 'b', 'c', 'd']",
+        "x.filter(it, it > 'a')[0] == 'b'",
+        "{3: 0, 1: 0, 2: 0}.map(it, it) == [1, 2, 3]",
+    ] {
+        for _ in 0..20 {
+            assert_eq!(holds("x:map<int", expression, &context), Ok(true), "{expression}");
+        }
+    }
 }

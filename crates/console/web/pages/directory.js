@@ -1,6 +1,7 @@
 // Finds people, groups, resources and roles by any part of their names.
 
 import { get } from "../api.js";
+import { peopleCalled } from "../people.js";
 import { link } from "../route.js";
 import { mayChangeAll } from "../session.js";
 import { fill, h } from "../ui/dom.js";
@@ -32,7 +33,7 @@ export function directory({ text = "" }, left) {
   });
   show(text);
   const hint =
-    "Type any part of a name, in upper or lower case. Objects are listed in their stores.";
+    "Type any part of a name or a display name, in upper or lower case. Objects are listed in their stores.";
   const actions = mayChangeAll() && [
     button("New group", () => join({}), { symbol: "plus" }),
     button("New role", () => defineRole(), { symbol: "plus" }),
@@ -51,10 +52,12 @@ export function warmSearch() {
 
 async function search(contains) {
   const find = (kind) => get("names", { kind, contains, limit: FETCHED });
-  const [subjects, groups, resources, roles] = await Promise.all(
-    ["subject", "group", "resource", "role"].map(find),
-  );
-  const people = { ...subjects, names: subjects.names.filter((it) => !groups.names.includes(it)) };
+  const [called, subjects, groups, resources, roles] = await Promise.all([
+    peopleCalled(contains),
+    ...["subject", "group", "resource", "role"].map(find),
+  ]);
+  const names = new Set([...called.map((it) => it.subject), ...subjects.names]);
+  const people = { ...subjects, names: [...names].filter((it) => !groups.names.includes(it)) };
   return h(
     "div.columns.narrow",
     card("People", matches(people, "person", subjectLink)),

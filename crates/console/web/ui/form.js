@@ -1,7 +1,9 @@
 // Buttons, fields and forms: the browser's own, which every keyboard and screen reader knows.
 
 import { get } from "../api.js";
+import { peopleCalled } from "../people.js";
 import { fill, h, newId } from "./dom.js";
+import { ZONE } from "./format.js";
 import { icon } from "./icon.js";
 
 /** Each question adds an entry to the log, so one is not sent for every key. */
@@ -43,10 +45,13 @@ export function nameField(label, kind, attributes) {
   const list = h("datalist", { id: newId() });
   const suggest = afterTyping(async (contains) => {
     const { names } = await get("names", { kind, contains, limit: SUGGESTIONS });
-    fill(
-      list,
-      names.map((value) => h("option", { value })),
-    );
+    const options = new Map(names.map((value) => [value, h("option", { value })]));
+    fill(list, [...options.values()]);
+    if (kind !== "subject") return;
+    for (const it of (await peopleCalled(contains)).slice(0, SUGGESTIONS)) {
+      options.set(it.subject, h("option", { value: it.subject, label: it.display_name }));
+    }
+    fill(list, [...options.values()]);
   });
   return field(
     label,
@@ -67,10 +72,11 @@ export function linesField(label, attributes, lines = []) {
 export const linesOf = (text) => text.split(/\r?\n/).filter((line) => line !== "");
 
 /** The nodes take an expiry that has passed as a revocation, which nobody means by it. */
-export function expiryField(attributes) {
+export function expiryField({ hint = "", ...attributes }) {
   const oninput = ({ target }) =>
     target.setCustomValidity(new Date(target.value) <= new Date() ? "That time has passed." : "");
-  return field("Expires", { name: "expiry", type: "datetime-local", oninput, ...attributes });
+  const time = { type: "datetime-local", hint: `In the time zone ${ZONE}. ${hint}` };
+  return field("Expires", { name: "expiry", oninput, ...time, ...attributes });
 }
 
 export function reasonField(attributes) {

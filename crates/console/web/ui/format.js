@@ -3,7 +3,10 @@
 import { h } from "./dom.js";
 
 const NUMBER = new Intl.NumberFormat("en");
-const TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+const TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long" });
+
+/** The reader's own time zone, such as "America/New_York". */
+export const ZONE = TIME.resolvedOptions().timeZone;
 
 export const number = (value) => NUMBER.format(value);
 
@@ -13,7 +16,7 @@ export const count = (value, one, many = `${one}s`) =>
 
 export const duration = (ms) => (ms < 1_000 ? `${ms} ms` : `${(ms / 1_000).toFixed(1)} s`);
 
-/** In the reader's own time zone, with the exact instant as its title. */
+/** In the reader's own time zone, which it names, with the exact instant as its title. */
 export const time = (instant) =>
   h("time", { datetime: instant, title: instant }, TIME.format(new Date(instant)));
 

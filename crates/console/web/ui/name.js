@@ -1,8 +1,9 @@
 // Names, which may be any text at all. What cannot be seen is spelled out, so that a name cannot
 // reorder the words around it, or pass for another by an invisible character.
 
+import { displayName } from "../people.js";
 import { link } from "../route.js";
-import { h } from "./dom.js";
+import { fill, h } from "./dom.js";
 
 /** Controls, ignorable characters, and all white space but a single space between two words. */
 const UNSEEN = /([\p{C}\p{Default_Ignorable_Code_Point}]|[^\S ]|(?<!\S) | $)/u;
@@ -12,7 +13,15 @@ export function name(text) {
   return h("bdi.name", parts);
 }
 
-export const subjectLink = (text) => h("a", { href: link("subject", { name: text }) }, name(text));
+/** The subject stays beside a display name, since two people may have the same one. */
+export function person(subject) {
+  const element = h("span", name(subject));
+  displayName(subject).then((it) => it && fill(element, name(it), " (", name(subject), ")"));
+  return element;
+}
+
+export const subjectLink = (text) =>
+  h("a", { href: link("subject", { name: text }) }, person(text));
 
 export const resourceLink = (text) =>
   h("a", { href: link("resource", { name: text }) }, name(text));

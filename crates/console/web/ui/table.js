@@ -37,6 +37,8 @@ export function pagedTable(columns, fetchPage, ifEmpty) {
 }
 
 const rowOf = (columns) => (row) => {
-  const cells = Object.values(columns).map((cell) => h("td", cell(row)));
+  const cells = Object.entries(columns).map(([heading, cell]) =>
+    h("td", { "data-heading": heading }, cell(row)),
+  );
   return h("tr", cells);
 };

@@ -54,9 +54,12 @@ impl<'a> Section<'a> {
                 break;
             }
             if owner != section.owner {
-                (section.owner, section.to, section.least) = (owner, Id(0), 0);
+                section.owner = owner;
+                section.to = Id(0);
+                section.least = 0;
             }
-            (section.input, section.unread) = (input, section.unread - 1);
+            section.input = input;
+            section.unread -= 1;
             let (key, assignment) = match section.part {
                 Part::Name => section.read_name()?,
                 Part::Set(relation) => section.read_edge(relation)?,
@@ -98,7 +101,8 @@ impl<'a> Section<'a> {
 
 /// The name that a section of `encoded` gave these `whereabouts`.
 pub(super) fn name_in(encoded: &[u8], whereabouts: Key) -> &[u8] {
-    let (from_end, length) = (whereabouts.0 >> u16::BITS, whereabouts.0 as u16);
+    let from_end = whereabouts.0 >> u16::BITS;
+    let length = whereabouts.0 as u16;
     &encoded[encoded.len() - from_end as usize..][..length.into()]
 }
 

@@ -206,7 +206,8 @@ impl<'a> Node<'a> {
     /// How many keys come before the first that fails `is_before`.
     #[inline(always)]
     pub(crate) fn partition_point(self, is_before: impl Fn(Key) -> bool) -> usize {
-        let (mut base, mut size) = (0, self.len());
+        let mut base = 0;
+        let mut size = self.len();
         while size > 1 {
             let middle = base + size / 2;
             base = std::hint::select_unpredictable(is_before(self.key(middle)), middle, base);
@@ -231,7 +232,8 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
         deadlines += u8::from(entry.deadline != Deadline::NEVER);
     }
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
-    let (to_bits, action_bits) = (bits(used.to()).max(1), bits(used.action()));
+    let to_bits = bits(used.to()).max(1);
+    let action_bits = bits(used.action());
     let count = entries.len() as u8;
     let bytes = [relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0];
     let shape = Shape(u64::from_le_bytes(bytes));
@@ -249,7 +251,8 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
 }
 
 fn pack_keys(shape: Shape, entries: &[Entry], out: &mut Vec<u64>) {
-    let (mut word, mut filled) = (0, 0);
+    let mut word = 0;
+    let mut filled = 0;
     for Entry { key, .. } in entries {
         let packed =
             u64::from(key.to().0) << shape.get(Field::ActionBits) | u64::from(key.action().0);

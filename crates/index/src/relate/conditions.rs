@@ -7,7 +7,7 @@
 use inforce_model::{Condition, Context};
 
 use super::plan::{self, Chosen};
-use super::{Scope, Source, Stop, Truth, Unanswerable, text};
+use super::{Scope, Source, Truth, Unanswerable, text};
 use crate::{Damaged, Edge, Id, Space};
 
 /// The name of a tuple's condition, and its context.
@@ -40,18 +40,13 @@ impl Terms {
 }
 
 /// Judges the tuples that one check finds, within one budget.
-pub struct Conditions<'a> {
+pub(super) struct Conditions<'a> {
     model: Chosen,
     evaluator: engine::Evaluator<'a>,
     failure: Option<Unanswerable>,
 }
 
 impl<'a> Conditions<'a> {
-    /// For a check in `scope`.
-    pub fn new(source: &impl Source, scope: Scope<'a>) -> Result<Self, Stop> {
-        Ok(Self::under(plan::choose(source, scope)?, scope))
-    }
-
     #[inline]
     pub(super) fn under(model: Chosen, scope: Scope<'a>) -> Self {
         let context = scope.given.map_or(Context::EMPTY, |given| &given.context);
@@ -60,7 +55,7 @@ impl<'a> Conditions<'a> {
 
     /// What a tuple that exists counts as, apart from what it leads to. It is given at its `home`.
     #[inline]
-    pub fn holds<S: Source>(
+    pub(super) fn holds<S: Source>(
         &mut self,
         source: &S,
         home: S::Record,
@@ -76,7 +71,7 @@ impl<'a> Conditions<'a> {
     }
 
     /// Why a condition was last [`Truth::Failed`].
-    pub fn failure(&self) -> Unanswerable {
+    pub(super) fn failure(&self) -> Unanswerable {
         self.failure.unwrap_or(Unanswerable::TooComplex)
     }
 
@@ -158,7 +153,7 @@ mod engine {
         condition: Condition<'_>,
         context: &str,
     ) -> Result<bool, Unanswerable> {
-        Ok(evaluator.holds(condition, context)?)
+        evaluator.holds(condition, context)
     }
 
     pub(super) fn fits(condition: Condition<'_>, context: &str) -> bool {

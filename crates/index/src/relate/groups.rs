@@ -9,8 +9,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use inforce_model::Step;
 
-use super::machine::Asker;
-use super::{Goal, Source, plan};
+use super::{Asker, Goal, Source, plan};
 use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// Past either limit, groups are walked downwards like any other relation.
@@ -115,7 +114,8 @@ impl<S: Source> Collector<'_, S> {
     fn run(mut self, user: Asker<S::Record>, definition: Id) -> Result<bool, Damaged> {
         let Some(record) = user.record else { return Ok(true) };
         let steps = (definition, self.source.record(Space::Action, definition)?);
-        let (mut fits, mut nesting) = (user.kind != definition || self.add(user.id, None), None);
+        let mut fits = user.kind != definition || self.add(user.id, None);
+        let mut nesting = None;
         for nth in 1..plan::step(self.source, steps, 0)?.end().ok_or(Damaged)? {
             self.groups.reads += 1;
             fits &= self.groups.reads <= MAX_READS;

@@ -12,7 +12,7 @@ use super::circuit::{Circuit, GateId, Reading};
 use super::conditions::liveness;
 use super::groups::Groups;
 use super::records::Records;
-use super::{Conditions, Goal, Recorder, Source, Stop, Truth, Unanswerable};
+use super::{Asker, Conditions, Goal, Recorder, Source, Stop, Truth, Unanswerable};
 use crate::{Damaged, Edge, Id, Relation};
 
 /// The most steps and seeks of one check. A visit alone can take 20,000 steps.
@@ -21,16 +21,6 @@ pub const MAX_WORK: usize = 50_000;
 const MAX_FRAMES: usize = 256;
 /// The work after which a check first drops what it no longer needs. Ordinary ones end sooner.
 const FIRST_SURVEY: usize = 128;
-
-/// The user of a check.
-#[derive(Clone, Copy)]
-pub(super) struct Asker<Record> {
-    pub(super) id: Id,
-    /// Absent for a wildcard, and for a name that nothing mentions.
-    pub(super) record: Option<Record>,
-    /// The definition of its type or, for a userset, of its relation.
-    pub(super) kind: Id,
-}
 
 /// An operator whose operands are being read.
 #[derive(Clone, Copy)]

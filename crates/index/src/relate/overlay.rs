@@ -21,36 +21,32 @@ pub struct Overlay<'a, S> {
 impl<'a, S: Source> Overlay<'a, S> {
     /// Fails unless the model would admit every contextual tuple of `scope` in a write.
     pub fn new(below: &'a S, scope: Scope<'_>) -> Result<Self, Stop> {
-        let (strangers, added, edges) = Default::default();
-        let mut overlay = Self { below, strangers, added, edges };
-        let (model, tuples) = (plan::choose(below, scope)?, scope.contextual_tuples());
+        let mut overlay = Self {
+            below,
+            strangers: Default::default(),
+            added: Default::default(),
+            edges: Default::default(),
+        };
+        let model = plan::choose(below, scope)?;
+        let tuples = scope.contextual_tuples();
         if tuples.len() > MAX_CONTEXTUAL_TUPLES {
             return Err(Unanswerable::InvalidTuple.into());
         }
         let store = plan::store_id(below, model)?;
         for tuple in tuples {
-            overlay.add((&store, model), tuple)?.ok_or(Unanswerable::InvalidTuple)?;
+            overlay.add(&store, model, tuple)?.ok_or(Unanswerable::InvalidTuple)?;
         }
         Ok(overlay)
     }
 
-    /// The contextual tuples, each at its home.
-    pub fn added(&self) -> impl Iterator<Item = Edge> {
-        self.added.keys().copied()
-    }
-
-    /// The name of a subject that only contextual tuples mention.
-    pub fn name(&self, id: Id) -> Option<&str> {
-        self.strangers.get(id.0.checked_sub(Id::LIMIT)? as usize).map(String::as_str)
-    }
-
     fn add(
         &mut self,
-        (store, model): (&str, Chosen),
+        store: &str,
+        model: Chosen,
         ContextualTuple { user, relation, object, condition }: &ContextualTuple,
     ) -> Result<Option<()>, Damaged> {
         let Ok(tuple) = Tuple::parse(user, relation, object) else { return Ok(None) };
-        let Some(label) = self.label((store, model), tuple)? else { return Ok(None) };
+        let Some(label) = self.label(store, model, tuple)? else { return Ok(None) };
         // A space in the name would pass the rest of it off as the context.
         let is_misnamed = condition.as_ref().is_some_and(|it| it.name.contains(' '));
         let terms = condition.as_ref().map(|it| Terms::new(&it.name, &it.context));
@@ -65,11 +61,7 @@ impl<'a, S: Source> Overlay<'a, S> {
     }
 
     /// The tuple's label, if a step of its relation reads it.
-    fn label(
-        &self,
-        (store, model): (&str, Chosen),
-        tuple: Tuple<'_>,
-    ) -> Result<Option<Id>, Damaged> {
+    fn label(&self, store: &str, model: Chosen, tuple: Tuple<'_>) -> Result<Option<Id>, Damaged> {
         let label = self.below.find(Space::Action, &plan::label_name(store, &tuple.label()))?;
         let relation = Some(tuple.relation);
         let definition = plan::definition(self.below, model.number, tuple.object.kind, relation)?;

@@ -139,11 +139,6 @@ pub fn condition(
     text::read(source, &condition_name(model, label, name))
 }
 
-/// The model that answers in `scope`.
-pub fn model(source: &impl Source, scope: Scope<'_>) -> Result<ModelNumber, Stop> {
-    choose(source, scope).map(|it| it.number)
-}
-
 pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
     let mut name = Vec::new();
     source.copy_name(source.record(Space::Action, model.store)?, &mut name);

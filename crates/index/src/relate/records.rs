@@ -2,8 +2,7 @@
 
 use inforce_model::Step;
 
-use super::machine::Asker;
-use super::{Source, plan};
+use super::{Asker, Source, plan};
 use crate::{Damaged, Edge, Id, Space};
 
 /// Enough for the objects and the relations that an ordinary check goes back and forth between.

@@ -4,7 +4,7 @@ use super::{Terms, plan};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::{Damaged, Edge, Id, Relation, Space};
+use crate::{Damaged, Edge, Id, Probe, Relation, Space};
 
 /// Names, and the sorted edges that leave them, at one position.
 pub trait Source {
@@ -139,7 +139,8 @@ impl<'a> Source for State<'a> {
 
     #[inline]
     fn advance(&self, lookup: &mut Lookup) -> Result<(), Damaged> {
-        let (table, heads) = (self.names(Space::Subject)?, self.heads(Space::Subject)?);
+        let table = self.names(Space::Subject)?;
+        let heads = self.heads(Space::Subject)?;
         if let Some(likely) = lookup.likely {
             likely.iter().for_each(|&id| heads.prefetch_record(self.region, id));
             return Ok(());
@@ -152,7 +153,8 @@ impl<'a> Source for State<'a> {
 
     #[inline]
     fn finish(&self, lookup: &Lookup, nth: usize) -> Result<Found<Self>, Damaged> {
-        let (name, hash) = (lookup.names[nth].as_bytes(), lookup.hashes[nth]);
+        let name = lookup.names[nth].as_bytes();
+        let hash = lookup.hashes[nth];
         Ok(self.find_hashed(Space::Subject, name, hash)?.map(|(id, record)| (id, Stored(record))))
     }
 }
@@ -165,11 +167,16 @@ impl<'a> Source for crate::View<'a> {
     }
 
     fn record(&self, space: Space, id: Id) -> Result<Stored<'a>, Damaged> {
-        self.stored(space, id).map(Stored).ok_or(Damaged)
+        self.try_stored(space, id)?.map(Stored).ok_or(Damaged)
     }
 
-    fn seek(&self, record: Stored<'a>, first: Edge) -> Result<Option<Edge>, Damaged> {
-        Source::seek(&self.state, record, first)
+    fn seek(&self, Stored(record): Stored<'a>, mut first: Edge) -> Result<Option<Edge>, Damaged> {
+        loop {
+            match self.try_probe(record, first)? {
+                Some(Probe::AbsentUpTo(next)) => first = next,
+                probe => return Ok(probe.and_then(Probe::edge)),
+            }
+        }
     }
 
     fn copy_name(&self, record: Stored<'a>, to: &mut Vec<u8>) {

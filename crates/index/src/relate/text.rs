@@ -28,7 +28,8 @@ pub const fn edge(owner: Id, nth: u32, piece: Id) -> Edge {
 /// The text of the record that has this name. Only if there is one does it allocate.
 pub fn read<S: Source>(source: &S, name: &str) -> Result<Option<String>, Damaged> {
     let Some((owner, record)) = source.find(Space::Action, name)? else { return Ok(None) };
-    let (mut text, mut piece) = (Vec::new(), Vec::new());
+    let mut text = Vec::new();
+    let mut piece = Vec::new();
     for nth in 0..MAX_PIECES {
         let Some(found) = source.seek(record, edge(owner, nth, Id(0)))? else {
             // A record keeps its name for as long as it stores pieces that have ended.

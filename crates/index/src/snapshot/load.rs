@@ -142,7 +142,8 @@ impl<R: Read> Loader<'_, R> {
             leaves.push(Entry { key: shape.first_key(leaf[1]), child, deadline });
             self.body.truncate(start);
             if !more {
-                let (batch, levels) = (&mut self.batch, &mut Levels::default());
+                let batch = &mut self.batch;
+                let levels = &mut Levels::default();
                 Tree { batch, levels, relation: shape.relation() }
                     .build(&leaves, &mut self.body)?;
                 return Ok(shape.relation());

@@ -51,7 +51,8 @@ fn clear_run_within(word: u64, length: usize) -> Option<usize> {
         return None;
     }
     // A bit of `starts` stays set if a clear run of `known` bits starts there.
-    let (mut starts, mut known) = (!word, 1);
+    let mut starts = !word;
+    let mut known = 1;
     while known < length && starts != 0 {
         let step = known.min(length - known);
         starts &= starts >> step;

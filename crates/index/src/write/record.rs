@@ -27,7 +27,8 @@ impl<'b> Rewriter<'_, 'b, '_> {
         let space = self.catalog.space;
         let id_limit @ 1.. = self.changes.id_limit(space) else { return Ok(()) };
         let heads = self.catalog.heads(self.batch, id_limit)?;
-        let (mut window, mut hints) = (Vec::new(), Vec::new());
+        let mut window = Vec::new();
+        let mut hints = Vec::new();
         loop {
             self.changes.take_window(space, &mut window);
             if window.is_empty() {
@@ -64,13 +65,17 @@ impl<'b> Rewriter<'_, 'b, '_> {
         heads: Heads,
         mut changes: &[Change],
     ) -> Result<Option<Hint>, WriteError> {
-        let (region, space, id) = (self.batch.region, self.catalog.space, changes[0].owner);
+        let region = self.batch.region;
+        let space = self.catalog.space;
+        let id = changes[0].owner;
         let previous = heads.get(id)?;
-        let (mut old_name, mut old_sets) = (StoredName::default(), Sets::default());
+        let mut old_name = StoredName::default();
+        let mut old_sets = Sets::default();
         if previous != 0 {
             let old = Record::read(region, previous, space, id)?;
             self.batch.garbage.retire(Extent { at: old.at, words: old.size as u32 });
-            (old_name, old_sets) = (old.name, old.sets());
+            old_name = old.name;
+            old_sets = old.sets();
         }
         let mut new_name = None;
         if let [change @ Change { part: Part::Name, .. }, rest @ ..] = changes {

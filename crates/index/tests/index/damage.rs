@@ -28,7 +28,8 @@ impl Victim {
     fn after(seed: u64, last_step: fn(&mut History) -> Delta) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let place = folder.path().join("cache");
-        let (mut history, mut writer) = (History::new(seed), open_writer(Some(&place)));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(Some(&place));
         (0..50).for_each(|_| apply(&mut writer, &history.step()));
         let last = last_step(&mut history);
         if !last.is_empty() {

@@ -56,7 +56,8 @@ fn ask_around(history: &mut History, writer: &inforce_index::Writer) {
 fn a_mangled_delta_is_applied_whole_or_changes_nothing() {
     let mut outcomes = [0; 2];
     for seed in 0..100 {
-        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(None);
         for _ in 0..100 {
             let mut bytes = history.step().encode();
             bytes.resize(bytes.len().max(1), 0);
@@ -73,7 +74,8 @@ fn a_mangled_delta_is_applied_whole_or_changes_nothing() {
 }
 
 fn history_and_snapshot(seed: u64) -> (History, Vec<u8>) {
-    let (mut history, mut writer) = (History::new(seed), open_writer(None));
+    let mut history = History::new(seed);
+    let mut writer = open_writer(None);
     (0..30).for_each(|_| apply(&mut writer, &history.step()));
     (history, snapshot(&writer.pin()))
 }

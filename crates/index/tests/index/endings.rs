@@ -58,7 +58,8 @@ impl History {
     }
 
     fn assert_held_by(&mut self, writer: &Writer) {
-        let (view, clock) = (writer.view(), Deadline::at(self.clock));
+        let view = writer.view();
+        let clock = Deadline::at(self.clock);
         assert_eq!(view.clock(), clock);
         let firsts = (0..OWNERS).map(|owner| Edge::link(Relation::Grants, Id(owner), Id(0)));
         assert!(firsts.flat_map(|it| view.stored_from(it)).eq(self.stored.clone()));

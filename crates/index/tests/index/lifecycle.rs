@@ -28,7 +28,8 @@ fn a_new_region_refuses_and_says_why() {
 fn the_first_check_after_the_deadline_refuses() {
     let mut writer = open_writer(None);
     apply(&mut writer, &ana_reads_chart(true));
-    let (gate, reader) = (writer.gate(), writer.reader());
+    let gate = writer.gate();
+    let reader = writer.reader();
     for _ in 0..200 {
         gate.set_deadline(FOREVER);
         assert_eq!(check(&reader, ANA_READS_CHART), Ok(true));
@@ -94,7 +95,8 @@ fn a_region_is_abandoned_only_when_its_writer_and_gates_are_gone() {
     let place = folder.path().join("cache");
     assert_eq!(close_abandoned(&place).unwrap(), None);
     let writer = open_writer(Some(&place));
-    let (gate, reader) = (writer.gate(), writer.reader());
+    let gate = writer.gate();
+    let reader = writer.reader();
     drop(writer);
     assert!(matches!(close_abandoned(&place), Err(WriteError::Busy)));
     assert_eq!(check(&reader, ANA_READS_CHART), Ok(false));
@@ -123,7 +125,8 @@ fn a_reader_that_idles_keeps_no_memory_of_a_closed_region() {
         let mut delta = ana_reads_chart(true);
         (1..50_000).for_each(|id| delta.set_name(Space::Subject, Id(id), Some(&id.to_string())));
         apply(&mut writer, &delta);
-        let (idler, pinned) = (Reader::open(&place).unwrap(), writer.pin());
+        let idler = Reader::open(&place).unwrap();
+        let pinned = writer.pin();
         assert_eq!(check(&idler, ANA_READS_CHART), Ok(true));
         let blocks = || place.metadata().unwrap().blocks();
         let before = blocks();

@@ -20,13 +20,16 @@ fn a_small_state_takes_a_small_region() {
 #[test]
 fn a_small_delta_is_quick_unless_it_might_make_a_large_table_grow() {
     const NAMES_A_DELTA: u32 = 10;
-    let (mut writer, mut slow, mut growths) = (open_writer(None), 0, 0);
+    let mut writer = open_writer(None);
+    let mut slow = 0;
+    let mut growths = 0;
     for first in (0..600_000).step_by(NAMES_A_DELTA as usize) {
         let mut delta = Delta::default();
         for id in first..first + NAMES_A_DELTA {
             delta.set_name(Space::Subject, Id(id), Some(&id.to_string()));
         }
-        let (quick, before) = (writer.is_quick(&delta.encode()), writer.bytes());
+        let quick = writer.is_quick(&delta.encode());
+        let before = writer.bytes();
         apply(&mut writer, &delta);
         // Only a new table makes a region grow by more than a small step.
         if first >= 100_000 && writer.bytes() > before + before / 16 {
@@ -58,7 +61,8 @@ fn replace_subjects(writer: &mut Writer, random: &mut SmallRng, count: usize) {
 
 #[test]
 fn it_stays_flat_while_names_come_and_go() {
-    let (mut writer, mut random) = (open_writer(None), SmallRng::seed_from_u64(0));
+    let mut writer = open_writer(None);
+    let mut random = SmallRng::seed_from_u64(0);
     replace_subjects(&mut writer, &mut random, 150_000);
     let settled = writer.bytes();
     replace_subjects(&mut writer, &mut random, 450_000);
@@ -68,7 +72,8 @@ fn it_stays_flat_while_names_come_and_go() {
 /// An import in no order makes every record pass through every size.
 #[test]
 fn sizes_that_records_have_outgrown_are_not_stranded() {
-    let (mut writer, mut random) = (open_writer(None), SmallRng::seed_from_u64(0));
+    let mut writer = open_writer(None);
+    let mut random = SmallRng::seed_from_u64(0);
     for _ in 0..1_000 {
         let mut delta = Delta::default();
         for _ in 0..1_000 {
@@ -79,6 +84,7 @@ fn sizes_that_records_have_outgrown_are_not_stranded() {
     }
     let mut compact = open_writer(None);
     compact.load(&snapshot(&writer.pin())[..], Position(1)).unwrap();
-    let (grown, compact) = (writer.bytes(), compact.bytes());
+    let grown = writer.bytes();
+    let compact = compact.bytes();
     assert!(grown < compact * 3 / 2, "{grown} bytes for a state of {compact}");
 }

@@ -18,7 +18,8 @@ const SEEDS: u64 = 40;
 fn checks_agree_with_the_reference_model() {
     let mut answers = [0; 2];
     for seed in 0..SEEDS {
-        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(None);
         for _ in 0..300 {
             apply(&mut writer, &history.step());
             for _ in 0..5 {
@@ -37,7 +38,8 @@ fn checks_agree_with_the_reference_model() {
 #[test]
 fn a_view_explains_its_verdicts() {
     for seed in 0..SEEDS {
-        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(None);
         for _ in 1..200 {
             apply(&mut writer, &history.step());
             let question = history.question();
@@ -99,7 +101,8 @@ fn a_merged_delta_leads_to_its_end_from_anywhere_in_its_range() {
 #[test]
 fn encodings_end_to_end_mean_the_same_as_their_deltas_merged() {
     for seed in 0..SEEDS {
-        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(None);
         for position in 1..5 {
             let joined: Vec<u8> = (0..40).flat_map(|_| history.step().encode()).collect();
             writer.apply(&joined, inforce_protocol::Position(position)).unwrap();
@@ -118,7 +121,8 @@ fn assert_holds(writer: &Writer, model: &Model) {
 #[test]
 fn a_pin_holds_still_while_the_writer_goes_on() {
     for seed in 0..SEEDS {
-        let (mut history, mut writer) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut writer = open_writer(None);
         let mut pins = std::collections::VecDeque::new();
         for step in 0..600 {
             apply(&mut writer, &history.step());
@@ -139,11 +143,13 @@ fn a_pin_holds_still_while_the_writer_goes_on() {
 #[test]
 fn a_loaded_snapshot_carries_on_like_its_source() {
     for seed in 0..SEEDS {
-        let (mut history, mut source) = (History::new(seed), open_writer(None));
+        let mut history = History::new(seed);
+        let mut source = open_writer(None);
         (1..100).for_each(|_| apply(&mut source, &history.step()));
         let followed = [&snapshot(&source.pin())[..], b"what follows"].concat();
 
-        let (mut copy, mut input) = (open_writer(None), &followed[..]);
+        let mut copy = open_writer(None);
+        let mut input = &followed[..];
         copy.load(&mut input, Position(99)).unwrap();
         assert_eq!(input, b"what follows");
         for space in Space::ALL {
@@ -169,11 +175,13 @@ fn a_huge_set_agrees_with_a_plain_one() {
             let action = Id(random.random_range(0..=limit / 100_000 * 99_999) % limit);
             Edge::grant(Id(3), action, Id(random.random_range(0..limit)))
         };
-        let (mut writer, mut model) = (open_writer(None), Model::default());
+        let mut writer = open_writer(None);
+        let mut model = Model::default();
         for round in 0..60 {
             let mut delta = Delta::default();
             let size = 1 << random.random_range(0..17);
-            let (start, stride) = (any_grant(&mut random), random.random_range(1..4));
+            let start = any_grant(&mut random);
+            let stride = random.random_range(1..4);
             let doomed = model.edges.range(start..).step_by(stride).take(size);
             match round % 4 {
                 _ if round == 40 => model.edges.iter().for_each(|&it| delta.set_edge(it, false)),
@@ -209,7 +217,9 @@ fn a_pin_is_not_slowed_by_the_versions_written_since() {
 /// As when a node replays its log, and each write holds a pin until its receipt is ready.
 #[test]
 fn the_writer_is_not_slowed_by_the_pins_that_are_held() {
-    let (mut writer, mut pins, began) = (open_writer(None), Vec::new(), Instant::now());
+    let mut writer = open_writer(None);
+    let mut pins = Vec::new();
+    let began = Instant::now();
     for nth in 0..300_000 {
         apply(&mut writer, &ana_reads_chart(nth % 2 == 0));
         pins.push(writer.pin());

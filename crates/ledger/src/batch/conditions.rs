@@ -5,7 +5,7 @@ use inforce_index::relate::{Terms, text};
 use inforce_index::{Id, Relation, Space};
 use inforce_model::Plan;
 
-use super::{Batch, Presence, Step, keep_the_last};
+use super::{Batch, Step, keep_the_last};
 
 impl Batch<'_> {
     /// Writes which conditions a model admits on each of its `labels`, and returns the new records.
@@ -44,7 +44,7 @@ impl Batch<'_> {
                 self.empty(Relation::Text, old);
             }
             if let Some(&(name, context)) = self.terms.get(&edge)
-                && outcome != Presence::Absent
+                && outcome.is_some()
             {
                 self.write_text(&record, Terms::new(name, context).text());
             }

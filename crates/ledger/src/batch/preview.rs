@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use inforce_index::relate::Terms;
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Pinned, Relation, Space};
 
-use super::{Batch, Presence, Step, UNASKED};
+use super::{Batch, PRESENT, Step, UNASKED};
 use crate::Op;
-use crate::expiries::ExpiryByGrant;
+use crate::reads::prefetched;
 use crate::stores::Stores;
 
 /// What a batch would do.
@@ -30,10 +30,17 @@ pub(crate) struct Preview<'a> {
 }
 
 impl<'a> Batch<'a> {
-    /// What the batch would do. `ops` are its changes, and `expiries` those of the state before.
-    pub(crate) fn preview(mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Preview<'a> {
+    /// What [`extend`](Self::extend) would do.
+    pub(crate) fn preview(
+        mut self,
+        ops: &[Op<'a>],
+        unix_ms: u64,
+        reverse: impl FnOnce() -> Pinned,
+    ) -> Preview<'a> {
+        self.is_preview = true;
+        self.extend(ops, unix_ms, reverse);
         let asked = self.steps.iter().filter(|step| step.change != UNASKED).copied().collect();
-        let altered = self.altered(ops, expiries);
+        let altered = self.altered(ops);
         let mut last = self.last_steps();
         last.sort_by_key(|step| step.edge);
         let Self { stores, fresh, offboarded, ended_sets, .. } = self;
@@ -41,7 +48,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Replays the steps on each edge. Of one change's steps on an edge, only the last counts.
-    fn altered(&mut self, ops: &[Op<'_>], expiries: &ExpiryByGrant) -> Vec<bool> {
+    fn altered(&mut self, ops: &[Op<'_>]) -> Vec<bool> {
         self.spell_out_endings();
         // What no change asked for came first.
         self.steps.sort_by_key(|step| (step.edge, step.change != UNASKED, step.change));
@@ -49,11 +56,14 @@ impl<'a> Batch<'a> {
         let mut stored = self.view.deadlines();
         let by_edge = self.steps.chunk_by(|one, other| one.edge == other.edge);
         let owner = |steps: &&[Step]| (steps[0].edge.relation.space(), steps[0].edge.from);
-        for steps in crate::pin::prefetched(self.view, by_edge, owner) {
+        for steps in prefetched(self.view, by_edge, owner) {
             let edge = steps[0].edge;
-            let exists = stored(edge).is_some_and(|deadline| deadline.is_after(self.clock));
-            let mut presence = Presence::of(exists, || expiries.get(&edge).copied());
-            let mut terms = self.terms_before(edge).filter(|_| exists);
+            let deadline = stored(edge);
+            let exists = self.was_there(edge, deadline);
+            // A step on a tombstone does not say how long it lasts.
+            let deadline = if edge.relation == Relation::Tombstones { PRESENT } else { deadline };
+            let mut presence = deadline.filter(|_| exists);
+            let mut terms = None;
             for of_one_change in steps.chunk_by(|one, other| one.change == other.change) {
                 let Step { outcome, change, .. } = of_one_change[of_one_change.len() - 1];
                 if change == UNASKED {
@@ -61,17 +71,18 @@ impl<'a> Batch<'a> {
                     continue;
                 }
                 if edge.relation == Relation::Tombstones
-                    && outcome != Presence::Absent
+                    && outcome.is_some()
                     && !self.exists_after(self.stores.tuple_of(edge), change)
                 {
                     continue;
                 }
-                let written =
-                    terms_in(&ops[change as usize]).filter(|_| outcome != Presence::Absent);
+                let written = terms_in(&ops[change as usize]).filter(|_| outcome.is_some());
                 let is_tuple = matches!(edge.relation, Relation::Objects | Relation::Usersets);
-                altered[change as usize] |= outcome != presence || (is_tuple && written != terms);
+                // A stored context may be long, so it is read only if nothing else differs.
+                let old = || terms.unwrap_or_else(|| self.terms_before(edge).filter(|_| exists));
+                altered[change as usize] |= outcome != presence || (is_tuple && written != old());
                 presence = outcome;
-                terms = written;
+                terms = Some(written);
             }
         }
         altered
@@ -87,7 +98,7 @@ impl<'a> Batch<'a> {
             self.view.edges(relation, owner).find(|edge| !stepped.contains(edge))
         });
         let steps = stepped.iter().copied().chain(others).filter_map(|edge| {
-            Some(Step { edge, outcome: Presence::Absent, change: ender(edge)?, is_spelled: false })
+            Some(Step { edge, outcome: None, change: ender(edge)?, is_spelled: false })
         });
         self.steps.extend(steps);
     }
@@ -99,19 +110,12 @@ impl<'a> Batch<'a> {
         let last = on_edge
             [..on_edge.partition_point(|it| it.change == UNASKED || it.change <= change)]
             .last();
-        last.map_or_else(|| self.view.contains(edge), |step| step.outcome != Presence::Absent)
+        last.map_or_else(|| self.view.contains(edge), |step| step.outcome.is_some())
     }
 
     fn terms_before(&self, edge: Edge) -> Option<Terms> {
         let read = || Terms::read(&self.view, edge).expect("the index is intact");
         self.stores.may_have_terms(edge).then(read)?
-    }
-}
-
-impl Presence {
-    /// The presence of an edge that `exists` or not.
-    pub(crate) fn of(exists: bool, expiry: impl FnOnce() -> Option<u64>) -> Self {
-        if exists { expiry().map_or(Self::Present, Self::Until) } else { Self::Absent }
     }
 }
 

@@ -4,62 +4,58 @@
 //! takes one assignment for a whole set, or for all that are due. Every reader of the index passes
 //! over an edge that has ended. It keeps its names and its place among the expiries until the sweep
 //! removes it, or until a write of the same edge takes its place.
+//!
+//! A subject's tuples end by its [departure](Edge::departure), which takes one assignment too.
 
-use imbl::OrdMap;
-use inforce_index::{Deadline, Delta, Edge, Id, Relation, View};
-use serde::{Deserialize, Serialize};
+use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation};
 
-use super::Batch;
+use super::{Batch, Step};
 use crate::Effects;
 use crate::effects::Ending;
 use crate::expiries::Expiries;
-
-/// The edges that one entry removes unasked, which takes about 10 ms.
-pub(crate) const MAX_REMOVALS: usize = 5_000;
-
-/// The sets that have ended, and still store edges. These types are part of a snapshot's format.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Remains {
-    /// By relation and owner, the target and action at which the sweep goes on.
-    sets: OrdMap<(u8, u32), [u32; 2]>,
-    /// [`MAX_REMOVALS`], except in tests.
-    pub(crate) limit: usize,
-}
-
-impl Default for Remains {
-    fn default() -> Self {
-        Self { sets: OrdMap::new(), limit: MAX_REMOVALS }
-    }
-}
-
-impl Remains {
-    /// Whether the state stores any edge that has ended.
-    pub(crate) fn are_left(&self, view: View<'_>) -> bool {
-        !self.sets.is_empty() || view.clock() != Deadline::ENDED
-    }
-
-    /// Whether the reverse index has `edge` only because the sweep has not come to it. Ending a
-    /// subject's grants does not touch the holders of its resources.
-    pub(crate) fn include(&self, view: View<'_>, edge: Edge) -> bool {
-        edge.relation == Relation::Holders
-            && self.sets.contains_key(&(Relation::Grants as u8, edge.to.0))
-            && !view.contains(Edge::grant(edge.to, edge.action, edge.from))
-    }
-
-    /// Has the sweep go on at `edge`.
-    fn resume_at(&mut self, edge: Edge) {
-        self.sets.insert((edge.relation as u8, edge.from.0), [edge.to.0, edge.action.0]);
-    }
-
-    fn pop(&mut self) -> Option<Edge> {
-        let &((relation, from), [to, action]) = self.sets.get_min()?;
-        self.sets.remove(&(relation, from));
-        let relation = Relation::ALL[usize::from(relation)];
-        Some(Edge { relation, from: Id(from), to: Id(to), action: Id(action) })
-    }
-}
+use crate::reads::{spend, tuples_of};
 
 impl Batch<'_> {
+    /// Takes away the groups and the tuples that `subject` had before the batch, but for its `lock`.
+    pub(super) fn take_holdings(&mut self, subject: Id, lock: Option<Edge>) {
+        let view = self.view;
+        let groups = view.edges(Relation::Groups, subject).filter(|&it| Some(it) != lock);
+        if let Some(groups) = self.few_holdings(groups) {
+            groups.into_iter().for_each(|membership| self.remove(membership));
+        } else {
+            self.ended_sets.insert((Relation::Groups, subject), self.changes);
+            self.spared.extend(lock.filter(|&it| view.contains(it)));
+        }
+        let Some(reverse) = self.reverse_pin.clone() else { return };
+        if let Some(tuples) = self.few_holdings(tuples_of(subject, view, reverse.view())) {
+            tuples.into_iter().for_each(|tuple| self.take_from_user(tuple));
+        } else {
+            self.ended_sets.insert((Relation::Departures, subject), self.changes);
+            self.endings.push(Ending::Departure(subject, reverse));
+            self.add(Edge::departure(subject));
+            self.add(Edge::DEPARTING);
+        }
+    }
+
+    /// Offboards what its user holds, unless that is a wildcard, which is nobody.
+    pub(super) fn take_from_user(&mut self, edge: Edge) {
+        if edge.relation != Relation::Usersets || !self.view.contains(Edge::wildcard(edge.to)) {
+            self.offboard(edge);
+        }
+    }
+
+    /// The steps that exempt the tuples which `last` writes from their users' departures.
+    pub(super) fn renewals(&self, last: &[Step]) -> Vec<Step> {
+        let had_any = self.view.overrides(Relation::Objects);
+        let has_departed = |user| {
+            self.ended_sets.contains_key(&(Relation::Departures, user))
+                || (had_any && self.view.contains(Edge::departure(user)))
+        };
+        let written = last.iter().filter(|step| step.outcome.is_some());
+        let renewals = written.filter_map(|step| step.edge.renewal());
+        renewals.filter(|it| has_departed(it.from)).map(Step::unasked).collect()
+    }
+
     /// Takes away the grants or the text that `owner` had before the batch. Later steps still count.
     pub(super) fn empty(&mut self, relation: Relation, owner: Id) {
         if !self.remove_if_few(self.view.edges(relation, owner)) {
@@ -72,7 +68,7 @@ impl Batch<'_> {
         let times = self.clock.unix_ms() + 1..=unix_ms;
         if !self.remove_if_few(expiries.within(times.clone())) {
             self.new_clock = Some(Deadline::at(unix_ms));
-            self.endings.push(Ending::Due(expiries.by_grant().clone(), times));
+            self.endings.push(Ending::Due(expiries.clone(), times));
         }
     }
 
@@ -83,16 +79,18 @@ impl Batch<'_> {
         effects.endings = std::mem::take(&mut self.endings);
         for &(relation, owner) in self.ended_sets.keys() {
             delta.end_set(relation, owner);
-            self.stores.remains.resume_at(Edge::link(relation, owner, Id(0)));
-            effects.endings.extend((relation == Relation::Grants).then_some(Ending::Grants(owner)));
+            let swept = if relation == Relation::Departures { Relation::Objects } else { relation };
+            self.stores.remains.resume_at(Edge::link(swept, owner, Id(0)));
+            let holds_facts = matches!(relation, Relation::Grants | Relation::Groups);
+            effects.endings.extend(holds_facts.then_some(Ending::Set(relation, owner)));
         }
         delta
     }
 
     /// Removes some of the edges that have ended, which changes no answer.
-    pub(crate) fn reclaim(&mut self, expiries: &Expiries) {
+    pub(crate) fn reclaim(&mut self, expiries: &Expiries, reverse: impl Fn() -> Pinned) {
         if self.clock == Deadline::ENDED {
-            return self.reclaim_sets();
+            return self.reclaim_sets(reverse);
         }
         let mut expired = expiries.within(0..=self.clock.unix_ms());
         expired.by_ref().take(self.stores.remains.limit).for_each(|edge| self.remove(edge));
@@ -102,30 +100,52 @@ impl Batch<'_> {
         }
     }
 
-    fn reclaim_sets(&mut self) {
+    /// A departure's sets come in the order of their relations, so its mark outlasts its tuples.
+    fn reclaim_sets(&mut self, reverse: impl Fn() -> Pinned) {
         let mut reads_left = self.stores.remains.limit;
-        while let Some(first) = self.stores.remains.pop() {
-            for (edge, deadline) in self.view.stored_from(first) {
+        while reads_left > 0
+            && let Some(first) = self.stores.remains.pop()
+        {
+            let reverse = (first.relation == Relation::Shares).then(&reverse);
+            for (edge, deadline) in
+                reverse.as_ref().map_or(self.view, Pinned::view).stored_from(first)
+            {
                 if reads_left == 0 {
                     return self.stores.remains.resume_at(edge);
                 }
                 reads_left -= 1;
-                if deadline == Deadline::ENDED {
+                if self.view.has_departed(edge) {
+                    self.offboard(edge.at_home());
+                } else if deadline == Deadline::ENDED || edge.relation == Relation::Departures {
                     self.remove(edge);
                 }
             }
+            reads_left = reads_left.saturating_sub(1);
+            let next = match first.relation {
+                Relation::Objects => Relation::Shares,
+                Relation::Shares => Relation::Departures,
+                _ => continue,
+            };
+            self.stores.remains.resume_at(Edge::link(next, first.from, Id(0)));
+        }
+        if !self.stores.remains.has_sets() {
+            self.remove(Edge::DEPARTING);
         }
     }
 
-    /// Removes all of `edges`, or else none, and says which. After the first that are too many, any
-    /// are, so that a batch reads only so many however often it asks.
     fn remove_if_few(&mut self, edges: impl Iterator<Item = Edge>) -> bool {
+        self.few(edges).map(|edges| edges.into_iter().for_each(|edge| self.remove(edge))).is_some()
+    }
+
+    /// A receipt follows each group and tuple that is taken, so to a preview any number are few.
+    fn few_holdings(&mut self, edges: impl Iterator<Item = Edge>) -> Option<Vec<Edge>> {
+        if self.is_preview { Some(edges.collect()) } else { self.few(edges) }
+    }
+
+    /// All of `edges`, unless they are too many. After the first that are, any are, so that a batch
+    /// reads only so many however often it asks.
+    fn few(&mut self, edges: impl Iterator<Item = Edge>) -> Option<Vec<Edge>> {
         let edges = Vec::from_iter(edges.take(self.removals_left + 1));
-        let are_few = edges.len() <= self.removals_left;
-        self.removals_left = self.removals_left.saturating_sub(edges.len());
-        if are_few {
-            edges.into_iter().for_each(|edge| self.remove(edge));
-        }
-        are_few
+        spend(&mut self.removals_left, edges.len()).then_some(edges)
     }
 }

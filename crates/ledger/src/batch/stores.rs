@@ -7,7 +7,7 @@ use imbl::OrdSet;
 use inforce_api::Ulid;
 use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, Entry, ModelNumber};
-use inforce_index::{Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::Plan;
 
 use super::Batch;
@@ -46,6 +46,8 @@ impl Batch<'_> {
 
     pub(crate) fn drop_label(&mut self, label: u32) {
         self.erase(Id(label));
+        self.remove(Edge::denial(Id(label)));
+        self.remove(Edge::wildcard(Id(label)));
         self.dropped_labels.push(label);
     }
 
@@ -88,8 +90,8 @@ impl Batch<'_> {
                 self.drop_label(id);
             } else {
                 self.stores.labels[&id].is_dead = true;
-                self.stores.sweep.waiting.insert(id);
-                *self.stores.sweep.dying.entry(store.id.clone()).or_default() += 1;
+                self.stores.passes.waiting.insert(id);
+                *self.stores.passes.dying.entry(store.id.clone()).or_default() += 1;
             }
         }
         self.stores.by_id.remove(&store.id);
@@ -138,16 +140,20 @@ impl Batch<'_> {
         let bare = plan.labels.iter().zip(&labels).filter(|(label, _)| label.is_unconditional);
         let mut admitted = Vec::from_iter(bare.map(|(_, &id)| id));
         admitted.sort_unstable();
-        let (id, json, plan) = (id.to_owned(), json.to_owned(), OnceLock::new());
+        let id = id.to_owned();
+        let json = json.to_owned();
+        let plan = OnceLock::new();
         Model { id, json, nth, record: record.0, definitions, labels, conditions, admitted, plan }
     }
 
     /// Gives the store this label, with all that the new model asks of it.
     fn label(&mut self, store: &mut Store, wanted: &inforce_model::Label) -> u32 {
         let id = self.label_id(store, &wanted.name);
+        if wanted.can_deny {
+            self.let_deny(Id(id));
+        }
         let label = &mut self.stores.labels[&id];
         label.can_grant = wanted.can_grant;
-        label.can_deny |= wanted.can_deny;
         label.denies_at_home |= wanted.denies_at_home;
         label.has_conditions |= !wanted.conditions.is_empty();
         if wanted.is_mirrored {
@@ -161,6 +167,9 @@ impl Batch<'_> {
         let id = self.built_id(Space::Action, &plan::label_name(&store.id, name));
         if store.labels.insert(id.0).is_none() {
             self.fill(id, [plan::ANCHOR]);
+            if name.ends_with(":*") {
+                self.add(Edge::wildcard(id));
+            }
             self.stores.labels.insert(
                 id.0,
                 Label { store: store.id.clone(), name: name.to_owned(), ..Label::default() },
@@ -211,13 +220,13 @@ impl Batch<'_> {
     }
 
     fn is_idle(&self, label: u32) -> bool {
-        !self.names.has_tuples(Id(label)) && !self.stores.sweep.includes(label)
+        !self.names.has_tuples(Id(label)) && !self.stores.passes.includes(label)
     }
 
     /// The model stops answering at once. Its definitions are left to the sweep.
     fn erase_model(&mut self, model: &Model) {
         self.erase(Id(model.record));
-        self.stores.sweep.retired.push_back([&model.definitions[..], &model.conditions].concat());
+        self.stores.passes.retired.push_back([&model.definitions[..], &model.conditions].concat());
     }
 
     /// Returns how many edges the record had.

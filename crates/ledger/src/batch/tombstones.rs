@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use inforce_api::FactKind;
-use inforce_index::{Edge, Relation};
+use inforce_index::{Edge, Id, Relation};
 
-use super::{Batch, Presence, Step};
+use super::{Batch, Step};
 use crate::Effects;
 use crate::effects::Implication;
 
@@ -22,8 +22,14 @@ impl Batch<'_> {
     /// Makes a tombstone of a tuple that has just been written. In an import, the model that could
     /// subtract it may have been left behind, and may come back.
     pub(super) fn write_tombstone(&mut self, tuple: Edge) {
-        self.stores.labels[&tuple.to.0].can_deny = true;
+        self.let_deny(tuple.to);
         self.offboard(tuple);
+    }
+
+    pub(super) fn let_deny(&mut self, label: Id) {
+        if !std::mem::replace(&mut self.stores.labels[&label.0].can_deny, true) {
+            self.add(Edge::denial(label));
+        }
     }
 
     /// Whatever writes a tuple revives it, and whatever removes it clears its tombstone.
@@ -38,7 +44,7 @@ impl Batch<'_> {
     pub(super) fn match_tombstones(&self, last: &mut [Step]) {
         for place in 0..last.len() {
             let Step { edge, outcome, .. } = last[place];
-            if edge.relation != Relation::Tombstones || outcome == Presence::Absent {
+            if edge.relation != Relation::Tombstones || outcome.is_none() {
                 continue;
             }
             let tuple = self.stores.tuple_of(edge);

@@ -11,7 +11,7 @@ use inforce_index::Space;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_model::Tuple;
 
-use super::lists::cut;
+use super::smallest::cut;
 use crate::{Pin, Store};
 
 /// The end of a check that a list is about. Its rows are sorted by the other end.

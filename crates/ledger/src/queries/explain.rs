@@ -4,7 +4,7 @@ use inforce_api::{Because, Explanation, Grant, Name, Verdict};
 use inforce_index::{Edge, Id, Space};
 
 use super::upward;
-use crate::ledger::edge_of;
+use crate::reads::{edge_of, held_grant};
 use crate::{Pin, Triple};
 
 impl Pin {
@@ -29,7 +29,7 @@ impl Pin {
 
     fn granted(&self, asked: Edge, grant: Edge) -> Because {
         Because::Granted {
-            grant: self.held(grant),
+            grant: held_grant(self.view(), grant),
             groups: self.chain(Space::Subject, asked.from, grant.from),
             roles: self.chain(Space::Action, asked.action, grant.action),
             parents: self.chain(Space::Resource, asked.to, grant.to),

@@ -4,13 +4,13 @@
 //! every name of the whole list, and keeps the first few after the cursor.
 
 use foldhash::HashSet;
-use inforce_api::{Access, Name, PageSize, RowKey};
-use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_api::{Access, Name, RowKey};
+use inforce_index::{Edge, Id, Relation, Space};
 
 use super::access::{End, Window};
 use super::smallest::Smallest;
 use crate::Pin;
-use crate::pin::prefetched;
+use crate::reads::{held_grant, prefetched};
 
 impl Pin {
     /// The rows in `window` of exactly its name, and at least one more if there are more.
@@ -50,15 +50,6 @@ impl Pin {
                 })
             }
         }
-    }
-
-    pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {
-        let edges = self.region(relation).edges(relation, from);
-        edges.filter(|&edge| !self.stores.remains.include(self.view(), edge))
-    }
-
-    pub(super) fn region(&self, relation: Relation) -> View<'_> {
-        if relation.is_forward() { self.index.view() } else { self.reverse.view() }
     }
 
     /// The resources that the grants of `subject` and its groups reach, suspended or not.
@@ -108,7 +99,8 @@ impl Pin {
         count: usize,
         wanted: impl Fn(Id, &[u8]) -> bool,
     ) -> Vec<Id> {
-        let (view, mut buffer) = (self.view(), Vec::new());
+        let view = self.view();
+        let mut buffer = Vec::new();
         let mut first = Smallest::new(count);
         for id in prefetched(view, ids.into_iter(), |&id| (space, id)) {
             let Some(name) = view.name_in(space, id, &mut buffer) else { continue };
@@ -132,7 +124,7 @@ impl Pin {
                     subject: self.name(Space::Subject, subject),
                     action: self.name(Space::Action, action),
                     resource: self.name(Space::Resource, resource),
-                    grant: Some(self.held(grant)),
+                    grant: Some(held_grant(self.view(), grant)),
                     store: None,
                 }
             }));
@@ -169,11 +161,4 @@ impl<'a> Window<'a> {
     fn includes(self, name: &[u8]) -> bool {
         self.last_row().is_none_or(|row| name >= row.other.as_bytes())
     }
-}
-
-/// Cuts `rows` down to a page, and returns its last row if that left any out.
-pub(super) fn cut<T>(rows: &mut Vec<T>, limit: PageSize) -> Option<&T> {
-    let more = rows.len() > limit.get();
-    rows.truncate(limit.get());
-    rows.last().filter(|_| more)
 }

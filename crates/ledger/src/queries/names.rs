@@ -6,8 +6,7 @@ use inforce_index::{Id, Relation, Space};
 use inforce_model::spellings;
 use memchr::memmem::Finder;
 
-use super::lists::cut;
-use super::smallest::Smallest;
+use super::smallest::{Smallest, cut};
 use crate::Pin;
 use crate::search_cache::fold;
 
@@ -45,8 +44,11 @@ impl Pin {
 
     /// Blocks are sorted, so a text that millions of names hold costs no more than a rare one.
     fn among_all(&self, space: Space, query: &NamesQuery) -> Vec<Id> {
-        let (view, wanted, mut buffer) = (self.view(), fold(&query.contains), Vec::new());
-        let (finder, mut first) = (Finder::new(&wanted), Smallest::new(query.limit.get() + 1));
+        let view = self.view();
+        let wanted = fold(&query.contains);
+        let mut buffer = Vec::new();
+        let finder = Finder::new(&wanted);
+        let mut first = Smallest::new(query.limit.get() + 1);
         for block in self.search_cache.blocks(view, space) {
             let mut is_early =
                 |id| view.name_in(space, id, &mut buffer).is_some_and(|it| is_early(it, query));
@@ -72,8 +74,9 @@ impl Pin {
 
     /// Few subjects are groups, and it is far cheaper to learn that than to read a name.
     fn among_those_with(&self, relation: Relation, query: &NamesQuery) -> Vec<Id> {
-        let (space, region, wanted) =
-            (relation.space(), self.region(relation), fold(&query.contains));
+        let space = relation.space();
+        let region = self.region(relation);
+        let wanted = fold(&query.contains);
         let ids = (0..self.view().id_limit(space)).map(Id);
         let ids = ids.filter(|&id| region.edges(relation, id).next().is_some());
         self.first_names(space, ids, query.limit.get() + 1, |_, name| {

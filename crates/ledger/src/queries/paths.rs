@@ -6,7 +6,7 @@ use inforce_api::{FactKind, Grant, Link, MAX_PATHS, Paths};
 use inforce_index::{Edge, Id, Space};
 
 use super::upward;
-use crate::ledger::edge_of;
+use crate::reads::{edge_of, held_grant};
 use crate::{Pin, Triple};
 
 /// The most chains that are followed up from each of a check's three names.
@@ -50,7 +50,8 @@ impl Pin {
     }
 
     fn find_paths(&self, asked: Edge, budget: &mut Budget) -> Vec<Vec<Link>> {
-        let (mut roles, mut paths) = (HashMap::<Id, Vec<Chain>>::default(), Vec::new());
+        let mut roles = HashMap::<Id, Vec<Chain>>::default();
+        let mut paths = Vec::new();
         for chain in self.chains(Space::Action, asked.action, budget) {
             roles.entry(top(&chain)).or_default().push(chain);
         }
@@ -79,7 +80,8 @@ impl Pin {
 
     /// Every chain that starts at `start` and repeats no name, the shortest first.
     fn chains(&self, space: Space, start: Id, budget: &mut Budget) -> Vec<Chain> {
-        let (mut chains, mut next) = (vec![vec![start]], 0);
+        let mut chains = vec![vec![start]];
+        let mut next = 0;
         while let Some(chain) = chains.get(next).cloned() {
             for edge in self.edges(upward(space), top(&chain)).filter(|it| !chain.contains(&it.to))
             {
@@ -99,7 +101,7 @@ impl Pin {
             let link = |pair| Link { fact, names: names(pair), expires_at: None, added: None };
             chain.windows(2).map(link).collect()
         };
-        let held = self.held(grant);
+        let held = held_grant(self.view(), grant);
         let names = vec![held.subject, held.action, held.resource];
         [
             links(FactKind::Membership, Space::Subject, groups),

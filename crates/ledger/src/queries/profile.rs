@@ -12,6 +12,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
 use crate::Pin;
+use crate::reads::held_grant;
 use crate::suspensions::covered;
 
 impl Pin {
@@ -34,7 +35,7 @@ impl Pin {
         let sources = self.above(space, id);
         let grants = granted.map(|(granted, _)| {
             let edges = sources.iter().flat_map(|&id| self.edges(granted, id));
-            sample(edges, |edge| self.held(as_grant(edge)))
+            sample(edges, |edge| held_grant(self.view(), as_grant(edge)))
         });
         let reach = granted.map(|(granted, onward)| self.reach(&sources, granted, onward));
         Profile {
@@ -56,11 +57,8 @@ impl Pin {
     /// Blocks come first, so that no number of other tuples hides one.
     fn sample_tuples(&self, user: Id) -> Sample<ListedTuple> {
         let those = |can_deny| {
-            self.edges(Objects, user).chain(self.edges(Shares, user)).filter(move |tuple| {
-                let label = self.stores.labels.get(&tuple.to.0);
-                label.is_some_and(|label| !label.is_dead && label.can_deny == can_deny)
-                    && !self.is_tombstone(*tuple)
-            })
+            let tuples = self.live_tuples(user, [Objects, Shares]);
+            tuples.filter(move |tuple| self.stores.labels[&tuple.to.0].can_deny == can_deny)
         };
         let spell = |edge| self.listed(self.tuple(edge).expect("its store is not deleted"));
         sample(those(true).chain(those(false)), spell)
@@ -109,11 +107,10 @@ impl Pin {
 
     /// The edges that leave `id` in these relations, but for tombstones and deleted stores' tuples.
     fn live_tuples(&self, id: Id, relations: [Relation; 2]) -> impl Iterator<Item = Edge> {
-        relations.into_iter().flat_map(move |it| self.edges(it, id)).filter(|&edge| {
-            let home = if edge.relation.is_forward() { Some(edge) } else { edge.reversed() };
-            self.stores.labels.get(&edge.to.0).is_some_and(|label| !label.is_dead)
-                && home.is_some_and(|home| !self.view().contains(home.tombstone()))
-        })
+        relations
+            .into_iter()
+            .flat_map(move |it| self.edges(it, id))
+            .filter(|&edge| !self.stores.labels[&edge.to.0].is_dead && !self.is_tombstone(edge))
     }
 
     pub(super) fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {

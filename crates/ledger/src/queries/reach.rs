@@ -36,7 +36,8 @@ impl Pin {
     /// What `relation` leads to from `starts`, at any depth and without them, as far as it is counted.
     fn below(&self, relation: Relation, starts: &[Id]) -> Vec<Id> {
         let mut seen: HashSet<Id> = starts.iter().copied().collect();
-        let (mut found, mut next) = (starts.to_vec(), 0);
+        let mut found = starts.to_vec();
+        let mut next = 0;
         while let Some(&id) = found.get(next) {
             let room = starts.len() + MAX_REACH_COUNTED - found.len();
             let ids = self.edges(relation, id).map(|edge| edge.to);

@@ -2,6 +2,7 @@
 
 use std::collections::BinaryHeap;
 
+use inforce_api::PageSize;
 use inforce_index::Id;
 
 pub(super) struct Smallest {
@@ -29,4 +30,11 @@ impl Smallest {
     pub(super) fn into_ids(self) -> Vec<Id> {
         self.kept.into_sorted_vec().into_iter().map(|(_, id)| id).collect()
     }
+}
+
+/// Cuts `rows` down to a page, and returns its last row if that left any out.
+pub(super) fn cut<T>(rows: &mut Vec<T>, limit: PageSize) -> Option<&T> {
+    let more = rows.len() > limit.get();
+    rows.truncate(limit.get());
+    rows.last().filter(|_| more)
 }

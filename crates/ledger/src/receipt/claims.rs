@@ -4,8 +4,8 @@ use inforce_index::{Edge, Id, Relation, Space};
 
 use super::overlay::Overlay;
 use crate::Op;
-use crate::batch::{Presence, Preview, Step};
-use crate::pin::prefetched;
+use crate::batch::{Preview, Step};
+use crate::reads::prefetched;
 
 pub(super) struct Claim {
     pub(super) change: u32,
@@ -66,7 +66,7 @@ pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -
 
 /// What one step of `op` claims, unless it names nobody and takes nothing away.
 fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) -> Option<Intent> {
-    let adds = outcome != Presence::Absent;
+    let adds = outcome.is_some();
     Some(match (edge.relation, adds) {
         // One claim stands for all that the subject held.
         (Relation::Grants | Relation::Groups, _) if matches!(op, Op::RevokeAll { .. }) => {

@@ -1,16 +1,14 @@
 //! A pinned state with a batch's steps laid over it, and a budget for reading the result.
 
-use std::borrow::Cow;
 use std::cell::Cell;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
 use inforce_index::relate::{Source, Terms, plan};
-use inforce_index::{Damaged, Edge, Id, Relation, Space, View};
+use inforce_index::{Damaged, Edge, Id, Probe, Relation, Space, View};
 
 use crate::batch::{Presence, Preview, Step};
-use crate::expiries::ExpiryByGrant;
-use crate::pin::name_of;
+use crate::reads::name_of;
 use crate::stores::Stores;
 use crate::stores::proof::Speller;
 
@@ -18,10 +16,10 @@ pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
     /// The reverse of `before`, if the receipt needs it.
     reverse: Option<View<'a>>,
-    expiries: &'a ExpiryByGrant,
     pub(super) stores: &'a Stores,
-    /// Names that the state does not have. Their ids follow those that it has used.
-    fresh_ids: HashMap<(Space, &'a str), Id>,
+    /// The batch, unless this is the state before it.
+    batch: Option<&'a Preview<'a>>,
+    /// Its names that the state does not have. Their ids follow those that the state has used.
     fresh_names: HashMap<(Space, Id), &'a str>,
     /// The last step on each edge, sorted. By relation, so that an import's grants slow no walk.
     assigned: [&'a [Step]; Relation::ALL.len()],
@@ -39,18 +37,12 @@ pub(super) struct Overlay<'a> {
 
 impl<'a> Overlay<'a> {
     /// The state `before`, as it is.
-    pub(super) fn new(
-        before: View<'a>,
-        reverse: Option<View<'a>>,
-        expiries: &'a ExpiryByGrant,
-        stores: &'a Stores,
-    ) -> Self {
+    pub(super) fn new(before: View<'a>, reverse: Option<View<'a>>, stores: &'a Stores) -> Self {
         Self {
             before,
             reverse,
-            expiries,
             stores,
-            fresh_ids: HashMap::default(),
+            batch: None,
             fresh_names: HashMap::default(),
             assigned: Default::default(),
             added: Default::default(),
@@ -68,17 +60,17 @@ impl<'a> Overlay<'a> {
 
     /// The same state after a batch.
     pub(super) fn after(&self, batch: &'a Preview<'a>) -> Self {
-        let mut after = Self::new(self.before, self.reverse, self.expiries, self.stores);
-        let fresh =
-            || batch.fresh.iter().map(|((space, name), &id)| (*space, Cow::as_ref(name), id));
-        after.fresh_ids.extend(fresh().map(|(space, name, id)| ((space, name), id)));
-        after.fresh_names.extend(fresh().map(|(space, name, id)| ((space, id), name)));
+        let mut after = Self::new(self.before, self.reverse, self.stores);
+        after.batch = Some(batch);
+        after
+            .fresh_names
+            .extend(batch.fresh.iter().map(|((space, name), &id)| ((*space, id), &**name)));
         after.emptied.extend(batch.offboarded.iter().map(|&(_, it)| (Relation::Grants, it)));
         after.emptied.extend(batch.ended_sets.keys());
         for steps in batch.last.chunk_by(|one, other| one.edge.relation == other.edge.relation) {
             after.assigned[steps[0].edge.relation as usize] = steps;
         }
-        for step in batch.last.iter().filter(|step| step.outcome != Presence::Absent) {
+        for step in batch.last.iter().filter(|step| step.outcome.is_some()) {
             // No search reads new grants from their resource.
             let reversed = step.edge.reversed().filter(|it| it.relation != Relation::Holders);
             for edge in [step.edge].into_iter().chain(reversed) {
@@ -94,14 +86,13 @@ impl<'a> Overlay<'a> {
         self.reverse.expect("the baseline pins it for every change that needs it")
     }
 
-    pub(super) fn presence(&self, edge: Edge) -> Presence {
-        let old = || Presence::of(self.before.contains(edge), || self.expiries.get(&edge).copied());
-        self.assignment(edge).unwrap_or_else(old)
+    /// When an edge that is there expires, if it does.
+    pub(super) fn expiry(&self, edge: Edge) -> Option<u64> {
+        self.assignment(edge).map_or_else(|| self.before.expiry(edge), |it| it?.expiry())
     }
 
     pub(super) fn contains(&self, edge: Edge) -> bool {
-        let assigned = self.assignment(edge).map(|it| it != Presence::Absent);
-        assigned.unwrap_or_else(|| self.before.contains(edge))
+        self.assignment(edge).map_or_else(|| self.before.contains(edge), |it| it.is_some())
     }
 
     pub(super) fn is_suspended(&self, subject: Id) -> bool {
@@ -132,16 +123,18 @@ impl<'a> Overlay<'a> {
         first: Edge,
         wanted: impl Fn(&Edge) -> bool + Copy,
     ) -> impl Iterator<Item = Edge> {
-        let old = self.step().then(|| self.old_from(first)).into_iter().flatten();
-        let old = old.take_while(move |edge| wanted(edge) && self.step());
-        let new = self.added_from(first).take_while(move |edge| wanted(edge) && self.step());
-        old.filter(|&edge| self.is_untouched(edge)).chain(new)
+        let old = self.step().then(|| self.old_while(first, wanted)).into_iter().flatten();
+        old.chain(self.added_from(first).take_while(move |edge| wanted(edge) && self.step()))
     }
 
     /// `first`, or else the next edge of its set.
     pub(super) fn first_from(&self, first: Edge) -> Option<Edge> {
-        let old =
-            self.old_from(first).take_while(|_| self.step()).find(|&it| self.is_untouched(it));
+        let probe = self.region_of(first).and_then(|view| view.probe(first));
+        // The first read nearly always settles it, and costs far less than an iterator.
+        let old = probe.filter(|_| self.step()).and_then(|probe| {
+            let edge = probe.edge().filter(|&it| self.is_untouched(it));
+            edge.or_else(|| self.old_while(first, |_| true).next())
+        });
         old.into_iter().chain(self.added_from(first).next()).min()
     }
 
@@ -166,7 +159,9 @@ impl<'a> Overlay<'a> {
 
     /// The id that has this name, if anything does.
     pub(super) fn known(&self, space: Space, name: &str) -> Option<Id> {
-        self.before.id(space, name).or_else(|| self.fresh_ids.get(&(space, name)).copied())
+        self.before
+            .id(space, name)
+            .or_else(|| self.batch?.fresh.get(&(space, name.into())).copied())
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {
@@ -174,9 +169,17 @@ impl<'a> Overlay<'a> {
         fresh.map_or_else(|| name_of(self.before, space, id), |&name| name.to_owned())
     }
 
-    fn old_from(&self, first: Edge) -> impl Iterator<Item = Edge> {
-        let view = if is_in_index(first.relation) { self.before } else { self.reverse() };
-        (!self.is_emptied(first)).then(|| view.edges_from(first)).into_iter().flatten()
+    fn old_while(&self, first: Edge, wanted: impl Fn(&Edge) -> bool) -> impl Iterator<Item = Edge> {
+        let probes = self.region_of(first).into_iter().flat_map(move |it| it.probes_from(first));
+        let edges = probes.map(Probe::edge);
+        let edges = edges.take_while(move |edge| edge.as_ref().is_none_or(&wanted) && self.step());
+        edges.flatten().filter(|&edge| self.is_untouched(edge))
+    }
+
+    /// Where the old edges of a set are, unless all of them are gone.
+    fn region_of(&self, edge: Edge) -> Option<View<'a>> {
+        let view = if is_in_index(edge.relation) { self.before } else { self.reverse() };
+        (!self.is_emptied(edge)).then_some(view)
     }
 
     fn is_emptied(&self, edge: Edge) -> bool {
@@ -194,7 +197,7 @@ impl<'a> Overlay<'a> {
         let steps = self.assigned[edge.relation as usize];
         match steps.binary_search_by_key(&edge, |step| step.edge) {
             Ok(place) => Some(steps[place].outcome),
-            Err(_) => self.is_emptied(edge).then_some(Presence::Absent),
+            Err(_) => self.is_emptied(edge).then_some(None),
         }
     }
 
@@ -255,6 +258,6 @@ impl Speller for Overlay<'_> {
     }
 
     fn expiry(&self, tuple: Edge) -> Option<u64> {
-        self.presence(tuple).expiry()
+        Overlay::expiry(self, tuple)
     }
 }

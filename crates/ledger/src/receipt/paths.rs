@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{Because, Finding, Grant, HeldGrant, HeldTuple, Name, time};
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Edge, Id, Probe, Relation, Space};
 
 use super::Unchecked;
 use super::above::Above;
@@ -18,6 +18,9 @@ const NAME_OVERHEAD: usize = 16;
 
 /// A group with at most this many grants has them copied, and a larger one is searched.
 const FEW_GRANTS: usize = 32;
+
+/// A subject in fewer groups is not worth remembering.
+const FEW_GROUPS: usize = 8;
 
 /// Why a check is allowed, or a subject denied.
 #[derive(Clone, Copy)]
@@ -43,6 +46,8 @@ pub(super) struct Paths<'a> {
     shared: HashMap<(Relation, Id), Vec<Edge>>,
     /// For 2 actions, one that is or is included in each.
     overlaps: HashMap<(Id, Id), Option<Id>>,
+    /// Subjects in many groups, of which none is suspended. Each of their changes would ask again.
+    free: HashSet<Id>,
     bytes_left: usize,
 }
 
@@ -54,6 +59,7 @@ impl<'a> Paths<'a> {
             walks: Default::default(),
             shared: HashMap::default(),
             overlaps: HashMap::default(),
+            free: HashSet::default(),
             bytes_left: PATH_BYTES,
         }
     }
@@ -63,7 +69,8 @@ impl<'a> Paths<'a> {
         self.walk(Space::Subject, asked.from);
         self.walk(Space::Action, asked.action);
         self.walk(Space::Resource, asked.to);
-        let (state, shared) = (self.state, &mut self.shared);
+        let state = self.state;
+        let shared = &mut self.shared;
         let [holders, roles, resources] = [Space::Subject, Space::Action, Space::Resource]
             .map(|space| &self.walks[space as usize].1);
         let allows = |grant: &Edge| roles.contains(grant.action) && resources.contains(grant.to);
@@ -148,9 +155,14 @@ impl<'a> Paths<'a> {
     /// The nearest suspension above `subject`.
     pub(super) fn locking_out(&mut self, subject: Id) -> Option<Path> {
         let state = self.state;
-        let mut groups = self.walk(Space::Subject, subject).ids().take_while(|_| state.step());
-        let suspended = groups.find(|&group| state.is_suspended(group))?;
-        Some(Path::Suspended { subject, suspended })
+        if self.free.contains(&subject) {
+            return None;
+        }
+        let groups = self.walk(Space::Subject, subject).ids();
+        let suspended = groups.take_while(|_| state.step()).find(|&it| state.is_suspended(it));
+        let is_costly = self.walk(Space::Subject, subject).ids().nth(FEW_GROUPS).is_some();
+        self.free.extend((suspended.is_none() && is_costly).then_some(subject));
+        Some(Path::Suspended { subject, suspended: suspended? })
     }
 
     /// A grant that `source` conferred before the request, and that `subject` can still use.
@@ -174,9 +186,9 @@ impl<'a> Paths<'a> {
     pub(super) fn kept_under(&mut self, resource: Id, parent: Id) -> Option<Path> {
         let state = self.state;
         let above = self.left_behind(Space::Resource, resource, parent);
-        let holders = |on| state.reverse().edges(Relation::Holders, on);
-        let grants = above.into_iter().flat_map(holders).take_while(|_| state.step());
-        let mut grants = grants.filter(|&held| !state.stores.remains.include(state.before, held));
+        let holders = |on| state.reverse().probes_from(Edge::link(Relation::Holders, on, Id(0)));
+        let probes = above.into_iter().flat_map(holders).take_while(|_| state.step());
+        let mut grants = probes.filter_map(Probe::edge);
         grants.find_map(|held| self.allowing(Edge::grant(held.to, held.action, resource)))
     }
 
@@ -210,7 +222,7 @@ impl<'a> Paths<'a> {
         let (check, because) = match path {
             Path::Granted { asked, grant } => {
                 let Grant { subject, action, resource } = self.grant(grant)?;
-                let expires_at = self.state.presence(grant).expiry().map(time);
+                let expires_at = self.state.expiry(grant).map(time);
                 let because = Because::Granted {
                     grant: HeldGrant { subject, action, resource, expires_at },
                     groups: self.chain(Space::Subject, asked.from, grant.from)?,
@@ -248,7 +260,9 @@ impl<'a> Paths<'a> {
     }
 
     fn walk(&mut self, space: Space, start: Id) -> &Above {
-        let (state, relation, shared) = (self.state, upward(space), &mut self.shared);
+        let state = self.state;
+        let relation = upward(space);
+        let shared = &mut self.shared;
         let (walked, above) = &mut self.walks[space as usize];
         if *walked != Some(start) {
             above.walk(start, |above, id, place| {

@@ -19,12 +19,14 @@ use super::Unchecked;
 use super::claims::{Claim, Intent};
 use super::overlay::Overlay;
 use super::paths::Paths;
+use crate::reads::from_user;
+use crate::stores::Model;
 use crate::stores::proof::{Prover, spelling};
-use crate::stores::{Model, from_user};
 use crate::{Op, TupleKey};
 
-/// The seeks that all the checks may take: about 1,500 tuples. It does not grow with the request,
-/// since a check costs several times what its tuple did, and a burst's reply waits for its receipt.
+/// The seeks that all the checks may take: about 700 tuples that a `but not` reads. It does not
+/// grow with the request, since a check costs several times what its tuple did, and a burst's reply
+/// waits for its receipt.
 const STEPS: usize = 50_000;
 
 /// The JSON of the models that one receipt may compile or search.
@@ -113,8 +115,8 @@ impl Judge<'_> {
             let model = state.stores.by_id.get(&marks.store).and_then(|store| store.model(None));
             let Some(model) = model else { continue };
             let Some(readers) = self.readers(model, tuple.to, None)? else { continue };
-            let (label, [wildcard, object]) = spelling(state, tuple);
-            let object = Tuple::of_label(&label, &wildcard, &object).expect("it is a label").object;
+            let spelling = spelling(state, tuple);
+            let object = spelling.tuple().object;
             if marks.can_deny && !marks.can_grant {
                 is_doubtful = true;
                 continue;
@@ -122,8 +124,9 @@ impl Judge<'_> {
             for reader in readers.relations.iter().filter(|reader| !reader.subtracts) {
                 let question =
                     Tuple { user, relation: relation_of(model, reader.definition), object };
-                if self.expect_denial(change, Scope::new(&marks.store), model, question)? {
-                    return Ok(());
+                match self.expect_denial(change, Scope::new(&marks.store), model, question) {
+                    Ok(true) => return Ok(()),
+                    denied => is_doubtful |= denied.is_err(),
                 }
             }
         }

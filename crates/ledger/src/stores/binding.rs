@@ -14,9 +14,8 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 use serde::{Deserialize, Serialize};
 
 use super::Stores;
-use crate::batch::Batch;
-use crate::pin::name_of;
-use crate::{Ledger, Op, TupleKey};
+use crate::reads::name_of;
+use crate::{Op, TupleKey};
 
 /// The most stores that follow the directory. Each adds to the cost of every `join` and `leave`.
 pub const MAX_BOUND_STORES: usize = 2;
@@ -104,8 +103,12 @@ impl Binding {
         self.phase < Phase::Following
     }
 
-    pub(super) fn is_ending(&self) -> bool {
+    pub(crate) fn is_ending(&self) -> bool {
         self.phase > Phase::Following
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.phase == Phase::Over
     }
 
     /// Whether it is bound to `relation`, and is to stay so.
@@ -157,7 +160,7 @@ impl Binding {
     }
 
     /// The next tuples to copy or, if it is ending, to remove.
-    fn advance(&mut self, view: View<'_>) -> Vec<Edge> {
+    pub(crate) fn advance(&mut self, view: View<'_>) -> Vec<Edge> {
         let mut tuples = Vec::new();
         let mut reads = 0;
         while let Some(home) = self.phase.home().filter(|_| reads < READS) {
@@ -215,23 +218,30 @@ fn bound_ends<'a>(op: &Op<'a>) -> Option<[&'a str; 2]> {
     }
 }
 
-impl Ledger {
+impl Stores {
     /// The first `join` of `changes`, if they would copy too much ahead, and so must wait until the
     /// bindings have been filled.
-    pub fn first_to_await_copy(&self, changes: &[Op<'_>]) -> Option<usize> {
-        let copying = self.stores.bindings.values().filter(|it| it.is_copying());
-        let mut reads = copying.flat_map(|it| it.above_joins(self.index.view(), changes));
-        reads.nth(MAX_COPIED_AHEAD)?;
+    pub(crate) fn first_to_await_copy(&self, view: View<'_>, changes: &[Op<'_>]) -> Option<usize> {
+        self.above_joins(view, changes).nth(MAX_COPIED_AHEAD)?;
         changes.iter().position(|op| bound_ends(op).is_some())
     }
-}
 
-impl Stores {
+    /// The tuples to copy ahead for those whom `ops` make members, since a `join` is in force at once.
+    pub(crate) fn owed_to_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> Vec<Edge> {
+        self.above_joins(view, ops).flatten().filter(|&tuple| !view.contains(tuple)).collect()
+    }
+
+    fn above_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> impl Iterator<Item = Option<Edge>> {
+        let copying = self.bindings.values().filter(|it| it.is_copying());
+        copying.flat_map(move |it| it.above_joins(view, ops))
+    }
+
     /// The relation that follows the directory in the store of this id or name, if one does.
     pub(crate) fn bound_relation(&self, store: &str) -> Option<&str> {
         let binding = self.bindings.get(&self.find(store)?.id)?;
         (!binding.is_ending()).then_some(&binding.relation)
     }
+
     /// The tuples for a `membership` whose member and group have these names.
     pub(crate) fn bound_tuples(&self, membership: Edge, names: [&str; 2]) -> Vec<Edge> {
         let of = |it: &Binding| it.tuple(membership, names).filter(|&tuple| !it.has_removed(tuple));
@@ -248,30 +258,5 @@ impl Stores {
         let binding = || self.bindings.get(&self.find(tuple.store)?.id);
         tuple.object.starts_with("group:")
             && binding().is_some_and(|it| it.relation == tuple.relation)
-    }
-}
-
-impl Batch<'_> {
-    /// Copies or removes the next tuples of a binding, and says whether one needed that.
-    pub(super) fn sweep_binding(&mut self, view: View<'_>) -> bool {
-        let unsettled = self.stores.bindings.iter().find(|it| it.1.needs_sweep());
-        let Some(store) = unsettled.map(|it| it.0.clone()) else { return false };
-        let binding = &mut self.stores.bindings[&store];
-        let step = if binding.is_ending() { Self::remove } else { Self::add };
-        let tuples = binding.advance(view);
-        if binding.phase == Phase::Over {
-            self.stores.bindings.remove(&store);
-        }
-        tuples.into_iter().for_each(|tuple| step(self, tuple));
-        true
-    }
-
-    /// Copies ahead for those whom `ops` make members, since a `join` is in force at once. This comes
-    /// before the first of `ops`, any of which may undo it.
-    pub(crate) fn copy_ahead(&mut self, view: View<'_>, ops: &[Op<'_>]) {
-        let copying = self.stores.bindings.values().filter(|it| it.is_copying());
-        let tuples = copying.flat_map(|it| it.above_joins(view, ops)).flatten();
-        let owed = Vec::from_iter(tuples.filter(|&tuple| !view.contains(tuple)));
-        owed.into_iter().for_each(|tuple| self.add(tuple));
     }
 }

@@ -7,7 +7,7 @@ use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::ContextError;
 use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, ModelNumber};
-use inforce_index::{Edge, Id, Space, View};
+use inforce_index::{Deadline, Edge, Id, Relation, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
 
 use super::rewrites::Rewrites;
@@ -15,6 +15,7 @@ use super::{
     Binding, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store,
     condition_bytes,
 };
+use crate::objection::unless;
 use crate::{Hazard, Ledger, Op, TupleKey};
 
 /// Checks the CEL of a model's conditions. That is too slow for the log, and depends on libraries
@@ -40,12 +41,13 @@ impl Ledger {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
                 self.may_touch(op, has_joins)?;
-                self.admits(tuple, model, condition)?;
+                let label = self.admits(tuple, model, condition)?;
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
                 // No read shows a tombstone, so it is no duplicate.
                 let is_duplicate = strict && self.has(tuple) && !self.has_tombstone(tuple);
                 unless(is_duplicate, Hazard::TupleExists)?;
-                rewrites.judge(op)
+                unless(tombstone && self.makes_departed_deny(tuple), Hazard::Sweeping)?;
+                if rewrites.follows(label) { rewrites.judge(op) } else { Ok(()) }
             }
             Op::DeleteTuple { tuple, strict } => {
                 self.store(tuple.store)?;
@@ -67,11 +69,11 @@ impl Ledger {
             }
             Op::DeleteStore { store } => self.store(store).map(drop),
             Op::WriteModel { store, definition, .. } => {
-                self.may_write(self.store(store)?, definition)
+                self.may_write(self.swept_store(store)?, definition)
             }
-            Op::BindGroups { store, relation } => self.may_bind(self.store(store)?, relation),
+            Op::BindGroups { store, relation } => self.may_bind(self.swept_store(store)?, relation),
             Op::RetireModel { store, model } => {
-                let place = self.store(store)?.models.iter().position(|it| it.id == model);
+                let place = self.swept_store(store)?.models.iter().position(|it| it.id == model);
                 unless(place.ok_or(Hazard::NoModel)? == 0, Hazard::NewestModel)
             }
             _ => Ok(()),
@@ -80,7 +82,7 @@ impl Ledger {
     }
 
     /// The labels whose tuples must be copied before `plan` can answer.
-    pub(super) fn unmirrored(&self, store: &Store, plan: &Plan) -> Vec<Id> {
+    pub(crate) fn unmirrored(&self, store: &Store, plan: &Plan) -> Vec<Id> {
         let wanted = plan.labels.iter().filter(|label| label.is_mirrored);
         let known = wanted.filter_map(|label| store.label(self.index.view(), &label.name));
         let is_lacking = |id: &Id| self.stores.labels[&id.0].mirror != Mirror::Complete;
@@ -92,6 +94,23 @@ impl Ledger {
             Unanswerable::AmbiguousStore => Hazard::AmbiguousStore,
             _ => Hazard::NoStore,
         })
+    }
+
+    /// A store whose models or binding are to change. Until the sweep, its labels count the tuples that
+    /// have ended, and one that came to deny would make tombstones of those that had departed.
+    fn swept_store(&self, store: &str) -> Result<&Store, Hazard> {
+        let store = self.store(store)?;
+        let view = self.index.view();
+        let have_ended = view.overrides(Relation::Objects) || view.clock() != Deadline::ENDED;
+        let has_tuples = || store.labels.iter().any(|&id| self.names.has_tuples(Id(id)));
+        unless(have_ended && has_tuples(), Hazard::Sweeping).map(|()| store)
+    }
+
+    /// Whether a tombstone would be the first sign that its label can deny, during a departure.
+    fn makes_departed_deny(&self, tombstone: TupleKey<'_>) -> bool {
+        let view = self.index.view();
+        let home = view.overrides(Relation::Objects).then(|| self.stores.home(view, tombstone));
+        home.flatten().is_some_and(|home| !self.stores.labels[&home.label.0].can_deny)
     }
 
     fn has(&self, tuple: TupleKey<'_>) -> bool {
@@ -107,21 +126,22 @@ impl Ledger {
         self.stores.home(view, tuple)?.edge(|end| view.id(Space::Subject, end))
     }
 
+    /// Returns the label under which the model admits the tuple.
     fn admits(
         &self,
         key: TupleKey<'_>,
         model: Option<&str>,
         condition: Option<(&str, &str)>,
-    ) -> Result<(), Hazard> {
+    ) -> Result<Id, Hazard> {
         let store = self.store(key.store)?;
         let model = store.model(model).ok_or(Hazard::NoModel)?;
         let tuple @ Tuple { user, relation, object } =
             key.parse_stored().map_err(|_| Hazard::MalformedTuple)?;
-        let label = store.label(self.index.view(), &tuple.label());
-        let admits = |label| model.admits(self.index.view(), label, condition);
-        let is_admitted = label.map_or(Ok(false), admits)?;
-        if is_admitted {
-            unless(user.object == object && user.relation == Some(relation), Hazard::ImplicitTuple)
+        if let Some(label) = store.label(self.index.view(), &tuple.label())
+            && model.admits(self.index.view(), label, condition)?
+        {
+            let is_implicit = user.object == object && user.relation == Some(relation);
+            unless(is_implicit, Hazard::ImplicitTuple).map(|()| label)
         } else if model.plan().label(&tuple.label()).is_some() {
             Err(condition.map_or(Hazard::NeedsCondition, |_| Hazard::ConditionNotAdmitted))
         } else if model.plan().definition(&format!("{}#{relation}", object.kind)).is_some() {
@@ -139,7 +159,7 @@ impl Ledger {
                 stores.find(store).and_then(|it| it.model(Some(id))).is_some()
             }
             // A deleted store's labels carry its id until they have been swept.
-            _ => stores.by_id.contains_key(id) || stores.sweep.dying.contains_key(id),
+            _ => stores.by_id.contains_key(id) || stores.passes.dying.contains_key(id),
         }
     }
 
@@ -218,8 +238,4 @@ impl crate::names::Names {
     pub(crate) fn has_tuples(&self, label: Id) -> bool {
         self.mentions_of(Space::Action, label) > plan::EDGES_PER_ENTRY
     }
-}
-
-fn unless(is_wrong: bool, hazard: Hazard) -> Result<(), Hazard> {
-    if is_wrong { Err(hazard) } else { Ok(()) }
 }

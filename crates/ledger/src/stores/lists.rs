@@ -89,7 +89,7 @@ impl Lister<'_> {
         let asker = self.definition(user.object.kind, user.relation);
         let asker = asker.map_err(|_| Unanswerable::UnknownUser)?;
         let mut objects = Vec::new();
-        for candidate in walk::objects(&mut self.graph, (user.object, asker), root)? {
+        for candidate in walk::objects(&mut self.graph, user.object, asker, root)? {
             let name = self.graph.name(candidate);
             let object = Object::of_subject(kind, &name);
             if self.allows(Tuple { user, relation, object })? {
@@ -112,7 +112,7 @@ impl Lister<'_> {
         let object = object.ok_or(Unanswerable::Malformed(Malformed::Object))?;
         let root = self.definition(object.kind, Some(relation))?;
         let mut ids = UserIds::default();
-        for (candidate, sign) in walk::users(&mut self.graph, (object, root), kind)? {
+        for (candidate, sign) in walk::users(&mut self.graph, object, root, kind)? {
             let name = self.graph.name(candidate);
             let who = Object::of_subject(wanted.kind, &name);
             let user = User { object: who, relation: wanted.relation };
@@ -133,7 +133,8 @@ impl Lister<'_> {
 
     /// The users that the live tuples of one relation on `object` name, if the model admits them. Sorted.
     pub fn named(&mut self, object: Object<'_>, relation: &str) -> Result<Vec<String>, ListError> {
-        let (id, subject) = (self.graph.id(object), object.subject());
+        let id = self.graph.id(object);
+        let subject = object.subject();
         let prefix = format!("{}#{relation}@", object.kind);
         let labels = (0..).zip(&self.graph.plan.labels);
         let mut users = BTreeSet::new();

@@ -3,17 +3,14 @@
 //! Pages follow the ids of names, which are the same on every node and last as long as their tuples.
 //! So a tuple that exists from the first page to the last is listed exactly once.
 
-use std::fmt;
-use std::str::FromStr;
-
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Tuple, User};
 
-use super::{HOMES, Store, StoredTuple, home_of};
+use super::{Store, StoredTuple, TupleCursor, home_of};
 use crate::Pin;
-use crate::pin::name_of;
+use crate::reads::name_of;
 
-/// No index lists a store's tuples, so that reads all records. A page reads this many, or tuples.
+/// The records and tuples that one page of all a store's tuples may read.
 const READS: usize = 2_000_000;
 
 /// Which of a store's tuples to list.
@@ -26,33 +23,6 @@ pub enum Selection<'a> {
     On { object: Object<'a>, relation: Option<&'a str>, user: Option<User<'a>> },
     /// Those of a user on objects of one type, perhaps of one relation.
     Of { user: User<'a>, relation: Option<&'a str>, kind: &'a str },
-}
-
-/// Where a page begins: a record, the place of a relation in [`HOMES`], a label and the other end.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TupleCursor([u32; 4]);
-
-impl fmt::Display for TupleCursor {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|part| write!(f, "{part:08x}"))
-    }
-}
-
-impl FromStr for TupleCursor {
-    type Err = inforce_api::BadCursor;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
-        let parts = number.map(|number| [96, 64, 32, 0].map(|shift| (number >> shift) as u32));
-        let is_valid = |parts: &[u32; 4]| parts[1] < 2 && parts.iter().all(|&it| it < Id::LIMIT);
-        parts.filter(is_valid).map(Self).ok_or(inforce_api::BadCursor)
-    }
-}
-
-impl TupleCursor {
-    fn at(edge: Edge) -> Self {
-        Self([edge.from.0, (edge.relation == HOMES[1]).into(), edge.to.0, edge.action.0])
-    }
 }
 
 impl Pin {
@@ -87,7 +57,8 @@ impl Pin {
         limit: usize,
     ) -> (Vec<StoredTuple>, Option<TupleCursor>) {
         let (mut edges, stopped) = if let Selection::All = selection {
-            self.scan(|edge| store.labels.contains(&edge.to.0) && is_wanted(edge), start, limit + 1)
+            let is_listed = |edge: Edge| store.labels.contains(&edge.to.0) && is_wanted(edge);
+            start.scan(self.index.view(), is_listed, limit + 1, READS)
         } else {
             let selected = self.select(store, selection, start).filter(|&edge| is_wanted(edge));
             (selected.take(limit + 1).collect(), None)
@@ -99,30 +70,7 @@ impl Pin {
 
     /// `first`, and the later tuples of its label in the same record.
     pub(crate) fn label_from(&self, first: Edge) -> impl Iterator<Item = Edge> + use<'_> {
-        let region = if first.relation.is_forward() { &self.index } else { &self.reverse };
-        region.view().edges_from(first).take_while(move |edge| edge.to == first.to)
-    }
-
-    /// At most `count` tuples, and where the scan stopped if it ran out of reads.
-    fn scan(
-        &self,
-        is_wanted: impl Fn(Edge) -> bool,
-        TupleCursor([mut subject, mut home, mut label, mut end]): TupleCursor,
-        count: usize,
-    ) -> (Vec<Edge>, Option<TupleCursor>) {
-        let (view, mut found, mut reads) = (self.index.view(), Vec::new(), 0);
-        while subject < view.id_limit(Space::Subject) && reads < READS {
-            let first = Edge::tuple(HOMES[home as usize], Id(subject), Id(label), Id(end));
-            for edge in view.edges_from(first) {
-                if found.len() == count || reads == READS {
-                    return (found, Some(TupleCursor::at(edge)));
-                }
-                found.extend(is_wanted(edge).then_some(edge));
-                reads += 1;
-            }
-            (subject, home, label, end, reads) = (subject + home, 1 - home, 0, 0, reads + 1);
-        }
-        (found, (reads >= READS).then_some(TupleCursor([subject, home, label, end])))
+        self.region(first.relation).edges_from(first).take_while(move |edge| edge.to == first.to)
     }
 
     /// The tuples at one end, label by label.

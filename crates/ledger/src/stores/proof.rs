@@ -6,9 +6,8 @@ use inforce_index::relate::{GateId, Goal, Recorder, Scope, Truth, Unanswerable, 
 use inforce_index::{Edge, Id, Space};
 use inforce_model::{Object, Step, Tuple, TupleCondition};
 
-use super::from_user;
 use crate::Pin;
-use crate::pin::name_of;
+use crate::reads::{from_user, name_of};
 
 /// The most tuples or relations that a reason lists.
 const MAX_LISTED: usize = 256;
@@ -272,9 +271,8 @@ fn distinct<T: Copy + Eq + std::hash::Hash>(items: Vec<T>) -> impl Iterator<Item
 }
 
 fn held(state: &impl Speller, tuple: Edge) -> HeldTuple {
-    let (label, [user, object]) = spelling(state, tuple);
-    let Tuple { user, relation, object } =
-        Tuple::of_label(&label, &user, &object).expect("it is a label");
+    let spelling = spelling(state, tuple);
+    let Tuple { user, relation, object } = spelling.tuple();
     let expires_at = state.expiry(tuple).map(time);
     HeldTuple {
         user: user.to_string(),
@@ -286,11 +284,23 @@ fn held(state: &impl Speller, tuple: Edge) -> HeldTuple {
 }
 
 /// A tuple's label, user and object, as [`Tuple::of_label`] takes them.
-pub(crate) fn spelling(state: &impl Speller, tuple: Edge) -> (String, [String; 2]) {
+pub(crate) fn spelling(state: &impl Speller, tuple: Edge) -> Spelling {
     let Edge { from: user, to: label, action: object, .. } = from_user(tuple);
-    let label = state.name(Space::Action, label);
-    let (_store, label) = label.split_once(':').expect("it is a label");
-    (label.to_owned(), [user, object].map(|id| state.name(Space::Subject, id)))
+    let [user, object] = [user, object].map(|id| state.name(Space::Subject, id));
+    Spelling { label: state.name(Space::Action, label), user, object }
+}
+
+pub(crate) struct Spelling {
+    label: String,
+    user: String,
+    object: String,
+}
+
+impl Spelling {
+    pub(crate) fn tuple(&self) -> Tuple<'_> {
+        let (_store, label) = self.label.split_once(':').expect("it is a label");
+        Tuple::of_label(label, &self.user, &self.object).expect("it is a label")
+    }
 }
 
 impl Speller for Pin {
@@ -303,7 +313,7 @@ impl Speller for Pin {
     }
 
     fn expiry(&self, tuple: Edge) -> Option<u64> {
-        self.expiries.get(&tuple).copied()
+        self.index.view().expiry(tuple)
     }
 
     fn condition(&self, tuple: Edge) -> Option<TupleCondition> {

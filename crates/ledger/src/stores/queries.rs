@@ -3,15 +3,14 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use inforce_api::{HeldTuple, ListedTuple, StoreInfo, StoreName, StoresPage, StoresQuery, time};
-use inforce_index::relate::{
-    self, Conditions, Overlay, Recorder, Scope, Source, Stop, Terms, Truth, Unanswerable, plan,
-};
+use inforce_index::relate::{self, Recorder, Scope, Stop, Terms, Unanswerable};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Tuple, TupleCondition};
 
+use super::proof::spelling;
 use super::{Binding, Store, StoredTuple};
 use crate::Pin;
-use crate::pin::name_of;
+use crate::reads::{from_user, prefetched};
 
 impl Pin {
     /// The store that answers to this id or name.
@@ -66,31 +65,6 @@ impl Pin {
         relate::check(&self.index.view(), scope, question, recorder).map_err(unanswerable)
     }
 
-    /// Whether exactly this tuple is stored or contextual, and has no condition or one that holds.
-    /// For a tuple of a kind that the model does not have, that is all it asks.
-    pub fn counts(&self, scope: Scope<'_>, tuple: Tuple<'_>) -> Result<bool, Unanswerable> {
-        self.try_counts(scope, tuple).map_err(unanswerable)
-    }
-
-    fn try_counts(&self, scope: Scope<'_>, tuple: Tuple<'_>) -> Result<bool, Stop> {
-        let view = self.index.view();
-        let source = Overlay::new(&view, scope)?;
-        let label =
-            self.stores.find(scope.store).and_then(|store| store.label(view, &tuple.label()));
-        let (relation, ends) = Relation::home_of(tuple);
-        let [from, to] = ends.map(|end| source.find(Space::Subject, &end.subject()));
-        let (Some(label), Some(from), Some(to)) = (label, from?, to?) else { return Ok(false) };
-        let edge = Edge::tuple(relation, from.0, label, to.0);
-        if source.seek(from.1, edge)? != Some(edge) {
-            return Ok(false);
-        }
-        let mut conditions = Conditions::new(&source, scope)?;
-        match conditions.holds(&source, from.1, edge)? {
-            Truth::Failed => Err(conditions.failure().into()),
-            truth => Ok(truth == Truth::Yes),
-        }
-    }
-
     /// The condition of a tuple that is given at its home.
     pub(crate) fn condition_of(&self, tuple: Edge) -> Option<TupleCondition> {
         let read = || Terms::read(&self.index.view(), tuple).expect("the index is intact");
@@ -108,8 +82,9 @@ impl Pin {
 
     /// The tuples of every store whose object is `subject`.
     pub fn tuples_on(&self, subject: &str) -> impl Iterator<Item = StoredTuple> {
-        self.edges_at(subject, [Relation::Usersets, Relation::Users])
-            .filter_map(|it| self.tuple(it))
+        let edges = self.edges_at(subject, [Relation::Usersets, Relation::Users]);
+        let home = |edge: &Edge| (Space::Subject, edge.at_home().from);
+        prefetched(self.index.view(), edges, home).filter_map(|it| self.tuple(it))
     }
 
     /// The tombstones of every store whose user is `subject`, or one of its usersets.
@@ -131,33 +106,30 @@ impl Pin {
     /// Spells out the tuple that an edge holds, mirrors or reverses, unless it is a tombstone or its
     /// store is deleted.
     pub fn tuple(&self, edge: Edge) -> Option<StoredTuple> {
-        self.stored(edge).filter(|it| !it.is_tombstone)
+        (!self.is_tombstone(edge)).then(|| self.stored(edge))?
     }
 
     /// Whether the tuple that an edge holds, mirrors or reverses is a tombstone.
     pub(crate) fn is_tombstone(&self, edge: Edge) -> bool {
-        let home = at_home(edge);
+        let home = edge.at_home();
         self.stores.can_deny(home) && self.index.view().contains(home.tombstone())
     }
 
     /// Spells out a tuple or a tombstone, unless its store is deleted.
     pub(super) fn stored(&self, edge: Edge) -> Option<StoredTuple> {
-        let home = at_home(edge);
+        let home = edge.at_home();
         let marks = self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
         let Edge { from: user, to: label, action: object, .. } = from_user(home);
         let is_bound = self.stores.is_bound(label)
             && self.index.view().contains(Edge::link(Relation::Groups, user, object));
-        let name = |space, id| name_of(self.index.view(), space, id);
-        let [user, object] = [user, object].map(|id| name(Space::Subject, id));
-        let label = name(Space::Action, label);
-        let (store, label) = label.strip_prefix(plan::RESERVED)?.split_once(':')?;
-        let Tuple { user, relation, object } = Tuple::of_label(label, &user, &object)?;
+        let spelling = spelling(self, home);
+        let Tuple { user, relation, object } = spelling.tuple();
         Some(StoredTuple {
-            store: store.to_owned(),
+            store: marks.store.clone(),
             user: user.to_string(),
             relation: relation.to_owned(),
             object: object.to_string(),
-            expires_unix_ms: self.expiries.get(&home).copied(),
+            expires_unix_ms: self.index.view().expiry(home),
             condition: self.condition_of(home),
             can_deny: marks.can_deny,
             can_grant: marks.can_grant,
@@ -185,23 +157,15 @@ impl Pin {
         self.stored(home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it))?)
     }
 
-    /// The edges of a forward and a reverse relation that leave `subject`.
-    pub(crate) fn edges_at(
-        &self,
-        subject: &str,
-        [forward, reverse]: [Relation; 2],
-    ) -> impl Iterator<Item = Edge> + use<'_> {
-        let (index, others) = (self.index.view(), self.reverse.view());
-        let id = index.id(Space::Subject, subject).into_iter();
-        id.flat_map(move |id| index.edges(forward, id).chain(others.edges(reverse, id)))
+    /// The edges of these relations that leave `subject`.
+    fn edges_at(&self, subject: &str, relations: [Relation; 2]) -> impl Iterator<Item = Edge> {
+        let id = self.index.view().id(Space::Subject, subject).into_iter();
+        id.flat_map(move |id| relations.into_iter().flat_map(move |it| self.edges(it, id)))
     }
 
     /// Whether only tuples mention this name, and it is not that of a `user`.
     pub(crate) fn is_mere_object(&self, id: Id, name: &[u8]) -> bool {
-        let has = |relation: Relation| {
-            let region = if relation.is_forward() { &self.index } else { &self.reverse };
-            region.view().edges(relation, id).next().is_some()
-        };
+        let has = |relation| self.edges(relation, id).next().is_some();
         let of_subjects =
             [Relation::Grants, Relation::Groups, Relation::Suspended, Relation::Members];
         !self.stores.is_empty()
@@ -215,14 +179,4 @@ pub(super) fn unanswerable(stop: Stop) -> Unanswerable {
         Stop::Unanswerable(why) => why,
         Stop::Damaged => panic!("the index in this process's memory is damaged"),
     }
-}
-
-/// The tuple that an edge holds, mirrors or reverses.
-fn at_home(edge: Edge) -> Edge {
-    edge.reversed().filter(|_| !edge.relation.is_forward()).unwrap_or(edge.at_home())
-}
-
-/// A tuple's edge as it leaves the user.
-pub(crate) fn from_user(edge: Edge) -> Edge {
-    edge.reversed().filter(|_| edge.relation == Relation::Usersets).unwrap_or(edge)
 }

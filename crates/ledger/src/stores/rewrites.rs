@@ -6,6 +6,7 @@ use inforce_index::relate::Terms;
 use inforce_index::{Id, Space};
 
 use super::Home;
+use crate::objection::unless;
 use crate::{Hazard, Ledger, Op};
 
 /// Follows the conditions of tuples through one request, so that the verdict does not depend on
@@ -36,12 +37,17 @@ impl<'a> Rewrites<'a> {
         Self { ledger, has_writes, has_keeps, earlier: HashMap::default() }
     }
 
+    /// Whether a write of a tuple of `label` could be at odds with what the tuple was.
+    pub(super) fn follows(&self, label: Id) -> bool {
+        self.has_keeps || self.ledger.stores.labels[&label.0].has_conditions
+    }
+
     /// Takes the request's next change to a tuple.
     pub(super) fn judge(&mut self, op: &Op<'a>) -> Result<(), Hazard> {
         let Ledger { stores, index, .. } = self.ledger;
         let Some(key) = op.tuple().filter(|_| self.has_writes) else { return Ok(()) };
-        let matters = |it: &Home| self.has_keeps || stores.labels[&it.label.0].has_conditions;
-        let Some(home) = stores.home(index.view(), key).filter(matters) else { return Ok(()) };
+        let home = stores.home(index.view(), key).filter(|home| self.follows(home.label));
+        let Some(home) = home else { return Ok(()) };
         let place = (home.label, key.user, key.object);
         let Op::WriteTuple { condition, old_condition, expires_unix_ms, .. } = *op else {
             self.earlier.insert(place, None);
@@ -49,12 +55,13 @@ impl<'a> Rewrites<'a> {
         };
         let terms = condition.map(|(name, context)| Terms::new(name, context));
         let new = Limits { terms, expires_unix_ms };
-        let old =
-            self.earlier.insert(place, Some(new.clone())).unwrap_or_else(|| self.stored(&home));
-        match (old_condition, old) {
-            (OldCondition::Keep, Some(old)) if old != new => Err(Hazard::OtherCondition),
-            (OldCondition::Replace, Some(old)) if old.terms.is_some() && new.terms.is_none() => {
-                Err(Hazard::DropsCondition)
+        let earlier = self.earlier.insert(place, Some(new.clone()));
+        // No limit counts a stored context, so one is read only if it is equal or ends the request.
+        let old = || earlier.unwrap_or_else(|| self.stored(&home));
+        match old_condition {
+            OldCondition::Keep => unless(old().is_some_and(|it| it != new), Hazard::OtherCondition),
+            OldCondition::Replace if new.terms.is_none() => {
+                unless(old().is_some_and(|it| it.terms.is_some()), Hazard::DropsCondition)
             }
             _ => Ok(()),
         }
@@ -66,6 +73,6 @@ impl<'a> Rewrites<'a> {
         let edge = home.edge(|end| view.id(Space::Subject, end));
         let edge = edge.filter(|&it| view.contains(it) && !view.contains(it.tombstone()))?;
         let terms = Terms::read(&view, edge).expect("the index is intact");
-        Some(Limits { terms, expires_unix_ms: self.ledger.expiries.by_grant().get(&edge).copied() })
+        Some(Limits { terms, expires_unix_ms: view.expiry(edge) })
     }
 }

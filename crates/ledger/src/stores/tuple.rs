@@ -30,7 +30,8 @@ impl StoredTuple {
     /// the tuple for a group with a space in its name is.
     pub fn write(&self, model: Option<Ulid>) -> Option<Change> {
         let (store, [user, relation, object]) = self.names()?;
-        let (expires_at, condition) = (self.expires_unix_ms.map(time), self.condition.clone());
+        let expires_at = self.expires_unix_ms.map(time);
+        let condition = self.condition.clone();
         Some(Change::WriteTuple {
             store,
             user,

@@ -135,7 +135,8 @@ fn names_that_come_and_go_reuse_their_ids() {
     let mut ledger = Ledger::new().unwrap();
     let mut cache = Replica::of(&ledger.pin());
     for round in 0..5_000 {
-        let (old, new) = (format!("visitor-{round}"), format!("visitor-{}", round + 1));
+        let old = format!("visitor-{round}");
+        let new = format!("visitor-{}", round + 1);
         let visit = grant(Triple { subject: &new, action: &new, resource: &new });
         let (_, delta) =
             send(&mut ledger, NOON, &new, vec![Op::RevokeAll { subject: &old }, visit]);
@@ -157,7 +158,8 @@ fn a_subject_in_thousands_of_groups_is_in_every_answer() {
     let check = Grant::new("ana", "read", "ward/4").unwrap();
     assert!(Replica::of(&pin).allows(&check));
     assert_eq!(pin.explain(&check).decision, inforce_api::Verdict::Allow);
-    let (Grant { subject, resource, .. }, limit) = (check, Default::default());
+    let Grant { subject, resource, .. } = check;
+    let limit = Default::default();
     let holders = pin.holders(
         &HoldersQuery { resource, action: None, only_stores: false, after: None, limit },
         &|| false,
@@ -201,7 +203,8 @@ fn holders_are_right_while_the_reverse_index_lags_behind_large_batches() {
         pins.push((kept, ledger.pin()));
     }
     for (kept, pin) in pins {
-        let (resource, limit) = (ANA.resource.parse().unwrap(), PageSize::MAX);
+        let resource = ANA.resource.parse().unwrap();
+        let limit = PageSize::MAX;
         let page = pin.holders(
             &HoldersQuery { resource, action: None, only_stores: false, after: None, limit },
             &|| false,

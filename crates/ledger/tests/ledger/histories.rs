@@ -41,7 +41,8 @@ fn every_answer_agrees_while_removals_wait_for_the_sweep() {
 }
 
 fn compare_with_the_reference_model(history: fn(u64) -> History) {
-    let (mut allowed, mut denied) = (0, 0);
+    let mut allowed = 0;
+    let mut denied = 0;
     let mut receipts = Vec::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
@@ -114,7 +115,8 @@ impl History {
 
     fn append(&mut self) -> Delta {
         self.now += self.random.random_range(0..4);
-        let (at, now) = (self.ledger.position().next(), self.now as u64);
+        let at = self.ledger.position().next();
+        let now = self.now as u64;
         let [delta, again] = if self.ledger.needs_sweep() && self.random.random_ratio(1, 3) {
             [&mut self.ledger, &mut self.restored].map(|ledger| ledger.sweep(at).unwrap())
         } else if self.random.random_ratio(1, 8) {
@@ -122,7 +124,8 @@ impl History {
             [&mut self.ledger, &mut self.restored].map(|ledger| ledger.expire(at, now).unwrap())
         } else {
             let request = self.request();
-            let (before, logged) = (self.model.facts(), Request::new(&request, "admin").encode());
+            let before = self.model.facts();
+            let logged = Request::new(&request, "admin").encode();
             let expected = self.model.apply(at, self.now, &request);
             let receipts = [&self.ledger, &self.restored].map(|ledger| {
                 let request = Request::decode(&logged).unwrap();
@@ -277,7 +280,8 @@ fn assert_lists(pin: &Pin, allowed: &BTreeSet<Grant>, random: &mut StdRng) {
         let mut expected: Vec<_> = wanted.clone().filter(|row| row.subject == name).collect();
         expected.sort_by_key(|row| (&row.resource, &row.action));
         let listed = all_pages(|after| {
-            let (subject, action) = (name.clone(), action.clone());
+            let subject = name.clone();
+            let action = action.clone();
             pin.permissions(
                 &PermissionsQuery { subject, action, only_stores: false, after, limit },
                 &|| false,
@@ -286,7 +290,8 @@ fn assert_lists(pin: &Pin, allowed: &BTreeSet<Grant>, random: &mut StdRng) {
         assert_eq!(Vec::from_iter(&listed), expected);
 
         let listed = all_pages(|after| {
-            let (resource, action) = (name.clone(), action.clone());
+            let resource = name.clone();
+            let action = action.clone();
             pin.holders(
                 &HoldersQuery { resource, action, only_stores: false, after, limit },
                 &|| false,

@@ -178,7 +178,8 @@ fn the_largest_request_is_judged_but_not_one_that_reads_far_more_than_it_carries
 
 #[test]
 fn a_walk_above_too_many_groups_is_cut_short_on_the_side_of_the_lock() {
-    let (mut ledger, groups) = (Ledger::new().unwrap(), (0..=20_000).map(|it| it.to_string()));
+    let mut ledger = Ledger::new().unwrap();
+    let groups = (0..=20_000).map(|it| it.to_string());
     let groups = Vec::from_iter(groups);
     let joins = Vec::from_iter(groups.iter().map(|group| Op::Join { subject: "ana", group }));
     apply(&mut ledger, &joins[1..]);

@@ -26,7 +26,8 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
     assert_eq!(receipt.unchanged, unchanged, "{changes:?}");
     assert_unchecked(before, &after, changes, receipt);
 
-    let (mut allowed, mut denied) = (receipt.still_allowed.iter(), receipt.still_denied.iter());
+    let mut allowed = receipt.still_allowed.iter();
+    let mut denied = receipt.still_denied.iter();
     for (index, change) in (0..).zip(changes) {
         let mut kept = withdrawn(before, &after, change, now);
         kept.retain(|check| after.allows(check));
@@ -64,8 +65,8 @@ fn withdrawn(before: &Model, after: &Model, change: &Change, now: i64) -> Vec<Gr
         Change::Grant { .. } if admitted(change, now).is_some() => return Vec::new(),
         Change::Grant { subject, action, resource, .. }
         | Change::Revoke { subject, action, resource } => {
-            let (actions, resources) =
-                (below(&after.roles, action), below(&after.parents, resource));
+            let actions = below(&after.roles, action);
+            let resources = below(&after.parents, resource);
             let on =
                 |action| resources.iter().map(move |it| Grant::new(subject, action, it).unwrap());
             return actions.iter().flat_map(|action| on(action.as_str())).collect();
@@ -111,7 +112,8 @@ fn admitted(change: &Change, now: i64) -> Option<&Name> {
 fn assert_people(after: &Model, changes: &[Change], receipt: &Receipt) {
     let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
     known.extend(after.groups.iter().flat_map(|(member, group)| [member, group]));
-    let (mut suspended, mut nobody) = (None, Vec::new());
+    let mut suspended = None;
+    let mut nobody = Vec::new();
     for (index, change) in (0..).zip(changes) {
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
@@ -147,7 +149,8 @@ fn reader(subject: &str) -> Grant {
 
 #[test]
 fn a_deactivation_outlasts_revoke_all_and_alone_is_nobody() {
-    let (mut ledger, subject) = (Ledger::new().unwrap(), reader("ana").subject);
+    let mut ledger = Ledger::new().unwrap();
+    let subject = reader("ana").subject;
     let [suspend, deactivated] =
         [subject.clone(), DEACTIVATED.parse().unwrap()].map(|subject| Change::Suspend { subject });
     write(&mut ledger, [deactivated, join("ana", DEACTIVATED)]);
@@ -178,7 +181,8 @@ fn a_receipt_says_where_its_bounds_cut_it_short() {
 
 #[test]
 fn a_revoked_role_on_a_ward_is_followed_to_its_actions_and_charts_within_a_bound() {
-    let (mut ledger, name) = (Ledger::new().unwrap(), |name: &str| name.parse::<Name>().unwrap());
+    let mut ledger = Ledger::new().unwrap();
+    let name = |name: &str| name.parse::<Name>().unwrap();
     let under = |chart: &str, ward| Change::SetParent { resource: name(chart), parent: name(ward) };
     let held = |action, resource| Grant::new("ana", action, resource).unwrap();
     let role = Change::DefineRole { role: name("clinician"), actions: vec![name("read")] };

@@ -44,7 +44,8 @@ impl Model {
     /// A copy without the requests that it remembers.
     pub(crate) fn facts(&self) -> Self {
         let [groups, roles, parents] = [&self.groups, &self.roles, &self.parents].map(Links::clone);
-        let (grants, suspended) = (self.grants.clone(), self.suspended.clone());
+        let grants = self.grants.clone();
+        let suspended = self.suspended.clone();
         Self { grants, suspended, groups, roles, parents, seen: BTreeMap::new() }
     }
 

@@ -38,7 +38,8 @@ impl Node {
     /// Sends a request once, and returns the id of what it created.
     fn send(&mut self, changes: Value) -> Result<Option<Ulid>, Hazard> {
         let changes: Vec<Change> = serde_json::from_value(changes).unwrap();
-        let (request, position) = (WriteRequest::new(changes), self.ledger.position().next());
+        let request = WriteRequest::new(changes);
+        let position = self.ledger.position().next();
         let request = Request::new(&request, "root");
         let outcome = match self.ledger.objection(&request.changes, &[], |_| false, |_| false) {
             Some(objection) => self.ledger.refuse(position, self.now_ms, &request, objection),
@@ -55,11 +56,11 @@ impl Node {
         self.send(json!([{"op": "write_model", "store": "s", "definition": model}]))
     }
 
-    /// Writes a model, after whatever copy it needs.
+    /// Writes a model, after whatever sweep it needs.
     fn model(&mut self, model: &Value) -> Result<Ulid, Hazard> {
         loop {
             match self.try_model(model) {
-                Err(Hazard::Copying) => self.sweep(),
+                Err(Hazard::Copying | Hazard::Sweeping) => self.sweep(),
                 outcome => return outcome.map(Option::unwrap),
             }
         }
@@ -125,7 +126,8 @@ fn spelled(text: &str) -> Value {
 
 fn change(op: &str, tuple: &str) -> Value {
     let mut change = spelled(tuple);
-    (change["op"], change["store"]) = (op.into(), "s".into());
+    change["op"] = op.into();
+    change["store"] = "s".into();
     change
 }
 

@@ -1,7 +1,10 @@
 //! A cache's copy of the state: built only from what a node would send it.
 
-use inforce_api::Grant;
-use inforce_index::{Delta, Id, Space, Verdict, Writer};
+use std::time::Duration;
+
+use inforce_api::{Given, Grant};
+use inforce_index::relate::Scope;
+use inforce_index::{Delta, Id, Question, Space, Verdict, Writer, boottime};
 use inforce_ledger::Pin;
 use inforce_protocol::{Incarnation, Origin, Position};
 
@@ -30,6 +33,16 @@ impl Replica {
             return false;
         };
         matches!(view.decide(subject, action, resource), Verdict::Granted(_))
+    }
+
+    /// What a worker answers under the model of the store `s`.
+    pub(crate) fn relates(&self, [user, relation, object]: [&str; 3], given: &Given) -> bool {
+        let scope = Some(Scope { given: Some(given), ..Scope::new("s") });
+        let question = Question { scope, ..Question::new(user, relation, object) };
+        let mut allowed = [false];
+        self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));
+        self.0.reader().check(&[question], &mut allowed).unwrap();
+        allowed[0]
     }
 
     pub(crate) fn names(&self) -> usize {

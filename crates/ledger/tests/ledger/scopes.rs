@@ -22,7 +22,8 @@ fn ledger_of<'a>(links: impl IntoIterator<Item = Op<'a>>) -> Ledger {
 
 #[test]
 fn a_subtree_agrees_with_a_plain_closure_whatever_it_was_asked_before() {
-    let (names, root) = (names(24), [Name::new("r0").unwrap()]);
+    let names = names(24);
+    let root = [Name::new("r0").unwrap()];
     for seed in 0..200 {
         let mut random = StdRng::seed_from_u64(seed);
         let mut any = || random.random_range(0..names.len());
@@ -44,7 +45,8 @@ fn a_subtree_agrees_with_a_plain_closure_whatever_it_was_asked_before() {
 /// A walk of its own for each resource would take over a billion steps.
 #[test]
 fn no_depth_takes_a_resource_out_of_a_subtree() {
-    let (names, root) = (names(50_000), [Name::new("r0").unwrap()]);
+    let names = names(50_000);
+    let root = [Name::new("r0").unwrap()];
     let ledger = ledger_of(names.windows(2).map(|pair| link(&pair[1], &pair[0])));
     let mut subtree = ledger.subtree(&root);
     assert!(names.iter().rev().all(|name| subtree.contains(name)));
@@ -70,7 +72,8 @@ fn links_above_are_counted_after_the_request_and_for_everything_under_what_moves
 
 #[test]
 fn the_work_of_judging_a_move_is_limited() {
-    let (chain, charts) = (names(60), Vec::from_iter((0..40_000).map(|it| it.to_string())));
+    let chain = names(60);
+    let charts = Vec::from_iter((0..40_000).map(|it| it.to_string()));
     let links = chain.windows(2).map(|pair| link(&pair[1], &pair[0]));
     let ledger = ledger_of(links.chain(charts.iter().map(|chart| link(chart, "ward"))));
     assert_eq!(ledger.check_ancestry(&[link("ward", "r1")]), Ok(()));

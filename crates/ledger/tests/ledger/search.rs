@@ -6,7 +6,8 @@ use inforce_ledger::{Ledger, Op, Pin};
 use crate::cases::{NOON, send};
 
 fn search(pin: &Pin, contains: &str) -> Vec<String> {
-    let (kind, limit) = (NameKind::Subject, 100.try_into().unwrap());
+    let kind = NameKind::Subject;
+    let limit = 100.try_into().unwrap();
     let page = |after| {
         pin.names(&NamesQuery {
             kind,
@@ -27,7 +28,8 @@ fn each_pin_finds_the_names_of_its_own_position() {
     names.push("Émile.Patel".into());
     let mut ledger = Ledger::new().unwrap();
     send(&mut ledger, NOON, "1", names.iter().map(|subject| Op::Suspend { subject }).collect());
-    let (searched, unsearched) = (ledger.pin(), ledger.pin());
+    let searched = ledger.pin();
+    let unsearched = ledger.pin();
     assert_eq!(search(&searched, "éMILE.p"), ["Émile.Patel"]);
 
     // The new name takes the old one's id.

@@ -39,7 +39,8 @@ impl Authority {
         {
             return Ok(());
         }
-        let (name, key) = (Identity::Issuer(node).to_string(), new_key()?);
+        let name = Identity::Issuer(node).to_string();
+        let key = new_key()?;
         let mut params = params(vec![name.clone()], &name, AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.use_authority_key_identifier_extension = true;
@@ -83,7 +84,8 @@ impl Issuer {
     /// A certificate for the holder of `key`, and then the issuer's own, in PEM.
     pub fn sign(
         &self,
-        (identity, generation): (&Identity, Generation),
+        identity: &Identity,
+        generation: Generation,
         key: &impl PublicKeyData,
         lifetime: Duration,
     ) -> Result<String, AuthorityError> {
@@ -100,8 +102,8 @@ fn permits_only_servers(pem: &str) -> Option<bool> {
     let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?;
     let certificate = pem.parse_x509().ok()?;
     let constraints = certificate.name_constraints().ok()??.value;
-    let (permitted, excluded) =
-        (constraints.permitted_subtrees.as_ref()?, constraints.excluded_subtrees.as_ref()?);
+    let permitted = constraints.permitted_subtrees.as_ref()?;
+    let excluded = constraints.excluded_subtrees.as_ref()?;
     let excludes =
         |range: &[u8]| excluded.iter().any(|it| it.base == GeneralName::IPAddress(range));
     let has_no_address = excludes(&[0; 8]) && excludes(&[0; 32]);

@@ -107,7 +107,8 @@ fn read_own(
     dir: &Path,
     provider: &CryptoProvider,
 ) -> Result<(Identity, CertifiedKey), CredentialsError> {
-    let (cert_path, key_path) = (dir.join(CERT_FILE), dir.join(KEY_FILE));
+    let cert_path = dir.join(CERT_FILE);
+    let key_path = dir.join(KEY_FILE);
     let chain: Vec<CertificateDer> = read_all(&cert_path)?;
     let leaf = EndEntityCert::try_from(&chain[0]).map_err(blame(&cert_path))?;
     let identity = Identity::of(&leaf)

@@ -4,7 +4,7 @@
 //! log-7/format, wal/, snapshot     the log: the highest number counts
 //! copy/                            its successor, until that is complete and renamed to log-8
 //! applying, skipped-81234          where the last run was, and an entry that was left out (S1)
-//! was-on-hold                      from a hold until the next repair has ended (S1)
+//! was-parked                       from being parked until the next repair has ended (S1)
 //! damaged-1798773609123/           a log that failed its checksums, kept for the operator (D3)
 //! ```
 

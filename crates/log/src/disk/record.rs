@@ -12,13 +12,17 @@ use crate::MAX_COMMAND_BYTES;
 
 const MAX_RECORD_BYTES: usize = MAX_COMMAND_BYTES + (1 << 20);
 
+/// Enough for a write of a single change.
+const USUAL_RECORD_BYTES: usize = 256;
+
 /// A value in its form on disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Record<T>(pub(super) T);
 
 impl<T: Serialize> Encode for Record<T> {
     fn encode<W: Write>(&self, mut to: W) -> io::Result<usize> {
-        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
+        let room = Vec::with_capacity(USUAL_RECORD_BYTES);
+        let bytes = postcard::to_extend(&self.0, room).map_err(io::Error::other)?;
         let length = u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes();
         to.write_all(&length)?;
         to.write_all(&bytes)?;

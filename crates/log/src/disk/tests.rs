@@ -204,9 +204,11 @@ fn after_a_kill(dir: &Path) -> Contents {
 #[test]
 fn the_watermark_covers_each_promise_and_never_runs_ahead_of_the_disk() {
     let (dir, _) = written();
-    let (disk, path) = (open(dir.path()), dir.path().to_owned());
+    let disk = open(dir.path());
+    let path = dir.path().to_owned();
     let (events, seen) = mpsc::channel();
-    let (stores, mut before) = (events.clone(), None);
+    let stores = events.clone();
+    let mut before = None;
     disk.keep_watermark(Box::new(move |watermark| {
         let log = after_a_kill(&path);
         let is_met = |it| Integrity::of(&log, Some(it)) == Integrity::Intact;
@@ -216,7 +218,8 @@ fn the_watermark_covers_each_promise_and_never_runs_ahead_of_the_disk() {
     }));
     let term = disk.contents().term();
     let replacement = Edit::Append(vec![entry(term + 1, 8)]);
-    let (old, kept) = (Some(log_id(1, 9)), Some(log_id(1, 7)));
+    let old = Some(log_id(1, 9));
+    let kept = Some(log_id(1, 7));
     let new = Some(log_id(term + 1, 8));
     let vote = |term| Edit::Vote(Vote::new(term, 1.into()));
     for (edit, last) in [(vote(term + 1), old), (Edit::Truncate(8), kept), (replacement, new)] {

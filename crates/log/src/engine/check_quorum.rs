@@ -43,7 +43,8 @@ impl CheckQuorum {
     /// answered an append or a snapshot: D6 sees no other answers, so no others prolong the term.
     pub(crate) fn receive(
         &mut self,
-        (own, log): (NodeName, &Contents),
+        own: NodeName,
+        log: &Contents,
         sent: Sent,
         follower: Option<NodeName>,
         now: Duration,

@@ -35,7 +35,8 @@ impl StoreBuilder<Types, Disk, Applier, TempDir> for Stateless {
         let dir = TempDir::new().unwrap();
         let (_, disk) = DataDir::open(dir.path().into(), Halt::default()).unwrap();
         let marker = Marker::open(dir.path(), Default::default()).unwrap();
-        let applier = Applier::start(Box::new(Self), disk.clone(), marker.into()).unwrap();
+        let applier =
+            Applier::start(Box::new(Self), disk.clone(), marker.into(), <_>::default()).unwrap();
         Ok((dir, disk, applier))
     }
 }

@@ -71,7 +71,8 @@ impl Run {
             && raft.is_leader()
             && let Ok(turn) = Arc::clone(&self.changing).try_lock_owned()
         {
-            let (raft, goal) = (raft.clone(), ChangeMembers::ReplaceAllVoters(goal.clone()));
+            let raft = raft.clone();
+            let goal = ChangeMembers::ReplaceAllVoters(goal.clone());
             let last_membership_log_id = *members.log_id();
             self.runtime.spawn(async move {
                 let _turn = turn;
@@ -111,8 +112,10 @@ impl Run {
         let members = raft.metrics().borrow_watched().membership_config.clone();
         let is_voter = members.voter_ids().any(|voter| voter == new.name);
         let Some(old) = members.get_node(&new.name).filter(|_| is_voter) else { return Ok(()) };
-        let (name, address) = (new.name, &new.address);
-        let (here, there) = (self.client(node_address((&name, old))), self.client(new.clone()));
+        let name = new.name;
+        let address = &new.address;
+        let here = self.client(node_address((&name, old)));
+        let there = self.client(new.clone());
         let arrived = timeout(MOVE_TIMEOUT, async {
             loop {
                 match there.health().await {
@@ -136,7 +139,8 @@ impl Run {
 /// The other live voters, the one with the longest log first.
 fn candidates(raft: &Raft) -> Option<Vec<NodeAddress>> {
     let metrics = raft.metrics().borrow_watched().clone();
-    let (heard, matched) = (metrics.heartbeat?, metrics.replication?);
+    let heard = metrics.heartbeat?;
+    let matched = metrics.replication?;
     let is_live = |voter: &NodeName| {
         heard.get(voter).copied().flatten().is_some_and(|at| at.elapsed() < SUCCESSOR_SILENCE)
     };

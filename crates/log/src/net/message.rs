@@ -61,7 +61,7 @@ pub(crate) enum Request {
     Introduce(Addresses),
     Health,
     /// S1.
-    Hold(bool),
+    Park(bool),
     Skip(Skip),
 }
 
@@ -155,7 +155,8 @@ mod tests {
 
     /// Random bytes seldom get past the first tag, so well-formed batches are damaged instead.
     fn samples() -> [Vec<u8>; 2] {
-        let (vote, members) = (Vote::new(3, 1.into()), Addresses::from([(1.into(), "a:1".into())]));
+        let vote = Vote::new(3, 1.into());
+        let members = Addresses::from([(1.into(), "a:1".into())]);
         let proposal =
             Proposal { stamp: Stamp { run_id: 1, unix_ms: 2 }, command: Some("x".into()) };
         let membership = EntryPayload::Membership(Membership::from(members.clone()));

@@ -4,7 +4,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, NodeAddress, Purpose};
+use inforce_link::{
+    Acceptor, Arrival, Authority, Credentials, Dialer, Identity, NodeAddress, Purpose,
+};
 use inforce_protocol::{NodeName, Position};
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
@@ -50,6 +52,7 @@ impl Follower {
             dialer: Dialer::new(credentials.clone(), Vec::new()),
             seeds: Vec::new(),
             snapshot_every: None,
+            in_force: tokio::sync::watch::channel(Default::default()).1,
             clock: WallClock::default(),
         };
         let run = Arc::new(Run::new(config, Handle::current()).unwrap());
@@ -66,7 +69,8 @@ impl Follower {
         let address = NodeAddress { name, address: listener.local_addr().unwrap().to_string() };
         tokio::spawn(async move {
             let (socket, _) = listener.accept().await.unwrap();
-            let (peer, purpose, link) = Acceptor::new(credentials).accept(socket).await.unwrap();
+            let Arrival { peer, purpose, link } =
+                Acceptor::new(credentials).accept(socket).await.unwrap();
             serve(run, peer, purpose, link).await
         });
         let dialer = Dialer::new(issue(leader()), Vec::new());

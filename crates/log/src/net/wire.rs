@@ -53,7 +53,8 @@ pub(super) async fn send_all<T, M: Message>(
     mut prepare: impl FnMut(T) -> Option<Numbered<M>>,
 ) -> Result<Infallible, WireError> {
     loop {
-        let (mut batch, mut weight) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        let mut weight = 0;
         let waiting = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));
         for message in waiting.filter_map(&mut prepare).take(MAX_BATCH_MESSAGES) {
             weight += message.1.weight();

@@ -8,10 +8,10 @@ use crate::OperateError;
 use crate::net::{Reply, Request};
 use crate::operate::{client, command, unreachable};
 
-/// Puts `nodes` on hold, and has the voter with the latest log found the cluster anew without some
+/// Parks `nodes`, and has the voter with the latest log found the cluster anew without some
 /// entries. An entry that this node's snapshot already includes is kept, and so is not returned.
 ///
-/// A node that is not on hold yet stops, and must be started again before a later call succeeds.
+/// A node that is not parked yet stops, and must be started again before a later call succeeds.
 pub async fn skip(
     dialer: &Dialer,
     nodes: &[NodeAddress],
@@ -29,8 +29,8 @@ pub async fn skip(
     if let Some(position) = skip.positions.iter().find(|position| is_harmless(*position)) {
         return Err(OperateError::NoCrash(*position));
     }
-    let hold = |on| join_all(clients.iter().map(move |client| command(client, Request::Hold(on))));
-    hold(true).await.into_iter().collect::<Result<(), _>>()?;
+    let park = |on| join_all(clients.iter().map(move |client| command(client, Request::Park(on))));
+    park(true).await.into_iter().collect::<Result<(), _>>()?;
 
     // Only for a voter do the others wait, should their holds end meanwhile.
     let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
@@ -40,7 +40,7 @@ pub async fn skip(
         Ok(Reply::Skipped(outcome)) => outcome?,
         _ => return Err(OperateError::SkipInterrupted(founder.peer().name)),
     };
-    // A node that misses this ends its hold a little later by itself.
-    hold(false).await;
+    // A node that misses this ends its parking a little later by itself.
+    park(false).await;
     Ok(skipped)
 }

@@ -49,7 +49,7 @@ pub(crate) struct Note {
     failed_runs: u32,
     /// The run was asked to stop, so its end says nothing about any entry.
     stopped: bool,
-    on_hold: bool,
+    parked: bool,
     evidence: Evidence,
 }
 
@@ -75,7 +75,8 @@ enum Run {
 impl Marker {
     /// Reads the note of the last run, beside a log that ends at `last`. Blocks.
     pub(crate) fn open(dir: &Path, last: Position) -> io::Result<Self> {
-        let (path, boot) = (dir.join(FILE), fs::read_to_string(BOOT_ID).unwrap_or_default());
+        let path = dir.join(FILE);
+        let boot = fs::read_to_string(BOOT_ID).unwrap_or_default();
         let mut note = read(&path).filter(|note| note.boot == boot && !boot.is_empty());
         let note = note.get_or_insert_with(|| {
             let unknown_through = Position(u64::MAX);
@@ -120,13 +121,13 @@ impl Marker {
         self.update(|note| note.stopped = true);
     }
 
-    pub(crate) fn is_on_hold(&self) -> bool {
-        self.note.lock().on_hold
+    pub(crate) fn is_parked(&self) -> bool {
+        self.note.lock().parked
     }
 
     /// Blocks.
-    pub(crate) fn set_on_hold(&self, on_hold: bool) {
-        self.update(|note| note.on_hold = on_hold);
+    pub(crate) fn set_parked(&self, parked: bool) {
+        self.update(|note| note.parked = parked);
     }
 
     /// Has `machine` apply `entries`. No reply may leave before this returns. Blocks.
@@ -217,7 +218,7 @@ impl Note {
         if entries.start() == entries.end() {
             let crashes = self.evidence.crashes.entry(*entries.start()).or_default();
             *crashes += 1;
-            self.on_hold |= *crashes >= MAX_CRASHES;
+            self.parked |= *crashes >= MAX_CRASHES;
         }
         entries
     }
@@ -230,7 +231,8 @@ fn read(path: &Path) -> Option<Note> {
 }
 
 fn advice(entries: &RangeInclusive<Position>) -> String {
-    let (first, last) = (entries.start().0, entries.end().0);
+    let first = entries.start().0;
+    let last = entries.end().0;
     if first == last {
         format!(
             "The node was applying the entry at position {first}. If every node keeps crashing \
@@ -287,14 +289,14 @@ mod tests {
         for late in [false, true] {
             let dir = tempfile::tempdir().unwrap();
             let mut runs = (0..10).map(|_| Marker::open(dir.path(), Position::ZERO).unwrap());
-            let held = runs.find(|marker| {
+            let parked = runs.find(|marker| {
                 let mut machine = Crashing { late, poisoned: false };
-                marker.is_on_hold() || {
+                marker.is_parked() || {
                     _ = catch_unwind(AssertUnwindSafe(|| marker.apply(&mut machine, &entries)));
                     false
                 }
             });
-            let evidence = held.expect("the node goes on hold").evidence();
+            let evidence = parked.expect("the node is parked").evidence();
             assert_eq!(evidence.crashes, [(POISON, MAX_CRASHES)].into());
             assert_eq!(evidence.replied >= POISON, late);
         }

@@ -21,7 +21,7 @@ use crate::types::{Addresses, Vote, committed, position};
 use crate::{Body, Machine, OperateError};
 
 impl Run {
-    /// The entries to leave out, if every voter is on hold and none has a later log than this one.
+    /// The entries to leave out, if every voter is parked and none has a later log than this one.
     pub(super) async fn plan_skip(
         &self,
         disk: &Disk,
@@ -43,10 +43,10 @@ impl Run {
             match health {
                 _ if name == self.name => {}
                 None if skip.without.contains(&name) => is_complete = false,
-                Some(peer) if peer.on_hold && peer.last <= own.last => {
+                Some(peer) if peer.parked && peer.last <= own.last => {
                     evidence.insert(name, peer.evidence);
                 }
-                Some(_) => return Err(unreachable(name, "it is not on hold; name it as a --peer")),
+                Some(_) => return Err(unreachable(name, "it is not parked; name it as a --peer")),
                 None => return Err(unreachable(name, "start it, or name it in --without")),
             }
         }
@@ -80,12 +80,16 @@ impl Run {
     /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
     pub(super) async fn refound(
         &self,
-        (dir, old, marker): (&DataDir, &Disk, &Arc<Marker>),
+        dir: &DataDir,
+        old: &Disk,
+        marker: &Arc<Marker>,
         mut machine: Box<dyn Machine>,
         skipped: Vec<Skipped>,
     ) -> io::Result<Box<dyn Machine>> {
         tracing::warn!(?skipped, "an operator has asked to found the cluster anew without these");
-        let (place, disk, marker) = (dir.clone(), old.clone(), marker.clone());
+        let place = dir.clone();
+        let disk = old.clone();
+        let marker = marker.clone();
         let written = off_thread(move || {
             let header = replay(&disk, &marker, &mut *machine, &skipped)?;
             let members = header.members.membership();
@@ -100,7 +104,8 @@ impl Run {
         let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
         copy.write(Edit::Vote(Vote::new(term, self.name)));
         copy.start_from(snapshot).await?;
-        let (dir, old) = (dir.clone(), old.clone());
+        let dir = dir.clone();
+        let old = old.clone();
         let swapped = off_thread(move || {
             old.close();
             dir.swap_in(&copy)

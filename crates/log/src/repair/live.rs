@@ -119,13 +119,15 @@ impl World for Live<'_> {
     }
 
     async fn swap_in_copy(&mut self) -> io::Result<()> {
-        let (old, copy) = (self.own.clone(), self.disk(Side::Copy).clone());
+        let old = self.own.clone();
+        let copy = self.disk(Side::Copy).clone();
         let dir = self.dir.clone();
         let swapping = off_thread(move || {
             old.close();
             dir.swap_in(&copy)
         });
-        (self.own, self.copy) = (swapping.await?, None);
+        self.own = swapping.await?;
+        self.copy = None;
         *self.run.disk.lock() = Some(self.own.clone());
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! What a node remembers about its disk from earlier runs: the watermark's file (D5), and a hold (S1).
+//! What a node remembers about its disk from earlier runs: the watermark's file (D5), and having been parked (S1).
 
 use std::fs::{self, File};
 use std::io;
@@ -10,19 +10,23 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Watermark, WatermarkSink};
 
-/// In the data directory, from the start of a hold to the end of the next repair.
-const HELD_FILE: &str = "was-on-hold";
+/// In the data directory, from the moment of parking to the end of the next repair.
+const PARKED_FILE: &str = "was-parked";
 
 /// The files behind [`Memory::expected`].
 pub(crate) struct Memory {
     watermark: Option<PathBuf>,
-    held: PathBuf,
+    parked: PathBuf,
     expected: Mutex<Option<Watermark>>,
 }
 
 impl Memory {
     pub(crate) fn new(watermark: Option<PathBuf>, data: &Path) -> Self {
-        Self { watermark, held: data.join(HELD_FILE), expected: Mutex::new(Some(Watermark::UNMET)) }
+        Self {
+            watermark,
+            parked: data.join(PARKED_FILE),
+            expected: Mutex::new(Some(Watermark::UNMET)),
+        }
     }
 
     /// What the disk must hold, until its repair ends.
@@ -36,7 +40,7 @@ impl Memory {
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             read => read.and_then(Result::ok).filter(|bytes| !bytes.is_empty()),
         };
-        if !self.held.try_exists()? {
+        if !self.parked.try_exists()? {
             *self.expected.lock() = bytes.map(|bytes| decode(&bytes).unwrap_or(Watermark::UNMET));
         }
         Ok(())
@@ -44,16 +48,16 @@ impl Memory {
 
     /// S1: makes the disk known bad, since another node may now found a new history. A reboot
     /// would clear the watermark, and a rollback the file, so both say so. Blocks.
-    pub(crate) fn note_hold(&self) -> io::Result<()> {
+    pub(crate) fn note_parked(&self) -> io::Result<()> {
         *self.expected.lock() = Some(Watermark::UNMET);
         self.sink()?(Watermark::UNMET)?;
-        inforce_files::write(&self.held, "")
+        inforce_files::write(&self.parked, "")
     }
 
     /// Blocks.
     pub(super) fn note_repair(&self) -> io::Result<()> {
-        if self.held.try_exists()? {
-            fs::remove_file(&self.held)?;
+        if self.parked.try_exists()? {
+            fs::remove_file(&self.parked)?;
         }
         *self.expected.lock() = None;
         Ok(())
@@ -84,15 +88,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hold_is_remembered_through_a_reboot_and_through_a_rollback() {
-        for lost in ["watermark", HELD_FILE] {
+    fn parking_is_remembered_through_a_reboot_and_through_a_rollback() {
+        for lost in ["watermark", PARKED_FILE] {
             let dir = tempfile::tempdir().unwrap();
             let start = || {
                 let memory = Memory::new(Some(dir.path().join("watermark")), dir.path());
                 memory.load().map(|()| memory).unwrap()
             };
             start().sink().unwrap()(Watermark { term: 1, last: None }).unwrap();
-            start().note_hold().unwrap();
+            start().note_parked().unwrap();
             fs::remove_file(dir.path().join(lost)).unwrap();
             assert_eq!(start().expected(), Some(Watermark::UNMET), "without {lost}");
         }

@@ -46,7 +46,8 @@ const THREE: &[usize] = &[0, 1, 2];
 
 #[test]
 fn an_entry_that_commits_during_a_round_and_dies_with_its_leader_is_found() {
-    let (short, long) = (log(1, &[THREE]), log(1, &[THREE, THREE]));
+    let short = log(1, &[THREE]);
+    let long = log(1, &[THREE, THREE]);
     let survey = &mut survey();
     assert_eq!(round(survey, &[(1, 1, &long), (2, 1, &short)], &[]), Verdict::AskAgain);
     // Node 2 answers, then takes the entry. The leader, node 1, restarts without it, then answers.
@@ -57,8 +58,10 @@ fn an_entry_that_commits_during_a_round_and_dies_with_its_leader_is_found() {
 
 #[test]
 fn logs_compare_by_term_before_length() {
-    let (long, recent) = (log(1, &[THREE, THREE]), log(2, &[THREE]));
-    let (survey, answers) = (&mut survey(), [(1, 1, &long), (2, 1, &recent)]);
+    let long = log(1, &[THREE, THREE]);
+    let recent = log(2, &[THREE]);
+    let survey = &mut survey();
+    let answers = [(1, 1, &long), (2, 1, &recent)];
     round(survey, &answers, &[]);
     let verdict = round(survey, &answers, &[]);
     assert!(matches!(verdict, Verdict::Found(target) if target.last == recent.last()));
@@ -66,7 +69,8 @@ fn logs_compare_by_term_before_length() {
 
 #[test]
 fn empty_disks_never_add_up_to_a_cluster() {
-    let (survey, empty) = (&mut survey(), Contents::default());
+    let survey = &mut survey();
+    let empty = Contents::default();
     for _ in 0..3 {
         let verdict = round(survey, &[(1, 1, &empty), (2, 1, &empty)], &[]);
         assert_eq!(verdict, Verdict::Wait(Phase::AwaitingInit));

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, NodeAddress};
+use inforce_link::{Acceptor, Arrival, Authority, Credentials, Dialer, Identity, NodeAddress};
 use inforce_log::{
     Body, Committed, Config, Founding, Log, Machine, Phase, ProposeError, WriteSnapshot,
 };
 use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
@@ -28,13 +29,26 @@ pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>, Poison);
 /// The commands that the machines fail on.
 pub(crate) type Poison = Arc<Mutex<Vec<Bytes>>>;
 
+/// A short command that takes 100 ms of CPU time to apply.
+pub(crate) const HEAVY: &str = "heavy";
+
+fn spin(cpu_time: Duration) {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let until = used() + cpu_time;
+    while used() < until {}
+}
+
 impl Machine for List {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
         let apply = |entry: &Committed| match &entry.body {
             Body::Proposed { command: Some(command), .. } if self.1.lock().contains(command) => {
                 Err(io::Error::other("poison"))
             }
             Body::Proposed { command: Some(command), .. } => {
+                if command == HEAVY {
+                    spin(Duration::from_millis(100));
+                }
                 self.0.lock().push((entry.position, command.clone()));
                 Ok(command.len().to_string().into())
             }
@@ -107,8 +121,15 @@ impl Cluster {
         }
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         let snapshot_every = snapshot_every.and_then(NonZeroU64::new);
-        let (poison, acknowledged) = Default::default();
-        Self { nodes, founders, snapshot_every, operator, poison, acknowledged, dir }
+        Self {
+            nodes,
+            founders,
+            snapshot_every,
+            operator,
+            poison: Default::default(),
+            acknowledged: Default::default(),
+            dir,
+        }
     }
 
     pub(crate) fn address(&self, node: usize) -> NodeAddress {
@@ -140,6 +161,7 @@ impl Cluster {
             seeds: self.seeds(),
             snapshot_every: self.snapshot_every,
             clock: inforce_log::WallClock::default(),
+            in_force: tokio::sync::watch::channel(Position::ZERO).1,
         }
     }
 
@@ -246,9 +268,10 @@ impl Node {
         let acceptor = Arc::new(Acceptor::new(self.credentials.clone()));
         JoinSet::from_iter([async move {
             while let Ok((socket, _)) = listener.accept().await {
-                let (acceptor, log) = (acceptor.clone(), log.clone());
+                let acceptor = acceptor.clone();
+                let log = log.clone();
                 tokio::spawn(async move {
-                    if let Ok((peer, purpose, link)) = acceptor.accept(socket).await {
+                    if let Ok(Arrival { peer, purpose, link }) = acceptor.accept(socket).await {
                         log.serve(peer, purpose, link);
                     }
                 });

@@ -18,7 +18,8 @@ async fn change(log: &Log, change: Change) -> Result<Position, ChangeError> {
 #[tokio::test]
 async fn only_init_creates_a_cluster_and_only_once() {
     let cluster = Cluster::prepare(3, None).await;
-    let (operator, members) = (&cluster.operator, cluster.seeds());
+    let operator = &cluster.operator;
+    let members = cluster.seeds();
     (0..2).for_each(|node| cluster.boot(node));
     cluster.reaches(0..2, |phase| *phase == Phase::AwaitingInit).await;
     let absent = init(operator, &members, true).await;

@@ -50,21 +50,22 @@ async fn poison(cluster: &Cluster) -> (Position, Bytes) {
     (position, command)
 }
 
-fn is_on_hold(cluster: &Cluster, node: usize) -> bool {
-    matches!(cluster.log(node).status().phase, Phase::OnHold(_))
+fn is_parked(cluster: &Cluster, node: usize) -> bool {
+    matches!(cluster.log(node).status().phase, Phase::Parked(_))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_entries_are_skipped_only_knowingly_and_nothing_else_is_lost() {
     let cluster = Cluster::start(3, None).await;
-    let ((first, command), (second, _)) = (poison(&cluster).await, poison(&cluster).await);
+    let (first, command) = poison(&cluster).await;
+    let (second, _) = poison(&cluster).await;
     // Node 2 has applied both, and runs on.
     for node in 0..2 {
         cluster.stop(node).await;
     }
     (0..2).for_each(|node| cluster.boot(node));
     let skipped = supervised(&cluster, &[0, 1, 2], async {
-        until("a hold", || (0..2).all(|node| is_on_hold(&cluster, node))).await;
+        until("a parked node", || (0..2).all(|node| is_parked(&cluster, node))).await;
         let mut request = Skip { positions: [first.next()].into(), ..Skip::default() };
         assert_eq!(skip(&cluster, &request).await, Err(OperateError::NoCrash(first.next())));
         request.positions = [first].into();
@@ -91,7 +92,7 @@ async fn a_node_that_missed_the_skip_gives_up_the_entry_that_its_snapshot_holds(
         cluster.stop(node).await;
     }
     (0..3).for_each(|node| cluster.boot(node));
-    supervised(&cluster, &[0, 1], until("a hold", || is_on_hold(&cluster, 0))).await;
+    supervised(&cluster, &[0, 1], until("a parked node", || is_parked(&cluster, 0))).await;
     cluster.stop(2).await;
 
     let request = Skip { positions: [position].into(), without: [].into(), accept_loss: true };
@@ -112,7 +113,8 @@ async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
         cluster.stop(node).await;
     }
     // All that outlives such wipes is the log, which each node copies from another.
-    let (log, kept) = (cluster.data(0).join("log-1"), cluster.data(0).with_extension("kept"));
+    let log = cluster.data(0).join("log-1");
+    let kept = cluster.data(0).with_extension("kept");
     std::fs::rename(&log, &kept).unwrap();
     for node in 0..3 {
         std::fs::remove_dir_all(cluster.data(node)).unwrap();
@@ -126,7 +128,7 @@ async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
 
     let request = Skip { positions: [position].into(), ..Skip::default() };
     let outcome = supervised(&cluster, &[0, 1, 2], async {
-        until("a hold", || (0..3).any(|node| is_on_hold(&cluster, node))).await;
+        until("a parked node", || (0..3).any(|node| is_parked(&cluster, node))).await;
         skip(&cluster, &request).await
     });
     assert_eq!(outcome.await, Err(OperateError::MaybeAcknowledged(position)));

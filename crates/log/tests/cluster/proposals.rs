@@ -1,9 +1,12 @@
 //! Proposals through any node, in bulk, and across the loss of a leader.
 
 use bytes::Bytes;
-use inforce_log::{Log, ProposeError, Stopped};
+use inforce_log::{Config, Log, ProposeError, Stopped};
+use inforce_protocol::{MAX_LEASE, Position};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
-use crate::harness::{Cluster, List, unique_command, until};
+use crate::harness::{Cluster, HEAVY, List, unique_command, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn twenty_thousand_at_once_commit_through_each_node_without_an_election() {
@@ -93,4 +96,44 @@ async fn a_directory_serves_one_node_at_a_time() {
     let second = Log::start(cluster.config(0), List::default()).unwrap();
     assert!(matches!(second.stopped().await, Stopped::Unusable { .. }));
     cluster.write(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_command_waits_for_the_last_to_be_in_force_and_a_short_one_passes_it() {
+    let cluster = Cluster::start(1, None).await;
+    let (_never_in_force, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let propose = async |bytes| log.propose(vec![0; bytes].into()).await.unwrap().0;
+    let began = Instant::now();
+    propose(5 << 20).await;
+    let (long, short) = tokio::join!(biased; propose(5 << 20), propose(10));
+    assert!(short < long && began.elapsed() >= MAX_LEASE);
+}
+
+/// The two queue behind the heavy one, and the machine panics if it is given them together.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {
+    let cluster = Cluster::start(1, None).await;
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let commands = [HEAVY.into(), vec![0; 10].into(), vec![0; 1 << 20].into()];
+    let outcomes = futures_util::future::join_all(commands.map(|it| log.propose(it))).await;
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot() {
+    let cluster = Cluster::start(1, None).await;
+    let log = cluster.log(0);
+    for _ in 0..4 {
+        log.propose(HEAVY.into()).await.unwrap();
+    }
+    until("a snapshot", || log.status().snapshot > Position::ZERO).await;
+    let snapshot = log.status().snapshot;
+    cluster.write(0, 100).await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert_eq!(log.status().snapshot, snapshot);
 }

@@ -105,7 +105,8 @@ async fn of_five_one_is_repaired_while_another_is_dead() {
 #[tokio::test]
 async fn a_member_that_is_gone_can_be_excused_while_a_majority_remains() {
     let cluster = Cluster::start(3, None).await;
-    let (operator, nodes) = (&cluster.operator, cluster.seeds());
+    let operator = &cluster.operator;
+    let nodes = cluster.seeds();
     cluster.write(0, 10).await;
     assert_eq!(
         excuse(operator, &nodes, name(2), false).await,
@@ -196,7 +197,8 @@ async fn a_leader_that_no_majority_answers_gives_up_its_term() {
     let cluster = Cluster::start(3, None).await;
     cluster.write(0, 1).await;
     let leader = cluster.leader(0).await;
-    let (log, followers) = (cluster.log(leader), [1, 2].map(|step| (leader + step) % 3));
+    let log = cluster.log(leader);
+    let followers = [1, 2].map(|step| (leader + step) % 3);
     let term = log.status().term;
     for node in followers {
         cluster.stop(node).await;
@@ -209,7 +211,7 @@ async fn a_leader_that_no_majority_answers_gives_up_its_term() {
 
 /// Nodes 0 and 1 may be half way through a skip. With their watermarks they would elect a leader.
 #[tokio::test]
-async fn nodes_that_have_been_on_hold_wait_for_every_voter() {
+async fn nodes_that_have_been_parked_wait_for_every_voter() {
     let cluster = Cluster::start(3, None).await;
     cluster.write(0, 1).await;
     cluster.agree(0..3).await;
@@ -218,23 +220,23 @@ async fn nodes_that_have_been_on_hold_wait_for_every_voter() {
     }
     let skip = Skip { without: [name(2)].into(), ..Skip::default() };
     for node in 0..2 {
-        // This stops the node, to go on hold at its next start.
+        // This stops the node, to be parked at its next start.
         let only = [cluster.address(node)];
         cluster.boot(node);
         cluster.reaches([node], |phase| matches!(phase, Phase::WaitingFor(_))).await;
         inforce_log::skip(&cluster.operator, &only, &skip).await.unwrap_err();
         cluster.stop(node).await;
         cluster.boot(node);
-        cluster.reaches([node], |phase| matches!(phase, Phase::OnHold(_))).await;
+        cluster.reaches([node], |phase| matches!(phase, Phase::Parked(_))).await;
         cluster.stop(node).await;
-        // As if the hold had timed out.
+        // As if the parking had timed out.
         fs::remove_file(cluster.data(node).join("applying")).unwrap();
     }
     // As if this disk had been rolled back.
-    _ = fs::remove_file(cluster.data(0).join("was-on-hold"));
+    _ = fs::remove_file(cluster.data(0).join("was-parked"));
     (0..2).for_each(|node| cluster.boot(node));
     cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
     cluster.boot(2);
     cluster.agree(0..3).await;
-    assert!(!cluster.data(1).join("was-on-hold").exists());
+    assert!(!cluster.data(1).join("was-parked").exists());
 }

@@ -58,9 +58,11 @@ pub(super) struct Restriction {
     pub(super) condition: String,
 }
 
+/// A relation's definition, as it was written.
 #[derive(Deserialize)]
 #[serde(try_from = "OneOf")]
-pub(super) enum Rewrite {
+#[expect(missing_docs, reason = "they are OpenFGA's operators")]
+pub enum Rewrite {
     This,
     Computed(String),
     From { tupleset: String, relation: String },

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Definition, Graph, Plan, Rule, references};
+use super::{Definition, Graph, Plan, References, Rule, references};
 use crate::Step;
 
 pub(super) fn lower(mut graph: Graph, conditions: BTreeMap<String, String>) -> Plan {
@@ -25,6 +25,16 @@ fn mark_labels(Graph { rules, labels, .. }: &mut Graph) {
     let permissions = (0..rules.len()).filter(|&place| !reached[place][1]);
     walk(rules, permissions, true, |label, negated| labels[label].can_grant |= !negated);
     walk(rules, 0..rules.len(), false, |label, negated| labels[label].denies_at_home |= negated);
+    let excluding = (0..rules.len()).filter(|&place| has_exclusion(&rules[place]));
+    walk(rules, excluding, false, |label, negated| labels[label].can_be_blocked |= !negated);
+}
+
+fn has_exclusion(rule: &Rule) -> bool {
+    match rule {
+        Rule::Any(rules) | Rule::All(rules) => rules.iter().any(has_exclusion),
+        Rule::But(_) => true,
+        Rule::Leaf(_) => false,
+    }
 }
 
 /// Visits the labels that `starts` lead to, and says whether each is under an odd number of
@@ -40,7 +50,7 @@ fn walk(
     while let Some((place, negated)) = unvisited.pop() {
         if !std::mem::replace(&mut reached[place][usize::from(negated)], true) {
             rules[place].each_leaf(negated, &mut |leaf, negated| {
-                let (label, target) = references(leaf);
+                let References { label, target } = references(leaf);
                 label.into_iter().for_each(|label| visit(label, negated));
                 let target = target.filter(|_| follows_tuples || label.is_none());
                 unvisited.extend(target.map(|target| (target, negated)));

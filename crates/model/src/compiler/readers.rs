@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Plan, references};
+use super::{Plan, References, references};
 use crate::Step;
 
 /// The relations that read a label's tuples on their own object, however indirectly.
@@ -35,7 +35,7 @@ impl Plan {
         let mut is_followed = vec![false; self.definitions.len()];
         for (place, definition) in self.definitions.iter().enumerate() {
             for (step, negated) in signed(&definition.steps) {
-                let (read, target) = references(step);
+                let References { label: read, target } = references(step);
                 match (read, target) {
                     (None, Some(target)) => computed_by[target].push((place, negated)),
                     (Some(_), Some(target)) => is_followed[target] = true,
@@ -64,7 +64,8 @@ impl Plan {
 
 /// Each step, and whether it is under an odd number of exclusions.
 fn signed(steps: &[Step]) -> impl Iterator<Item = (Step, bool)> {
-    let (mut flips, mut negated) = (vec![false; steps.len() + 1], false);
+    let mut flips = vec![false; steps.len() + 1];
+    let mut negated = false;
     steps.iter().enumerate().map(move |(nth, &step)| {
         if let Step::But { end } = step {
             let subtracted = steps[nth + 1].end().unwrap_or(nth as u32 + 2);

@@ -130,8 +130,8 @@ impl Resolver {
 
     /// A step for each label of a relation. Those that need no walk come first.
     fn tuples(&mut self, owner: &Type, relation: &str) -> Result<Vec<Step>, String> {
-        let (name, restrictions) =
-            (format!("{}#{relation}", owner.name), owner.restrictions(relation));
+        let name = format!("{}#{relation}", owner.name);
+        let restrictions = owner.restrictions(relation);
         self.spend(restrictions.len())?;
         if let Some(steps) = self.tuples.get(&name) {
             return Ok(steps.clone());

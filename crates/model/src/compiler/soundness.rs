@@ -20,7 +20,7 @@ fn first_without(graph: &Graph, property: fn(&Rule, &[bool]) -> bool) -> Option<
     let mut dependents = vec![Vec::new(); graph.rules.len()];
     for (place, rule) in graph.rules.iter().enumerate() {
         rule.each_leaf(false, &mut |leaf, _| {
-            references(leaf).1.into_iter().for_each(|target| dependents[target].push(place));
+            references(leaf).target.into_iter().for_each(|target| dependents[target].push(place));
         });
     }
     dependents.iter_mut().for_each(Vec::dedup);
@@ -49,6 +49,6 @@ fn has_entry(rule: &Rule, known: &[bool]) -> bool {
         Rule::Any(rules) => rules.iter().any(|it| has_entry(it, known)),
         Rule::All(rules) => rules.iter().all(|it| has_entry(it, known)),
         Rule::But(rules) => rules.iter().all(|it| has_entry(it, known)),
-        Rule::Leaf(leaf) => references(*leaf).1.is_none_or(|target| known[target]),
+        Rule::Leaf(leaf) => references(*leaf).target.is_none_or(|target| known[target]),
     }
 }

@@ -30,7 +30,8 @@ impl TryFrom<Map<String, Value>> for Context {
     type Error = serde_json::Error;
 
     fn try_from(values: Map<String, Value>) -> Result<Self, Self::Error> {
-        let (is_empty, object) = (values.is_empty(), Value::Object(values));
+        let is_empty = values.is_empty();
+        let object = Value::Object(values);
         if depth(&object) > MAX_DEPTH {
             return Err(Error::custom(format!("a context may nest {MAX_DEPTH} levels deep")));
         }

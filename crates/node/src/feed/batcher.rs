@@ -1,4 +1,4 @@
-//! Cutting the applied log into ranges, at a pace that the fleet can take.
+//! Cutting the applied log into ranges.
 //!
 //! After one range the next waits a while, so batches grow under load and a lone write goes at once.
 
@@ -11,19 +11,19 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use inforce_index::Delta;
 use inforce_protocol::node::Window;
+use inforce_protocol::policy::LONGEST_ROUND;
 use inforce_protocol::{Head, History, Position};
 
-use super::pacing::LONGEST_INTERVAL;
-use super::{EncodedRange, Feed, SavedRanges};
+use super::{BURST_BYTES, EncodedRange, Feed, SavedRanges};
 
-/// No write after a range of this size can be in force before that range is. Until then, more
-/// ranges would only take time and bandwidth from the caches that are still busy with it.
-const BURST_BYTES: usize = 32 << 10;
+/// A change waits for the next range before any subscriber's turn can take it. More ranges would
+/// shorten that wait, and cost every cache their headers.
+const RANGES_A_ROUND: u32 = 8;
 
 /// About 2,000 changes, as the log holds them.
 const BURST_COMMAND_BYTES: usize = 64 << 10;
 
-/// How often the batcher looks whether the fleet has caught up.
+/// How often the batcher looks whether a burst is in force.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
@@ -55,7 +55,6 @@ impl Batcher {
             delta: Delta::default(),
             cut_at: Instant::now(),
             burst_upto: Position::ZERO,
-            timed: (Position::ZERO, Instant::now()),
         };
         thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
         Ok(Self { steps, feed, saved })
@@ -82,7 +81,8 @@ impl Batcher {
     pub(crate) fn pin(&self, history: History) -> impl FnOnce() + Send + use<> {
         let (done, cut) = sync_channel(0);
         self.send(Step::Pinned(done));
-        let (feed, saved) = (Arc::clone(&self.feed), self.saved.clone());
+        let feed = Arc::clone(&self.feed);
+        let saved = self.saved.clone();
         move || {
             _ = cut.recv();
             if let Err(error) = saved.save(&feed.window, &history) {
@@ -105,8 +105,6 @@ struct Pending {
     cut_at: Instant,
     /// The end of the last range that held a burst.
     burst_upto: Position,
-    /// The end of a range that the fleet is being timed on, and when that was cut.
-    timed: (Position, Instant),
 }
 
 impl Pending {
@@ -114,10 +112,10 @@ impl Pending {
         while let Ok(first) = steps.recv() {
             self.take(first);
             loop {
-                let paced = self.feed.pacing.interval(self.feed.subscribers());
+                let paced = self.feed.round() / RANGES_A_ROUND;
                 let wait = match self.cut_at.elapsed() {
                     waited if waited < paced => paced - waited,
-                    waited if waited < LONGEST_INTERVAL && self.is_fleet_busy() => LOOK_AGAIN,
+                    waited if waited < LONGEST_ROUND && self.is_in_burst() => LOOK_AGAIN,
                     _ => break,
                 };
                 steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
@@ -126,10 +124,10 @@ impl Pending {
         }
     }
 
-    fn is_fleet_busy(&self) -> bool {
-        let (upto, cut_at) = self.timed;
+    /// No later write can be in force before a burst is. Until then, more ranges would only take
+    /// time and bandwidth from the caches that are still busy with it.
+    fn is_in_burst(&self) -> bool {
         !self.feed.is_in_force(self.burst_upto)
-            || self.feed.fleet_lag().holds_back(upto, cut_at.elapsed())
     }
 
     fn take(&mut self, step: Step) {
@@ -141,7 +139,9 @@ impl Pending {
             Step::Pinned(_done) => self.cut(),
             Step::Restored(head, window) => {
                 self.feed.window.send_replace(window);
-                (self.from, self.upto, self.delta) = (head.clone(), head, Delta::default());
+                self.from = head.clone();
+                self.upto = head;
+                self.delta = Delta::default();
             }
         }
     }
@@ -158,9 +158,6 @@ impl Pending {
                 self.feed.announce_burst(upto);
             }
             self.cut_at = range.at;
-            if self.feed.fleet_lag().has_reached(self.timed.0) {
-                self.timed = (upto, self.cut_at);
-            }
             self.feed.window.send_modify(|window| range.push_to(window, upto));
             self.from = self.upto.clone();
         }

@@ -84,7 +84,8 @@ impl SavedRanges {
         if blake3::hash(body) != *hash || !is_spoken || saved_for != *history {
             return None;
         }
-        let (mut window, mut frames) = (Window::new(start, WINDOW_BYTES), Vec::new());
+        let mut window = Window::new(start, WINDOW_BYTES);
+        let mut frames = Vec::new();
         while !rest.is_empty() {
             let message: FromFeeder;
             (message, rest) = postcard::take_from_bytes(rest).ok()?;
@@ -111,7 +112,8 @@ mod tests {
 
     /// The window after 3 entries of this term, each a range in several parts, and each history.
     fn feed(term: u64) -> (watch::Sender<Window<EncodedRange>>, Vec<History>) {
-        let (mut window, mut head) = (Window::new(Position::ZERO, WINDOW_BYTES), Head::default());
+        let mut window = Window::new(Position::ZERO, WINDOW_BYTES);
+        let mut head = Head::default();
         let histories = (0..3).map(|entry| {
             let before = head.clone();
             head.history.append(Author::Leader { term, run_id: 1 });
@@ -130,7 +132,8 @@ mod tests {
     #[test]
     fn ranges_come_back_only_whole_and_with_the_snapshot_that_they_lead_to() {
         let data = tempfile::tempdir().unwrap();
-        let (saved, (window, histories)) = (SavedRanges::open(data.path()).unwrap(), feed(1));
+        let saved = SavedRanges::open(data.path()).unwrap();
+        let (window, histories) = feed(1);
         saved.save(&window, &histories[1]).unwrap();
         let expected = frames(&window.borrow()).unwrap();
         assert_eq!(frames(&saved.load(&histories[1])).unwrap(), expected[..2]);

@@ -54,7 +54,8 @@ pub(super) async fn log(
         return Err(unavailable("this node is still starting"));
     }
     api.metrics.archived(&end);
-    let (reader, after) = (&api.node.reader, end.after);
+    let reader = &api.node.reader;
+    let after = end.after;
     if timeout(HEARTBEAT, reader.rights.wait_for(after.next())).await.is_err() {
         reader.refresh_rights().await.map_err(unavailable)?;
     }

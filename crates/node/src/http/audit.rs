@@ -72,10 +72,8 @@ pub(super) async fn explain_past(
     caller: Caller,
     Query(PastQuery { subject, action, resource, store, model, at }): Query<PastQuery>,
 ) -> Result<Json<Explanation>, Problem> {
-    let (present, check) = (
-        api.read(&caller).await?,
-        ExplainQuery { subject, action, resource, store, model, context: None },
-    );
+    let present = api.read(&caller).await?;
+    let check = ExplainQuery { subject, action, resource, store, model, context: None };
     let position = present.position();
     let explain = move |trail: &Reader| match under_model(&check)? {
         Some((scope, question)) => trail.explain_at_in(scope, question, at, &present),
@@ -97,7 +95,8 @@ pub(super) async fn verify(
     Query(VerifyQuery { after, through }): Query<VerifyQuery>,
 ) -> Result<Json<Verification>, Problem> {
     let position = api.read(&caller).await?.position();
-    let (after, through) = (after.unwrap_or_default(), through.unwrap_or(position));
+    let after = after.unwrap_or_default();
+    let through = through.unwrap_or(position);
     api.consult(position, move |trail| trail.verify(after, through)).await.map(Json)
 }
 
@@ -166,7 +165,7 @@ pub(super) async fn trim(
 impl Api {
     /// The trail, once it has been written up to `position`.
     pub(super) async fn trail(&self, position: Position) -> Result<Reader, Problem> {
-        self.node.audit.archive.through(position).await.map_err(unavailable)
+        self.node.audit.trail.through(position).await.map_err(unavailable)
     }
 
     pub(super) async fn consult<T: Send + 'static>(

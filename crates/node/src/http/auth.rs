@@ -154,13 +154,13 @@ impl Api {
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
         let AppliedRights { administrators, suspensions, .. } = self.node.reader.rights.get();
-        let (now_ms, locked_out) =
-            (self.leases.wall_clock.unix_ms(), &|it: &str| suspensions.lock_out(it));
+        let now_ms = self.leases.wall_clock.unix_ms();
+        let locked_out = &|it: &str| suspensions.lock_out(it);
         administrators.admit(actor, need, Context { now_ms, locked_out }).cloned()
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {
-        let (applied, administrators) = self.node.reader.administrators();
+        let (applied, administrators) = self.node.reader.administrators_as_of();
         if applied < token.id {
             return Err(unavailable("the token is newer than this node's log"));
         }
@@ -177,7 +177,8 @@ pub(super) struct RateLimiter(Mutex<HashMap<Name, Instant>>);
 
 impl RateLimiter {
     pub(super) fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
-        let (mut paid_by, now) = (self.0.lock(), Instant::now());
+        let mut paid_by = self.0.lock();
+        let now = Instant::now();
         if paid_by.len() > NAMES_KEPT {
             paid_by.retain(|_, paid| *paid > now);
         }

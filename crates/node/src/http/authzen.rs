@@ -38,8 +38,9 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 )]
 async fn search_subject(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
     let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
-    let (kind, action, resource) =
-        (subject.sought()?.to_owned(), action.action()?, resource.resource()?);
+    let kind = subject.sought()?.to_owned();
+    let action = action.action()?;
+    let resource = resource.resource()?;
     api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| TypedId::of_subject(name).filter(|it| it.kind == kind).map(Found::from);
@@ -60,8 +61,9 @@ async fn search_subject(State(api): Shared, asked: Asked) -> Result<Json<Results
 )]
 async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
     let Asked { caller, search: Search { subject, action, resource, .. }, window } = asked;
-    let (subject, action, kind) =
-        (subject.subject()?, action.action()?, resource.sought()?.to_owned());
+    let subject = subject.subject()?;
+    let action = action.action()?;
+    let kind = resource.sought()?.to_owned();
     api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| TypedId::of_resource(name).filter(|it| it.kind == kind).map(Found::from);
@@ -82,7 +84,8 @@ async fn search_resource(State(api): Shared, asked: Asked) -> Result<Json<Result
 )]
 async fn search_action(State(api): Shared, asked: Asked) -> Result<Json<Results>, Problem> {
     let Asked { caller, search, window } = asked;
-    let (subject, resource) = (search.subject.subject()?, search.resource.resource()?);
+    let subject = search.subject.subject()?;
+    let resource = search.resource.resource()?;
     api.decide(&caller, &api.questions, move |pin| {
         let show =
             |name: &str| Some(Found::Action(Action { name: name.to_owned(), properties: None }));

@@ -37,10 +37,12 @@ pub(super) async fn break_glass(
         api.bodies.json(body).await?;
     let seconds = seconds.unwrap_or(DEFAULT_BREAK_GLASS_SECONDS);
     let action = Administration::BreakGlass { action, resource, seconds, store, via };
-    let (actor, id, reason) = (caller.0, Some(id), Some(reason));
+    let actor = caller.0;
+    let id = Some(id);
+    let reason = Some(reason);
     let write = api.limited_act(Act { actor, id, reason, action, secret_hash: None }).await?;
     api.node.reader.apply_through(write.position).await?;
-    let (_, administrators) = api.node.reader.administrators();
+    let administrators = api.node.reader.administrators();
     let access = administrators.review_list.get(write.position);
     let access = access.ok_or(WriteError::NotInForce(write.position))?;
     Ok(Json(BreakGlassReply { write, store: access.store.clone(), expires_at: access.expires_at }))
@@ -61,7 +63,7 @@ pub(super) async fn review_list(
     Query(query): Query<ReviewQuery>,
 ) -> Result<Json<ReviewPage>, Problem> {
     api.read(&caller).await?;
-    Ok(Json(api.node.reader.administrators().1.review_list.page(&query)))
+    Ok(Json(api.node.reader.administrators().review_list.page(&query)))
 }
 
 /// Mark somebody else's emergency access as reviewed
@@ -79,8 +81,8 @@ pub(super) async fn review(
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     api.admit(&caller, Need::Read).await?;
-    let ReviewRequest { position, note } = api.bodies.json(body).await?;
-    let action = Administration::Review { position };
+    let ReviewRequest { position, unjustified, note } = api.bodies.json(body).await?;
+    let action = Administration::Review { position, unjustified };
     let act = Act::new(caller.0, action, note);
     api.limited_act(act).await.map(Json)
 }

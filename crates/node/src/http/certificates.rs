@@ -90,7 +90,8 @@ pub(super) async fn issue_tokens(
     api.act(Act::new(actor, action, reason)).await?;
 
     // Read after the entry, and so after every revocation that had been acknowledged.
-    let (membership, credentials) = (api.leases.membership(), api.node.credentials.clone());
+    let membership = api.leases.membership();
+    let credentials = api.node.credentials.clone();
     let lifetime = Duration::from_millis(left_ms());
     let mint = move || {
         let each = servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));

@@ -72,7 +72,8 @@ impl Api {
         caller: &Caller,
     ) -> Result<impl FnOnce(&WriteRequest) -> Result<Proposal, Problem> + use<>, Problem> {
         let rights = self.admit(caller, Need::Change).await?;
-        let (writer, actor) = (self.node.writer.clone(), caller.0.clone());
+        let writer = self.node.writer.clone();
+        let actor = caller.0.clone();
         let has_stores = self.node.credentials.cluster_version() >= Version::STORES;
         Ok(move |request: &WriteRequest| {
             if !has_stores && request.changes.iter().any(Change::concerns_store) {
@@ -90,7 +91,8 @@ impl Api {
         arrived: Instant,
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
-        let (mut committed, mut pauses) = (Some(committed), COPY_PAUSES_MS.into_iter());
+        let mut committed = Some(committed);
+        let mut pauses = COPY_PAUSES_MS.into_iter();
         let (outcome, token, census) = loop {
             let tell = |position| committed.take().into_iter().for_each(|tell| tell(position));
             let written = self.node.writer.write(proposal.clone(), tell).await?;
@@ -150,7 +152,7 @@ impl Api {
             self.node.receipts.get(first).await
         } else {
             let tried = proposal.clone();
-            let work = move || baseline.receipt(&tried.decode().1.0.changes, unix_ms);
+            let work = move || baseline.receipt(&tried.request().changes, unix_ms);
             Some(self.questions.run(work).await?)
         };
         let reply = reply(in_force(token, census, arrived), receipt, &proposal);
@@ -170,7 +172,7 @@ async fn accept(outcome: Outcome, proposal: Proposal) -> Result<(), Problem> {
     match outcome {
         Outcome::Applied | Outcome::Repeated { .. } => Ok(()),
         _ => {
-            let explain = move || outcome.accept(&proposal.decode().1.0.changes);
+            let explain = move || outcome.accept(&proposal.request().changes);
             spawn_blocking(explain).await.map_err(unavailable)?
         }
     }

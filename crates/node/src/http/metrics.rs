@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::response::Response;
+use axum::http::StatusCode;
 use inforce_api::{
     CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, StateSize, Status, unix_ms,
 };
@@ -51,15 +51,14 @@ impl Metrics {
         self.backup_ms.store(end.backup_unix_ms, Ordering::Relaxed);
     }
 
+    pub(super) fn replied(&self, status: StatusCode) {
+        self.replies.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
     pub(super) fn written(&self, waited: Duration, census: Census) {
         self.waits.observe(waited.as_secs_f64());
         self.writes_that_fenced.inc_by((census.fenced > 0).into());
     }
-}
-
-pub(super) async fn count(State(api): Shared, reply: Response) -> Response {
-    api.metrics.replies.get_or_create(&[("status", reply.status().as_u16())]).inc();
-    reply
 }
 
 /// Scrape the metrics
@@ -86,6 +85,15 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
+    let delay = api.leases.delay();
+    scrape.seconds("node_delay_seconds", "The smoothed echo time to the nearest other node", delay);
+    scrape.gauge(
+        "node_slow",
+        "1 while it is much slower than the other nodes",
+        api.leases.is_slow().into(),
+    );
+    let relayed = api.leases.relayed_caches() as u64;
+    scrape.gauge("relayed_caches", "Caches whose leases ride on its feed", relayed);
     let now_ms = api.leases.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
@@ -106,7 +114,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     scrape.add("archive_gaps", "Times that an archiver had missed entries", archive_gaps);
     let missing = api.node.audit.missing.load(Ordering::Relaxed);
     scrape.gauge("audit_volumes_missing", "Audit volumes that it has yet to fetch", missing);
-    add_break_glass(&mut scrape, &api.node.reader.administrators().1.review_list);
+    add_break_glass(&mut scrape, &api.node.reader.administrators().review_list);
     if let Some(log) = &api.request_log {
         scrape.counter("decision_log_dropped", "Lines of its decision log lost", log.dropped());
     }
@@ -121,8 +129,8 @@ fn add_break_glass(scrape: &mut Scrape, list: &ReviewList) {
     scrape.gauge("break_glass_unreviewed", "Emergency accesses that wait for a review", waiting);
     let time =
         |it: Option<&EmergencyAccess>| Duration::from_millis(it.map_or(0, |it| unix_ms(it.time)));
-    let (last, oldest) =
-        (time(list.since(Position::ZERO).next_back()), time(list.unreviewed().next()));
+    let last = time(list.since(Position::ZERO).next_back());
+    let oldest = time(list.unreviewed().next());
     scrape.seconds(
         "break_glass_last_timestamp_seconds",
         "When the glass was last broken, or 0",

@@ -79,8 +79,14 @@ impl Provider {
         let discovery = secure_url(&format!("{issuer}/.well-known/openid-configuration"))?;
         let http = trusting(std::slice::from_ref(&discovery), None)?.timeout(FETCH_TIMEOUT);
         let http = http.build().map_err(BadConfig::from)?;
-        let (keys, last_fetch, is_down) = Default::default();
-        Ok(Arc::new(Self { config, discovery, http, keys, last_fetch, is_down }))
+        Ok(Arc::new(Self {
+            config,
+            discovery,
+            http,
+            keys: Mutex::default(),
+            last_fetch: Arc::default(),
+            is_down: AtomicBool::new(false),
+        }))
     }
 
     /// Who `token` says that its bearer is, if the provider signed it for this service.
@@ -219,7 +225,8 @@ mod tests {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let issuer = format!("http://{}", silent.local_addr().unwrap());
         let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
-        let (provider, stranger) = (Provider::new(config).unwrap(), Some("unknown".to_owned()));
+        let provider = Provider::new(config).unwrap();
+        let stranger = Some("unknown".to_owned());
         let by_id = [(None, DecodingKey::from_secret(&[7; 64]).unwrap())].into();
         let keys = Keys { fetched: Instant::now(), by_id, verified: Mutex::default() };
         *provider.keys.lock() = Some(Arc::new(keys));

@@ -80,7 +80,8 @@ impl<P: DeserializeOwned + Send> FromRequest<Arc<Api>> for Call<P> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Result<Self, Failure> {
-        let (arrived, (mut head, body)) = (Instant::now(), request.into_parts());
+        let arrived = Instant::now();
+        let (mut head, body) = request.into_parts();
         let caller = Caller::from_request_parts(&mut head, api).await?;
         let Path(path) = Path::from_request_parts(&mut head, api).await?;
         let key = head.headers.get(IDEMPOTENCY_KEY);
@@ -115,7 +116,8 @@ impl<P: Clone + Send + 'static> Call<P> {
         &self,
         ask: impl FnOnce(&Pin, &P) -> Result<T, Failure> + Send + 'static,
     ) -> Reply<T> {
-        let (pin, path) = (self.api.read(&self.caller).await?, self.path.clone());
+        let pin = self.api.read(&self.caller).await?;
+        let path = self.path.clone();
         self.api.questions.run(move || ask(&pin, &path)).await?.map(axum::Json)
     }
 
@@ -125,7 +127,8 @@ impl<P: Clone + Send + 'static> Call<P> {
         &self,
         changes: impl FnOnce(T, P) -> Result<Vec<Change>, Failure> + Send + 'static,
     ) -> Result<Option<Ulid>, Failure> {
-        let (encode, path) = (self.encoder().await?, self.path.clone());
+        let encode = self.encoder().await?;
+        let path = self.path.clone();
         let prepare = move |request| Ok(changes(request, path).and_then(encode));
         let proposal = self.api.documents.json_into(self.body(), prepare).await?;
         self.commit(proposal?).await

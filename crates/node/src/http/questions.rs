@@ -7,7 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
     AccessPage, ExplainQuery, Explanation, HoldersQuery, Impact, ImpactRequest, NamesPage,
-    NamesQuery, PermissionsQuery, Problem, ProblemKind, Profile, ProfileQuery,
+    NamesQuery, PeopleRequest, PermissionsQuery, Person, Problem, ProblemKind, Profile,
+    ProfileQuery,
 };
 use inforce_http::{Failures, FairQueue, Query};
 use inforce_index::relate::{Scope, Unanswerable};
@@ -17,6 +18,7 @@ use inforce_protocol::Reason;
 use inforce_rights::Need;
 
 use super::auth::Caller;
+use super::problems::unavailable;
 use super::{Api, Shared, request_log};
 
 /// After this long, a page of access ends where it has come to.
@@ -110,6 +112,28 @@ pub(super) async fn names(
     Query(query): Query<NamesQuery>,
 ) -> Result<Json<NamesPage>, Problem> {
     answer(&api, &caller, move |pin| pin.names(&query)).await
+}
+
+/// Find people by their display names, or the display names of some people
+#[utoipa::path(
+    post,
+    path = "/v1/people",
+    request_body = PeopleRequest,
+    responses((status = OK, description = "Those who have one.", body = Vec<Person>), Failures)
+)]
+pub(super) async fn people(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<Vec<Person>>, Problem> {
+    api.admit(&caller, Need::Read).await?;
+    let request: PeopleRequest = api.bodies.json(body).await?;
+    request_log::note_question(&request);
+    let directory = api.node.reader.read(|it| it.directory.clone()).await.map_err(unavailable)?;
+    api.judge(&caller, Need::Read)?;
+    // A search reads every user, and the console starts one at each pause in typing.
+    let queue = if request.contains.is_some() { &api.searches } else { &api.questions };
+    queue.run(move || directory.people(&request)).await.map(Json)
 }
 
 /// See the groups, members, parents, children and grants of one name

@@ -97,7 +97,8 @@ impl RequestLog {
 }
 
 pub(super) async fn record(State(api): Shared, request: Request, next: Next) -> Response {
-    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let method = request.method().clone();
+    let uri = request.uri().clone();
     let client = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
     let handle = async { (next.run(request).await, NOTES.with(RefCell::take)) };
     let (reply, notes) = NOTES.scope(RefCell::default(), handle).await;

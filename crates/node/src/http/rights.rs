@@ -32,7 +32,7 @@ pub(super) async fn whoami(
     caller: Caller,
 ) -> Result<Json<Administrator>, Problem> {
     let rights = api.admit_afresh(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.reader.administrators().1.describe(&caller.0.name, &rights)))
+    Ok(Json(api.node.reader.administrators().describe(&caller.0.name, &rights)))
 }
 
 /// List the administrators
@@ -45,7 +45,7 @@ pub(super) async fn whoami(
 )]
 pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Administrators>, Problem> {
     api.node.reader.refresh_rights().await.map_err(unavailable)?;
-    Ok(Json(Administrators { administrators: api.node.reader.administrators().1.list() }))
+    Ok(Json(Administrators { administrators: api.node.reader.administrators().list() }))
 }
 
 /// Appoint or dismiss an administrator, or revoke a token
@@ -83,7 +83,8 @@ pub(super) async fn issue_token(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let TokenRequest { name, expires_at, reason } = api.bodies.json(body).await?;
-    let (secret, action) = (ApiSecret::random(), Administration::IssueToken { name, expires_at });
+    let secret = ApiSecret::random();
+    let action = Administration::IssueToken { name, expires_at };
     let act = Act { actor, id: None, reason, action, secret_hash: Some(secret.hash()) };
     let id = api.act(act).await?.position;
     Ok(([(CACHE_CONTROL, "no-store")], Json(TokenReply { id, token: secret.into_token(id) })))

@@ -19,7 +19,7 @@ use crate::roster::{RosterDriver, RosterError};
 #[utoipa::path(
     get,
     path = "/v1/roster",
-    responses((status = OK, description = "Voters and learners.", body = Vec<String>), Failures)
+    responses((status = OK, description = "Voters and learners.", body = Vec<NodeName>), Failures)
 )]
 pub(super) async fn members(
     State(api): Shared,

@@ -109,7 +109,8 @@ impl Api {
     /// D4: the command and its risk, if this node or another cannot start without an absent one.
     fn advice_to_excuse(&self, log: &inforce_log::Status, roster: &Roster) -> Option<String> {
         if let Some(advice) = log.phase.advice() {
-            let (CachesSeen { count, highest }, last) = (log.caches_seen, log.last);
+            let CachesSeen { count, highest } = log.caches_seen;
+            let last = log.last;
             return Some(format!(
                 "{advice} This node's log ends at position {last}. Servers heard from: {count}, \
                  and the highest position that one has applied is {highest}."

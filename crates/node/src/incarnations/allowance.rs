@@ -109,8 +109,10 @@ mod tests {
     #[test]
     fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
         let start = Instant::now();
-        let (server, hour) = (Allowance::new(start, 64), Duration::from_secs(3_600));
-        let (mut mib, mut next_range) = (0, start);
+        let server = Allowance::new(start, 64);
+        let hour = Duration::from_secs(3_600);
+        let mut mib = 0;
+        let mut next_range = start;
         for now in (0..36_000).map(|tenth| start + hour * tenth / 36_000) {
             if server.admit_snapshot(now).is_ok() {
                 server.charge_snapshot(now, 400 << 20);

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Leases;
+use crate::feed::Feed;
 use crate::incarnations::Incarnations;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
@@ -76,6 +77,7 @@ impl Drop for OpenLink<'_> {
 /// only that it is starting, and passes nothing on to the other nodes.
 pub(crate) async fn serve_cache(
     leases: &Leases,
+    feed: &Feed,
     incarnations: &Incarnations,
     server: CacheName,
     mut link: Link,
@@ -93,13 +95,14 @@ pub(crate) async fn serve_cache(
         permit.pass(incarnation).await?;
         match message {
             ToGrantor::Request(asked) => {
-                let request =
-                    LeaseRequest { incarnation: qualify(server, asked.incarnation), ..asked };
+                let incarnation = qualify(server, asked.incarnation);
+                let request = feed.load().lengthen(LeaseRequest { incarnation, ..asked });
                 let reply = open_link.request(request);
                 let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 if reply.floor == Err(Withheld::Starting) {
                     leases.turned_away.note(server, asked.applied.position);
-                    (reply.latest, reply.origin) = Default::default();
+                    reply.latest = Default::default();
+                    reply.origin = Default::default();
                 }
                 timeout(IDLE_TIMEOUT, link.send(&reply))
                     .await

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
+use inforce_protocol::policy::Probe;
 use inforce_protocol::{
     CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
 };
@@ -19,9 +20,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
+use crate::clock;
 
-/// After a message, reports gather for this long before the next. A vouch never waits.
-const GATHER: Duration = Duration::from_millis(1);
+/// After a message, reports gather for this long before the next. A vouch or a probe never waits.
+const GATHER: Duration = Duration::from_millis(2);
 
 /// A node with no news says so this often.
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -57,13 +59,22 @@ pub(crate) struct Message {
     service: Service,
     /// The sender's own wall clock.
     unix_ms: u64,
+    probe: Option<Probe>,
+}
+
+/// What a [`Message`] asked of one peer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    replies: Vec<LeaseReply>,
+    echo: Option<Probe>,
 }
 
 /// What this node has yet to tell the others, and what they last said of themselves.
 pub(super) struct Outbox {
     unsent: Mutex<Gossip>,
+    probe: Mutex<Option<Probe>>,
     reported: Notify,
-    vouched: Notify,
+    urgent: Notify,
     messages: broadcast::Sender<Frame>,
     peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
@@ -72,8 +83,9 @@ impl Default for Outbox {
     fn default() -> Self {
         Self {
             unsent: Mutex::default(),
+            probe: Mutex::default(),
             reported: Notify::new(),
-            vouched: Notify::new(),
+            urgent: Notify::new(),
             messages: broadcast::Sender::new(MAX_MESSAGES),
             peers: Mutex::default(),
         }
@@ -106,8 +118,13 @@ impl Outbox {
         // Two threads may get here in the opposite order to their vouches.
         if vouch.position() > unsent.vouch.position() {
             unsent.vouch = vouch;
-            self.vouched.notify_one();
+            self.urgent.notify_one();
         }
+    }
+
+    pub(super) fn probe(&self, probe: Probe) {
+        *self.probe.lock() = Some(probe);
+        self.urgent.notify_one();
     }
 
     /// What a node is doing, unless it has fallen silent.
@@ -122,7 +139,7 @@ impl Outbox {
             timeout(HEARTBEAT, self.reported.notified()).await.ok();
         };
         tokio::select! {
-            () = self.vouched.notified() => {}
+            () = self.urgent.notified() => {}
             () = reports => {}
         }
     }
@@ -142,6 +159,7 @@ pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
             gossip: leases.outbox.take(),
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
+            probe: leases.outbox.probe.lock().take(),
         };
         leases.outbox.messages.send(Frame::encode(&message)).ok();
     }
@@ -156,7 +174,11 @@ pub(crate) async fn serve_peer(
     let (sender, mut receiver) = link.split();
     let route_answers = async {
         loop {
-            leases.relays.route(peer, receiver.receive().await?);
+            let Answer { replies, echo } = receiver.receive().await?;
+            leases.relays.route(peer, replies);
+            if let Some(probe) = echo {
+                leases.meter.lock().echo(clock::now(), probe);
+            }
         }
     };
     tokio::select! {
@@ -213,16 +235,20 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, unix_ms } = link.receive_within(PEER_TIMEOUT).await?;
+        let Message { gossip, service, unix_ms, probe } = link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
-        let answers = leases.update(|grantor, now| -> Vec<LeaseReply> {
+        if let Some(probe) = probe {
+            leases.meter.lock().hear(clock::now(), peer.name, probe);
+        }
+        let replies = leases.update(|grantor, now| -> Vec<LeaseReply> {
             gossip.reports.iter().for_each(|&report| grantor.report(now, report));
             gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
         });
         leases.tally.lock().hear(peer.name, gossip.vouch);
         leases.outbox.peers.lock().insert(peer.name, (Instant::now(), service));
-        if !answers.is_empty() {
-            timeout(PEER_TIMEOUT, link.send(&answers)).await.map_err(|_| LinkError::TimedOut)??;
+        if !replies.is_empty() || probe.is_some() {
+            let answer = Answer { replies, echo: probe };
+            timeout(PEER_TIMEOUT, link.send(&answer)).await.map_err(|_| LinkError::TimedOut)??;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
@@ -18,6 +18,10 @@ use crate::incarnations::Allowance;
 pub(super) struct Relays(Mutex<HashMap<Incarnation, Arc<Mutex<Relay>>>>);
 
 impl Relays {
+    pub(super) fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
     /// Keeps the answers of the node that proved to be `from`, each for the cache that asked.
     pub(super) fn route(&self, from: NodeName, replies: Vec<LeaseReply>) {
         let relays = self.0.lock();
@@ -29,7 +33,7 @@ impl Relays {
     }
 }
 
-/// One feed link's hold on its relay. Answers are routed to it until it is dropped.
+/// One feed link's handle on its relay. Answers are routed to it until it is dropped.
 pub(crate) struct RelayHandle<'a> {
     leases: &'a Leases,
     server: CacheName,
@@ -50,7 +54,8 @@ impl<'a> RelayHandle<'a> {
         chosen: Incarnation,
         allowance: Arc<Allowance>,
     ) -> Self {
-        let (qualified, relay) = (qualify(server, chosen), Arc::default());
+        let qualified = qualify(server, chosen);
+        let relay = Arc::default();
         leases.relays.0.lock().insert(qualified, Arc::clone(&relay));
         Self {
             leases,
@@ -78,7 +83,8 @@ impl<'a> RelayHandle<'a> {
 
     /// See [`Relay::deliver`].
     pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
-        let (now, mut next_delivery) = (clock::now(), self.next_delivery.lock());
+        let now = clock::now();
+        let mut next_delivery = self.next_delivery.lock();
         if now < *next_delivery {
             return None;
         }
@@ -88,9 +94,9 @@ impl<'a> RelayHandle<'a> {
         Some(grants)
     }
 
-    pub(crate) fn until_heartbeat(&self, load: FeedLoad) -> Duration {
-        let heartbeat = self.relay.lock().next_heartbeat(load);
-        heartbeat.max(*self.next_delivery.lock()).since(clock::now())
+    pub(crate) fn next_heartbeat(&self) -> Moment {
+        let heartbeat = self.relay.lock().next_heartbeat();
+        heartbeat.max(*self.next_delivery.lock())
     }
 
     fn put_to_all(&self, request: LeaseRequest) {

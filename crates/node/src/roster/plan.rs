@@ -196,7 +196,8 @@ mod tests {
         view.leader = Some(2.into());
         let goal: BTreeSet<_> = [2, 3, 4].map(Into::into).into();
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::SetVoters(goal.clone()))));
-        (view.roster, view.is_settled) = (Roster(goal), false);
+        view.roster = Roster(goal);
+        view.is_settled = false;
         waits_for(view.step_towards(&change), "in force");
         view.is_settled = true;
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));

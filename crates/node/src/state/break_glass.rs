@@ -10,7 +10,7 @@ use inforce_ledger::{Obstacle, Op, Opening, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Done, Need, Refusal};
 
-use super::State;
+use super::{At, State};
 
 /// When an access came into the review list.
 enum Entered {
@@ -23,7 +23,7 @@ impl State {
     /// Gives the actor the access that the act asks for, and enters it in the review list.
     pub(super) fn break_glass(
         &mut self,
-        (position, now_ms): (Position, u64),
+        At { position, unix_ms: now_ms }: At,
         act: Box<Act>,
         delta: &mut Delta,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
@@ -68,15 +68,17 @@ impl State {
     /// Marks the access at `of` as reviewed by the act's actor.
     pub(super) fn review(
         &mut self,
-        (position, now_ms): (Position, u64),
+        At { position, unix_ms: now_ms }: At,
         act: &Act,
         of: Position,
+        unjustified: bool,
     ) -> Result<Done, Refusal> {
         self.admit(act, Need::Read, now_ms)?;
         let token = self.administrators.token(act.actor.credential);
         let issuers = token.map(|it| it.issued_by).unwrap_or_default();
-        let (by, note) = (act.actor.name.clone(), act.reason.clone());
-        let review = Review { position, time: time(now_ms), by, note };
+        let by = act.actor.name.clone();
+        let note = act.reason.clone();
+        let review = Review { position, time: time(now_ms), by, unjustified, note };
         Arc::make_mut(&mut self.administrators).review_list.review(of, review, &issuers)
     }
 
@@ -109,8 +111,10 @@ fn requested(position: Position, now_ms: u64, act: &Act) -> Result<EmergencyAcce
         let hours = MAX_BREAK_GLASS_SECONDS / 3_600;
         return Err(Refusal::Invalid(format!("emergency access lasts from 1 s to {hours} hours")));
     }
-    let (subject, expires_at) = (act.actor.name.clone(), time(now_ms + u64::from(seconds) * 1_000));
-    let (time, review) = (time(now_ms), None);
+    let subject = act.actor.name.clone();
+    let expires_at = time(now_ms + u64::from(seconds) * 1_000);
+    let time = time(now_ms);
+    let review = None;
     Ok(EmergencyAccess {
         position,
         id,

@@ -22,7 +22,9 @@ impl State {
     /// Spends a server's token on its key, unless whoever issued the token has lost the right to.
     pub(super) fn enrol(
         &mut self,
-        request: (&str, &str, &str),
+        server: &str,
+        token: &str,
+        key: &str,
         now_ms: u64,
     ) -> Result<Done, Refusal> {
         self.mode.admit_change()?;
@@ -31,7 +33,7 @@ impl State {
             let context = Context { now_ms, locked_out };
             self.administrators.admit(issuer, Need::Operate, context).is_ok()
         };
-        self.enrolments.spend(request, now_ms, may_operate).map(|()| Done::Now)
+        self.enrolments.spend(server, token, key, now_ms, may_operate).map(|()| Done::Now)
     }
 
     /// Does its part of an act that its actor had the right to. Revoking a certificate twice changes

@@ -1,11 +1,12 @@
 //! The commands that a log entry can hold. The order of the variants is part of the disk format.
 
 use bytes::Bytes;
-use inforce_api::{Name, RequestId};
+use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::Request;
 use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Actor, Credential};
+use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
 
 /// The rules by which an entry is judged, which every entry names first. A node that replays its log
@@ -19,8 +20,7 @@ pub(crate) enum Edition {
 /// The content of a log entry, after its [`Edition`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// An administrator's changes, which follow this as an encoded [`inforce_ledger::Request`],
-    /// and then its [safeguards](inforce_api::Safeguard).
+    /// An administrator's changes, which follow this as a [`Write`].
     Write {
         /// How the request's actor proved their name.
         credential: Credential,
@@ -41,6 +41,21 @@ pub(crate) enum Command {
     Upgrade(Version),
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
     Sweep(InForceStamp),
+}
+
+/// An administrator's changes, as the log holds them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Write<'a> {
+    #[serde(borrow)]
+    pub(crate) request: Request<'a>,
+    pub(crate) refuse: Vec<Safeguard>,
+}
+
+impl<'a> Write<'a> {
+    pub(crate) fn new(actor: &'a Actor, request: &'a WriteRequest) -> Self {
+        let refuse = request.refuse.iter().copied().collect();
+        Self { request: Request::new(request, &actor.name), refuse }
+    }
 }
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.
@@ -94,4 +109,21 @@ impl Command {
         let entry = (Edition::First, self, rest);
         postcard::to_stdvec(&entry).expect("commands suit postcard").into()
     }
+}
+
+/// The entry for `actor`'s changes.
+pub(crate) fn write(actor: &Actor, request: &WriteRequest, in_force: InForceStamp) -> Bytes {
+    let command = Command::Write { credential: actor.credential, in_force };
+    command.encode_with(&Write::new(actor, request))
+}
+
+/// The entry for an identity provider's request, which `arrived` when the log was at that position.
+pub(crate) fn provision(
+    actor: &Actor,
+    operation: &Operation,
+    arrived: Position,
+    in_force: InForceStamp,
+) -> Bytes {
+    let provision = Provision { actor: actor.clone(), id: RequestId::random(), in_force, arrived };
+    [Command::Provision(Box::new(provision)).encode(), operation.encode().into()].concat().into()
 }

@@ -52,7 +52,8 @@ impl Enrolments {
     /// Does its part of an act that its actor had the right to.
     pub(crate) fn note_tokens(&mut self, act: &Act, issued_ms: u64) {
         if let Administration::IssueEnrolmentTokens { servers, expires_at } = &act.action {
-            let (by, expires_ms) = (act.actor.clone(), unix_ms(*expires_at));
+            let by = act.actor.clone();
+            let expires_ms = unix_ms(*expires_at);
             let invitation = Invitation { by, issued_ms, expires_ms };
             for &server in servers {
                 self.invite(Identity::Cache(server).to_string(), invitation.clone());
@@ -78,7 +79,9 @@ impl Enrolments {
     /// to anybody else.
     pub(crate) fn spend(
         &mut self,
-        (server, token, key): (&str, &str, &str),
+        server: &str,
+        token: &str,
+        key: &str,
         now_ms: u64,
         may_operate: impl Fn(&Actor, u64) -> bool,
     ) -> Result<(), Refusal> {
@@ -137,7 +140,7 @@ mod tests {
         let mut all = Enrolments::default();
         let mut spend = |token: &str, key: &str, now_ms: u64| {
             all.invite("web".into(), invitation(now_ms));
-            all.spend(("web", token, key), now_ms, |_, _| true)
+            all.spend("web", token, key, now_ms, |_, _| true)
         };
         for token in 0..MAX_SPENT as u64 {
             spend(&token.to_string(), "first", token).unwrap();
@@ -154,20 +157,20 @@ mod tests {
         let mut all = Enrolments::default();
         let may_operate = |_: &Actor, issued_ms| issued_ms == 1;
         all.invite("web".into(), Invitation { expires_ms: 9, ..invitation(0) });
-        all.spend(("web", "ended", "thief"), 0, may_operate).unwrap_err();
+        all.spend("web", "ended", "thief", 0, may_operate).unwrap_err();
         all.invite("web".into(), invitation(1));
-        all.spend(("web", "ended", "thief"), 1, may_operate).unwrap();
-        all.spend(("web", "valid", "server"), 1, may_operate).unwrap_err();
+        all.spend("web", "ended", "thief", 1, may_operate).unwrap();
+        all.spend("web", "valid", "server", 1, may_operate).unwrap_err();
     }
 
     #[test]
     fn expired_tokens_stay_so_and_a_server_that_renews_outlasts_idle_ones() {
         let mut all = Enrolments::default();
         all.invite("web".into(), invitation(0));
-        all.spend(("web", "late", "key"), 1, |_, _| true).unwrap_err();
+        all.spend("web", "late", "key", 1, |_, _| true).unwrap_err();
         all.invite("web".into(), invitation(2));
-        all.spend(("web", "second", "key"), 2, |_, _| true).unwrap();
-        all.spend(("web", "forged", "other"), 2, |_, _| true).unwrap_err();
+        all.spend("web", "second", "key", 2, |_, _| true).unwrap();
+        all.spend("web", "forged", "other", 2, |_, _| true).unwrap_err();
         for now_ms in 3..2 * MAX_SERVERS as u64 {
             all.invite(now_ms.to_string(), invitation(now_ms));
             all.renew("web", "key", now_ms).unwrap();

@@ -4,43 +4,42 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_api::{Administration, AuditOutcome, Safeguard};
+use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_ledger::{Baseline, Objection, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
-use super::command::Command;
-use super::{Consequences, State};
+use super::command::{Command, Write};
+use super::{At, Consequences, State};
 
 impl State {
-    /// Carries out a command that the leader appended at `unix_ms`, charges its sender whatever the
+    /// Carries out a command, charges its sender whatever the
     /// outcome, and returns the reply.
     pub(crate) fn execute(
         &mut self,
-        position: Position,
-        unix_ms: u64,
+        at: At,
         command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
-            Command::decode(command).map_err(|error| unreadable(position, error))?;
+            Command::decode(command).map_err(|error| unreadable(at.position, error))?;
         let sender = decoded.sender(rest);
         let size_before = self.ledger.size();
         let news_before = consequences.news.len();
         let rest = command.slice_ref(rest);
-        let reply = self.carry_out((position, unix_ms), decoded, rest, consequences)?;
+        let reply = self.carry_out(at, decoded, rest, consequences)?;
         if let Some(sender) = sender {
             let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
-            self.charge(&sender, command.len().max(recorded), size_before, unix_ms);
+            self.charge(&sender, command.len().max(recorded), size_before, at.unix_ms);
         }
         Ok(reply)
     }
 
     fn carry_out(
         &mut self,
-        at @ (position, unix_ms): (Position, u64),
+        at @ At { position, unix_ms }: At,
         decoded: Command,
         rest: Bytes,
         consequences: &mut Consequences,
@@ -97,7 +96,7 @@ impl State {
 
     fn act(
         &mut self,
-        at @ (position, now_ms): (Position, u64),
+        at @ At { position, unix_ms: now_ms }: At,
         act: Box<Act>,
         rest: &[u8],
         consequences: &mut Consequences,
@@ -106,10 +105,12 @@ impl State {
             Administration::BreakGlass { .. } => {
                 return self.break_glass(at, act, &mut consequences.delta);
             }
-            Administration::Review { position: of } => self.review(at, &act, of),
+            Administration::Review { position: of, unjustified } => {
+                self.review(at, &act, of, unjustified)
+            }
             // A server proves its name on its link, and needs no right.
             Administration::Enrol { ref token, ref key, .. } => {
-                self.enrol((&act.actor.name, token, key), now_ms)
+                self.enrol(&act.actor.name, token, key, now_ms)
             }
             Administration::RenewCertificate { ref key, .. } => {
                 self.enrolments.renew(&act.actor.name, key, now_ms).map(|()| Done::Now)
@@ -134,13 +135,14 @@ impl State {
 
     fn write(
         &mut self,
-        (position, unix_ms): (Position, u64),
+        At { position, unix_ms }: At,
         credential: Credential,
         encoded: &Bytes,
         Consequences { delta, receipts, .. }: &mut Consequences,
     ) -> io::Result<Result<Outcome, Refusal>> {
-        let write = &Request::decode_guarded(encoded).map_err(|it| unreadable(position, it))?;
-        let (request, _) = write;
+        let write =
+            &postcard::from_bytes::<Write>(encoded).map_err(|it| unreadable(position, it))?;
+        let request = &write.request;
         match self.screen(unix_ms, credential, write) {
             Err(refusal) => {
                 self.ledger.pass(position);
@@ -153,7 +155,7 @@ impl State {
         }
         if let Some(receipts) = receipts {
             let baseline = || self.baseline(&request.changes);
-            receipts.begin((position, unix_ms), encoded, &request.changes, baseline);
+            receipts.begin(position, unix_ms, encoded, &request.changes, baseline);
         }
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
@@ -169,11 +171,11 @@ impl State {
         &self,
         unix_ms: u64,
         credential: Credential,
-        write: &(Request<'_>, Vec<Safeguard>),
+        write: &Write<'_>,
     ) -> Result<Outcome, Refusal> {
         match self.screen(unix_ms, credential, write) {
-            Ok(objection) => Ok(self.ledger.dry_run(&write.0, objection)),
-            Err(refusal) => self.unless_applied(&write.0, refusal),
+            Ok(objection) => Ok(self.ledger.dry_run(&write.request, objection)),
+            Err(refusal) => self.unless_applied(&write.request, refusal),
         }
     }
 
@@ -182,7 +184,7 @@ impl State {
         &self,
         now_ms: u64,
         credential: Credential,
-        (request, refuse): &(Request<'_>, Vec<Safeguard>),
+        Write { request, refuse }: &Write<'_>,
     ) -> Result<Option<Objection>, Refusal> {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { now_ms, locked_out };

@@ -7,19 +7,19 @@ use bytes::Bytes;
 use inforce_api::AuditOutcome;
 use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Op, Outcome, Request};
-use inforce_protocol::Position;
 use inforce_rights::{Context, Need, Refusal};
 use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource};
 use serde::{Deserialize, Serialize};
 
 use super::command::Provision;
-use super::{Consequences, State};
+use super::{At, Consequences, State};
 
 /// What became of an operation, if its actor had the right.
-pub(crate) type Answer = Result<Result<Progress, Error>, Refusal>;
+pub type Answer = Result<Result<Progress, Error>, Refusal>;
 
+/// How far an operation has come.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Progress {
+pub enum Progress {
     /// What to reply with.
     Done(Option<Resource>),
     /// It has taken some members out of a huge group. The same command must be logged again.
@@ -27,10 +27,10 @@ pub(crate) enum Progress {
 }
 
 impl State {
-    /// Carries out an operation that the leader appended at `unix_ms`, and returns its [`Answer`].
+    /// Carries out an operation, and returns its [`Answer`].
     pub(crate) fn provision(
         &mut self,
-        (position, unix_ms): (Position, u64),
+        At { position, unix_ms }: At,
         Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,
@@ -41,7 +41,8 @@ impl State {
         let judged =
             self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
                 self.mode.admit_change()?;
-                let (arrived, sender_may_change) = (*arrived, rights.change);
+                let arrived = *arrived;
+                let sender_may_change = rights.change;
                 let entry = LogEntry { arrived, position, unix_ms, sender_may_change };
                 let apply =
                     |it: &_| self.directory.apply(it, &self.ledger, is_administrator, entry);
@@ -77,7 +78,8 @@ impl State {
             self.ledger.pass(position);
         }
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
-        let (in_force, api_token) = (*in_force, self.administrators.token(actor.credential));
+        let in_force = *in_force;
+        let api_token = self.administrators.token(actor.credential);
         news.push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
         let progress = |it: Provisioned| {
             if is_partial { Progress::Partial } else { Progress::Done(it.resource) }

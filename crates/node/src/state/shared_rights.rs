@@ -45,3 +45,28 @@ impl SharedRights {
         rights.wait_for(|it| it.applied >= position).await.expect("this holds the sender");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::state::State;
+
+    /// `status` reads the rights twice, and the state machine may write in between.
+    #[test]
+    fn a_reader_that_still_has_the_rights_holds_up_no_writer() {
+        let rights = SharedRights::new(State::empty().unwrap().applied_rights());
+        let before = rights.get();
+        let (done, updated) = mpsc::channel();
+        let machine = rights.clone();
+        thread::spawn(move || {
+            machine.update(|rights| rights.applied = Position(1));
+            done.send(())
+        });
+        updated.recv_timeout(Duration::from_secs(30)).expect("the writer is blocked");
+        assert_eq!([before.applied, rights.get().applied], [Position::ZERO, Position(1)]);
+    }
+}

@@ -10,14 +10,9 @@ use inforce_rights::{Act, Actor};
 pub(crate) fn record(stamp: Stamp, skipped: &Skipped) -> io::Result<TrailInput> {
     let &Skipped { position, maybe_acknowledged, .. } = skipped;
     let name = Name::new(skipped.operator.as_str()).map_err(io::Error::other)?;
-    let act = Act {
-        actor: Actor { name, ..Actor::root() },
-        id: None,
-        reason: None,
-        action: Administration::Skip { maybe_acknowledged },
-        secret_hash: None,
-    };
-    let (outcome, kind) = (AuditOutcome::Applied, EventKind::Act(Box::new(act)));
+    let action = Administration::Skip { maybe_acknowledged };
+    let kind = EventKind::Act(Box::new(Act::new(Actor { name, ..Actor::root() }, action, None)));
+    let outcome = AuditOutcome::Applied;
     let in_force = InForceStamp::default();
     Ok(Event { position, unix_ms: stamp.unix_ms, in_force, outcome, kind, api_token: None }.into())
 }

@@ -2,7 +2,6 @@
 //!
 //! A change holds its permit until it is in force, so when the fleet lags, the writers slow down
 //! (back-pressure). That matters beyond memory: caches that fall 2 s behind have to refuse (N2).
-//! Small writes would hardly ever run out of permits, so the [`Throttle`] slows those.
 //!
 //! The log applies entries in order, so every revocation waits for all that is queued before it. A
 //! caller with limited rights therefore has a quota too.
@@ -12,13 +11,8 @@ use std::time::Duration;
 
 use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES};
 use inforce_http::{Payer, Quotas};
-use tokio::runtime::Handle;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
-
-use super::throttle::{Slot, Throttle};
-use crate::feed::Feed;
-use crate::leases::Leases;
 
 /// The changes that fit in a lane, with a small fleet. Two of the largest requests do not fill it.
 const CAPACITY: usize = MAX_CHANGES * 5 / 2;
@@ -71,8 +65,6 @@ pub(crate) struct Permit {
     pub(crate) capacity: OwnedSemaphorePermit,
     /// To hold until the log has applied the request.
     pub(crate) quota: Option<OwnedSemaphorePermit>,
-    /// Likewise.
-    pub(crate) slot: Option<Slot>,
 }
 
 /// Bounds the changes that are in flight.
@@ -82,36 +74,21 @@ pub(crate) struct Admission {
     revocations: Lane,
     small: Lane,
     large: Lane,
-    throttle: Arc<Throttle>,
-    /// A large request fills a window alone. If emergencies shared that window, they would wait for
-    /// it to empty, and then race the next large request for it, again and again.
-    emergency_throttle: Arc<Throttle>,
 }
 
 struct Lane {
     quotas: Quotas,
     capacity: Arc<Semaphore>,
-    /// A fair lock, which the first in line for the throttle holds.
-    line: Mutex<()>,
 }
 
 impl Default for Lane {
     fn default() -> Self {
         let capacity = Arc::new(Semaphore::new(CAPACITY));
-        Self { quotas: Quotas::new(QUOTA), capacity, line: Mutex::default() }
+        Self { quotas: Quotas::new(QUOTA), capacity }
     }
 }
 
 impl Admission {
-    /// Admission control whose throttles follow the fleet, on `runtime`.
-    pub(crate) fn start(runtime: &Handle, leases: &Leases, feed: Arc<Feed>) -> Self {
-        let admission = Self::default();
-        for throttle in [&admission.throttle, &admission.emergency_throttle] {
-            runtime.spawn(Arc::clone(throttle).follow(leases.watch_fleet_lag(), Arc::clone(&feed)));
-        }
-        admission
-    }
-
     /// Waits in line for a permit to send a request to this many `caches`. A request that would not
     /// fit at all goes alone.
     pub(crate) async fn acquire(&self, demand: &Demand, caches: usize) -> Option<Permit> {
@@ -122,8 +99,6 @@ impl Admission {
             Purpose::Revocation => &self.revocations,
             Purpose::Ordinary => &self.small,
         };
-        let is_emergency = demand.purpose == Purpose::Emergency && size <= SMALL_REQUEST;
-        let throttle = if is_emergency { &self.emergency_throttle } else { &self.throttle };
         let share = if demand.is_open_ended { QUOTA } else { size.max(LEAST_WEIGHT) };
         let weight = (size + size * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
         let acquire = async {
@@ -133,8 +108,7 @@ impl Admission {
                 None => None,
             };
             let capacity = lane.capacity.clone().acquire_many_owned(weight as u32).await.ok()?;
-            let slot = throttle.enter(demand.changes, &lane.line).await;
-            Some(Permit { capacity, quota, slot })
+            Some(Permit { capacity, quota })
         };
         timeout(TIMEOUT, acquire).await.ok()?
     }
@@ -142,8 +116,6 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
-    use inforce_protocol::policy::FleetLag;
-
     use super::*;
 
     fn demand(purpose: Purpose, changes: usize) -> Demand {
@@ -181,17 +153,6 @@ mod tests {
             held.push(fill(&admission, &demand, 0).await);
         }
         assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [2, 6_250, 6_250, 6_250]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn while_the_fleet_lags_only_other_lock_outs_slow_a_lock_out() {
-        let admission = Admission::default();
-        let lag = FleetLag { behind: Duration::from_secs(1), ..FleetLag::default() };
-        admission.throttle.observe(lag, false);
-        admission.emergency_throttle.observe(lag, false);
-        let large = fill(&admission, &demand(Purpose::Emergency, MAX_CHANGES), 0).await;
-        let small = fill(&admission, &demand(Purpose::Emergency, 1), 0).await;
-        assert_eq!([large.len(), small.len()], [1, 100]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -31,7 +31,7 @@ impl Writer {
             let _permit = permit;
             let (credential, write) = proposal.decode();
             let outcome = state.dry_run(unix_ms, credential, &write);
-            (outcome, state.baseline(&write.0.changes), state.ledger.position())
+            (outcome, state.baseline(&write.request.changes), state.ledger.position())
         })
         .await;
         let census = wait_until_in_force(&self.leases, position).await?.census;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::direct_link::DirectLink;
 use super::succession::Succession;
-use crate::{CacheName, Condition, History, MAX_LEASE, Mark, Moment, Position};
+use crate::{CacheName, Health, History, MAX_LEASE, Mark, Moment, Position};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
 const MAX_LEASES: usize = 32;
@@ -119,17 +119,19 @@ impl Record {
 
     /// C5: its workers will never answer again, so its leases no longer matter.
     pub(super) fn leave(&mut self, now: Moment) {
-        (self.left, self.heard_at, self.server) = (true, now, None);
+        self.left = true;
+        self.heard_at = now;
+        self.server = None;
         self.leases.clear();
     }
 
     /// It has asked for a lease from `server`, which makes it one of the fleet.
-    pub(super) fn enrol(&mut self, now: Moment, server: CacheName, condition: &Condition) {
+    pub(super) fn enrol(&mut self, now: Moment, server: CacheName, health: &Health) {
         // A cache that comes without a lease may only just have started or woken up.
         let first = self.refusing.map_or(now, |(first, _)| first);
-        self.refusing = (condition.refusing && self.holds_lease(now)).then_some((first, now));
+        self.refusing = (health.refusing && self.holds_lease(now)).then_some((first, now));
         self.server.get_or_insert_with(|| Box::new(server));
-        self.succession.hear(now, condition);
+        self.succession.hear(now, health);
     }
 
     /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.

@@ -3,11 +3,11 @@
 //! The cache answers each delivery of grants with a new request. The feeder puts that request to
 //! every node, and keeps their answers for the next delivery, which goes with a range if it can.
 
-use crate::LeaseReply;
 use std::time::Duration;
 
 use crate::policy::FeedLoad;
-use crate::{Grant, LeaseLength, LeaseRequest, Moment, NodeName};
+use crate::policy::tuning::SHORTEST_ADAPTIVE;
+use crate::{Grant, LeaseReply, LeaseRequest, Moment, NodeName};
 
 /// Deliveries that a cache may have yet to answer. Beyond these, its requests are only reports, so
 /// that no cache can flood the nodes through its feeder.
@@ -18,6 +18,14 @@ const MAX_CREDIT: u8 = 4;
 const WINDOW: u8 = 2;
 const REPROMPT: Duration = Duration::from_millis(250);
 
+/// A cache renews at least this often in a lease of the feeder's length. A lease that the cache has
+/// lengthened is not renewed less often, or the cache would take that for delay and go on lengthening it.
+const LEAST_RENEWALS: u32 = 5;
+
+/// However often ranges go out, a cache renews at most this often in the lease that it asks for.
+const MOST_RENEWALS: u32 = 20;
+const LEAST_SPACING: Duration = Duration::from_millis(10);
+
 /// The lease traffic of one feed link.
 #[derive(Debug, Default)]
 pub struct Relay {
@@ -26,8 +34,8 @@ pub struct Relay {
     /// The cache's last request, and when it came.
     last: Option<(Moment, LeaseRequest)>,
     delivered_at: Moment,
-    /// The shortest lease in the last delivery that had any.
-    delivered: Option<LeaseLength>,
+    /// The shortest lease in the last delivery that had any, or the feeder's length if that is less.
+    delivered: Duration,
     prompted_at: Moment,
     credit: u8,
 }
@@ -52,9 +60,8 @@ impl Relay {
     pub fn repeat(&self, now: Moment, load: FeedLoad) -> Option<LeaseRequest> {
         let (came, mut request) = self.last?;
         let age = now.since(came);
-        request.condition.unheard_for = request.condition.unheard_for.saturating_add(age);
-        (age <= 2 * load.heartbeat(self.delivered))
-            .then(|| LeaseRequest { length: load.lengthen(request.length), ..request })
+        request.health.unheard_for = request.health.unheard_for.saturating_add(age);
+        (age <= 2 * self.heartbeat().max(load.round)).then(|| load.lengthen(request))
     }
 
     /// The node that proved to be `node` has answered. The cache takes the feeder's word for that.
@@ -64,28 +71,36 @@ impl Relay {
     }
 
     /// When to [`deliver`](Self::deliver) if no range goes out before.
-    pub fn next_heartbeat(&self, load: FeedLoad) -> Moment {
-        self.delivered_at + load.heartbeat(self.delivered)
+    pub fn next_heartbeat(&self) -> Moment {
+        self.delivered_at + self.heartbeat()
     }
 
     /// The answers to send, if they are due: ahead of a range that is going out, or as a heartbeat.
     /// Send them even if there are none, since they prompt the next request.
     pub fn deliver(&mut self, now: Moment, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
-        let spaced = now.since(self.delivered_at) >= FeedLoad::least_spacing(self.asked());
-        if !(with_range && (spaced || load.burst)) && now < self.next_heartbeat(load) {
+        let spaced = now.since(self.delivered_at) >= self.least_spacing();
+        if !(with_range && (spaced || load.burst)) && now < self.next_heartbeat() {
             return None;
         }
         self.delivered_at = now;
         if self.grants.is_empty() && self.credit >= WINDOW && now < self.prompted_at + REPROMPT {
             return None;
         }
-        (self.prompted_at, self.credit) = (now, (self.credit + 1).min(MAX_CREDIT));
-        self.delivered = self.grants.iter().map(|it| it.reply.length).min().or(self.delivered);
+        self.prompted_at = now;
+        self.credit = (self.credit + 1).min(MAX_CREDIT);
+        let shortest = self.grants.iter().map(|it| it.reply.length.get()).min();
+        self.delivered = shortest.unwrap_or(self.delivered).min(load.length());
         let room = Vec::with_capacity(self.grants.len());
         Some(std::mem::replace(&mut self.grants, room))
     }
 
-    fn asked(&self) -> Option<LeaseLength> {
-        self.last.map(|(_, request)| request.length)
+    /// How long grants wait for a range before they go alone.
+    fn heartbeat(&self) -> Duration {
+        (self.delivered.max(SHORTEST_ADAPTIVE) / LEAST_RENEWALS).max(self.least_spacing())
+    }
+
+    fn least_spacing(&self) -> Duration {
+        let asked = self.last.map_or(Duration::ZERO, |(_, request)| request.length.get());
+        (asked / MOST_RENEWALS).max(LEAST_SPACING)
     }
 }

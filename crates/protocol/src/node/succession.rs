@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::Record;
-use crate::{Condition, Moment};
+use crate::{Health, Moment};
 
 /// Where an incarnation stands among its server's agents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,9 +25,9 @@ pub(super) enum Succession {
 
 impl Succession {
     /// The incarnation has asked for a lease.
-    pub(super) fn hear(&mut self, now: Moment, condition: &Condition) {
+    pub(super) fn hear(&mut self, now: Moment, health: &Health) {
         match self {
-            Self::NoAgent if condition.is_agent => *self = Self::Arrived(now),
+            Self::NoAgent if health.is_agent => *self = Self::Arrived(now),
             Self::Replaced => *self = Self::Settled,
             _ => {}
         }

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use super::Record;
 use crate::timeline::Timeline;
-use crate::{CacheName, Moment, Position};
+use crate::{CacheName, GRACE_PERIOD, Moment, Position};
 
-/// A cache is named as delaying writes once one has waited this long for it.
-const NOTICEABLE_DELAY: Duration = Duration::from_millis(100);
-
-/// A check waits this long by default, so a shorter lapse refuses none.
-const NOTICEABLE_LAPSE: Duration = Duration::from_millis(300);
+/// A cache is named as delaying writes once one has waited this long for it. That must be well
+/// within the shortest lease, or a frozen server would lapse without ever being named.
+const NOTICEABLE_DELAY: Duration = Duration::from_millis(50);
 
 /// One cache, as a node sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +28,8 @@ pub struct CacheView {
     pub lease_left: Duration,
     /// Since anything was heard of it.
     pub silent_for: Duration,
+    /// Whether it relies on this node's leases, and has no link of its own to it (R3).
+    pub unlinked: bool,
 }
 
 /// Where a cache stands with one node.
@@ -66,10 +66,11 @@ impl CacheView {
             name: record.server().filter(|_| record.is_counted())?,
             applied: record.applied(),
             standing,
-            refusing: lapsed_for >= NOTICEABLE_LAPSE,
+            refusing: lapsed_for >= GRACE_PERIOD,
             lease: record.length(),
             lease_left: record.last_expiry().since(now),
             silent_for: now.since(record.heard_at()),
+            unlinked: record.held_lease_lately(now) && !record.direct_link.is_open(now),
         })
     }
 }

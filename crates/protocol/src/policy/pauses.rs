@@ -1,18 +1,18 @@
 //! What only a cache can know about its own failures, and tells the nodes so that they judge it fairly.
 //!
-//! One node cannot tell a short pause from being passed over in turn, from a broken feed or from its
+//! One node cannot tell a short pause from being passed over in the rota, from a broken feed or from its
 //! own deafness. Nor can it tell a crash from a reload. The cache can, and no promise rests on its word.
 
 use std::ops::Range;
 
 use super::tuning::{OUTAGE, PAUSE, Scale};
-use crate::{Condition, LeaseLength, Moment, Pause};
+use crate::{Health, LeaseLength, Moment, Pause};
 
 /// Finds the gaps in which an incarnation was not running, or not in touch with any node.
 #[derive(Debug)]
 pub struct PauseDetector {
     process_started: Moment,
-    scale: Scale,
+    pub(crate) scale: Scale,
     last_present: Option<Moment>,
     last_pause: Option<Range<Moment>>,
 }
@@ -21,10 +21,6 @@ impl PauseDetector {
     /// For an incarnation that has yet to reach a node.
     pub fn new(process_started: Moment, length: LeaseLength) -> Self {
         Self { process_started, scale: Scale::of(length), last_present: None, last_pause: None }
-    }
-
-    pub(crate) fn rescale(&mut self, scale: Scale) {
-        self.scale = scale;
     }
 
     /// The cache is running, and some node has answered all that it was asked.
@@ -36,14 +32,14 @@ impl PauseDetector {
         }
     }
 
-    /// What to tell a node. A pause is told for 500 ms, in which every node has had a turn. After
+    /// What to tell a node. A pause is told for 500 ms, in which every node has had a slot. After
     /// much longer, the two clocks would no longer agree on when it was.
-    pub fn condition(&self, now: Moment) -> Condition {
+    pub fn health(&self, now: Moment) -> Health {
         let pause = self
             .last_pause
             .as_ref()
             .filter(|it| now.since(it.end) < OUTAGE.at(self.scale))
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
-        Condition { running_for: now.since(self.process_started), pause, ..Condition::default() }
+        Health { running_for: now.since(self.process_started), pause, ..Health::default() }
     }
 }

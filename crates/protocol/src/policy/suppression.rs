@@ -1,78 +1,49 @@
-//! The node's policy: a cache that keeps delaying writes is suppressed, and gets no lease for a while.
+//! The node's policy: a server is charged for the time that it holds writes up, and pays with its leases.
 //!
-//! A cache that has trailed its peers for 750 ms in all is suppressed until it has kept up for 2 s
-//! ([`lateness`]). A server that crashes, pauses or falls silent repeatedly is suppressed for longer
-//! each time, up to 4.5 s from the start of its last fault ([`flaps`]). One fault alone is free.
-//! Whatever the cause, the delay is also charged to the server's name ([`budgets`]).
-//! A node that has been cut off charges only that, until its links are back ([`contact`]).
+//! Caches are charged for trailing their peers ([`progress`]), and for outages. A cache's own
+//! [`penalty`] says when it is suppressed. The same charges go to its [`server`], whose account
+//! passes to the caches that come after it, and limits their leases.
 
-mod budgets;
-mod contact;
-mod flaps;
-mod lateness;
-mod servers;
-mod spells;
+mod cache;
+mod fleet;
+mod penalty;
+mod progress;
+mod server;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::budgets::Budgets;
-use self::contact::{Contact, Heard};
-use self::flaps::Outage;
-use self::lateness::Penalty;
-use self::servers::ServerPenalties;
-use self::spells::Spells;
-use super::congestion::Congestion;
-use super::fleet::{Fleet, Leaseholder};
-use super::progress::FleetProgress;
+use self::cache::{CacheAccount, Terms};
+use self::fleet::Fleet;
+use self::penalty::Outage;
+use self::progress::FleetProgress;
+use self::server::ServerAccount;
 use super::tuning::{
-    FLEET_LEASES_FREE, NODE_STALL, OUTAGE, PROBATION_ONE_IN, SHORTEST_ADAPTIVE, STUCK, Scale,
+    FLEET_LEASES_FREE, NODE_STALL, OUTAGE, RECONNECTED_WITHIN, SHORTEST_ADAPTIVE, STUCK, Scale,
     TOLERATED_LAG,
 };
-use super::{Cache, Decision, FleetLag, Policy};
+use super::{Cache, Decision, Policy};
 use crate::node::{Record, SURVEY_EVERY};
 use crate::{
-    CacheName, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Renewal, Report, Withheld,
+    CacheName, Health, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Renewal, Report,
+    Withheld,
 };
+
+/// Opened by an incarnation's first request. Boxed to keep the lease table small, since a vouch scans it.
+type Account = Option<Box<CacheAccount>>;
 
 /// Grants every lease that is asked for, except to caches that would only delay writes.
 #[derive(Debug, Default)]
 pub struct Suppression {
-    progress: FleetProgress,
-    servers: ServerPenalties,
-    budgets: Budgets,
+    /// One entry for each server that owes something.
+    servers: BTreeMap<CacheName, ServerAccount>,
     /// The operator's word that any server may need a lease of this length.
     trusted_lease: Duration,
-    /// The penalties of incarnations that have left. Each passes to the next incarnation on its
-    /// server, or a cache so slow that it has to reload would start afresh each time.
-    left_behind: BTreeMap<CacheName, Penalty>,
-    surveyed_at: Moment,
-    contact: Contact,
+    progress: FleetProgress,
     fleet: Fleet,
-    congestion: Congestion,
-}
-
-/// What is held against one incarnation.
-#[derive(Debug, Default)]
-pub struct Account {
-    /// Since when it has asked for its first lease without falling behind.
-    kept_up_since: Option<Moment>,
-    /// Boxed to keep the lease table small, since a vouch scans it.
-    watched: Option<Box<Watched>>,
-}
-
-/// An incarnation that has had a lease or has a penalty to answer for, and has not left.
-#[derive(Debug)]
-struct Watched {
-    server: CacheName,
-    scale: Scale,
-    /// The length that it asked for when it was last granted a lease, or zero.
-    asked: Duration,
-    adaptive: bool,
-    penalty: Penalty,
-    /// It has had no lease and inherited no penalty, so the time that it takes to catch up is free.
-    newcomer: bool,
-    spells: Spells,
+    surveyed_at: Moment,
+    /// Until then the node was stalled or cut off itself, and what it missed counts against nobody.
+    unfit_until: Moment,
 }
 
 impl Policy for Suppression {
@@ -85,78 +56,71 @@ impl Policy for Suppression {
         request: &LeaseRequest,
         Cache { record, account }: Cache<'_, Account>,
     ) -> Decision {
-        let allowed = self.allowed_length(now, server);
-        let scale = Scale::of_request(request, self.fleet.adaptive_lease, allowed);
-        self.charge_past_faults(now, server, request, scale, account);
-        let is_behind = !record.may_answer(now) && self.would_only_delay(now, scale, record);
-        account.kept_up_since = account.kept_up_since.or(Some(now)).filter(|_| !is_behind);
-        let length = if self.is_suppressed(now, account) || self.budgets.is_suppressed(now, server)
-        {
+        let allowed = self.allowed_length(now, server, Duration::ZERO);
+        let terms = Terms::of(request, allowed, self.fleet.adaptive_lease);
+        let account = account.get_or_insert_with(|| CacheAccount::new(now, server, terms).into());
+        self.charge_past(now, request.health, account);
+        account.terms = terms;
+
+        let late_since = self.progress.late_since(now, record.applied(), terms.scale);
+        let allowed = self.allowed_length(now, server, now.since(late_since.unwrap_or(now)));
+        let is_lagging = late_since.is_some() || self.is_stuck(now, record, terms.scale);
+        let is_behind = is_lagging && !record.may_answer(now) || allowed < SHORTEST_ADAPTIVE;
+        account.spells.note_request(now, is_behind);
+        let length = if self.is_barred(now, account) {
             Err(Withheld::Suppressed)
-        } else if is_behind || self.fleet.adapts && account.is_on_probation(now, request.length) {
+        } else if is_behind || self.fleet.adapts && account.is_on_probation(now) {
             Err(Withheld::Behind)
         } else {
-            let watched = account.watch(now, server, scale);
-            (watched.scale, watched.asked, watched.newcomer) = (scale, request.length.get(), false);
-            watched.adaptive = request.condition.renewal != Renewal::Fixed;
-            self.servers.readmit(server, watched.spells.present_since());
-            self.congestion.note_request(now, server, request);
+            account.has_had_lease = true;
+            self.servers.entry(server).and_modify(|it| it.is_down = false);
             Ok(self.length(now, request, allowed, record))
         };
-        let warning =
-            account.watched.as_ref().is_some_and(|it| it.penalty.needs_warning(now, it.scale));
-        Decision { length, warning }
+        Decision { length, warning: account.penalty.needs_warning(now, terms.scale) }
     }
 
     fn on_entries(&mut self, now: Moment, position: Position) {
-        self.progress.offer(now, position);
+        self.progress.offered.raise(now, now, position);
     }
 
     fn on_applied(&mut self, now: Moment, position: Position) {
-        self.progress.apply(now, position);
+        self.progress.applied.raise(now, now, position);
     }
 
     fn on_report(&mut self, now: Moment, report: Report, cache: Cache<'_, Account>) {
-        let Some(watched) = &mut cache.account.watched else { return };
-        match report {
-            Report::Applied(..) if !self.contact.is_sound(now) => watched.penalty.credit(now),
-            Report::Applied(_, mark) => {
-                let late_since = |applied| self.progress.late_since(now, applied, watched.scale);
-                let was_late = late_since(cache.record.applied());
-                // After an outage, the record says only what this node has missed. Without a lease
-                // the cache delays no write, so its word that it has caught up will do.
-                let is_back = watched.spells.is_settled() && !cache.record.holds_lease(now);
-                if !(is_back && was_late.is_some() && late_since(mark.position).is_none()) {
-                    watched.judge(now, was_late);
-                }
-            }
+        let Some(account) = cache.account else { return };
+        let was_late = self.charge_lateness(now, cache.record, account);
+        if let Report::Applied(..) = report {
+            account.spells.note_report(now, was_late);
+        } else {
             // A cache that is behind as it leaves has usually died, and its successor speaks for it.
-            Report::Left(_) => {
-                self.charge_silence(now, cache.record, watched);
-                let left = cache.account.watched.take().filter(|it| !it.penalty.is_clean(now));
-                self.left_behind.extend(left.map(|it| (it.server, it.penalty)));
-            }
+            self.charge_silence(now, cache.record, account);
+            *cache.account = None;
         }
     }
 
     fn on_survey(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
-        self.left_behind.retain(|_, penalty| !penalty.is_clean(now));
-        self.servers.forget_decayed(now);
-        self.contact.survey(now, caches.iter().filter_map(heard));
-        self.find_silent(now, caches);
-        self.budgets.forget_repaid(now);
-        self.charge_delays(now, caches);
-        let leaseholders: Vec<_> =
-            leaseholders(now, caches).map(|(record, it)| it.as_leaseholder(record)).collect();
-        (self.surveyed_at, self.fleet) = (now, Fleet::of(&leaseholders));
-        let lag = self.fleet.reached.map(|reached| self.progress.observe(now, reached));
-        self.congestion.survey(now, lag);
+        let members =
+            caches.iter_mut().filter_map(|it| Some((it.record, it.account.as_deref_mut()?)));
+        let mut members = Vec::from_iter(members);
+        self.fleet = Fleet::of(now, &members);
+        self.servers.retain(|_, it| !it.is_settled(now));
+        let reached = self.fleet.reached;
+        reached.into_iter().for_each(|reached| self.progress.observe(now, reached));
+        if self.fleet.is_mostly_unheard {
+            self.unfit_until = now + RECONNECTED_WITHIN;
+        }
+        if self.has_stalled(now) || reached.is_none() {
+            self.unfit_until = self.unfit_until.max(now);
+        } else {
+            members.retain(|(record, _)| Some(record.applied()) < reached);
+            members.into_iter().for_each(|(record, it)| self.charge_straggler(now, record, it));
+        }
+        self.surveyed_at = now;
     }
 
     fn is_suppressed(&self, now: Moment, account: &Account) -> bool {
-        account.watched.as_ref().is_some_and(|it| {
-            it.penalty.is_suppressed(now) || self.budgets.is_suppressed(now, it.server)
-        })
+        account.as_ref().is_some_and(|it| self.is_barred(now, it))
     }
 }
 
@@ -166,55 +130,98 @@ impl Suppression {
         Self { trusted_lease: length.map_or(Duration::ZERO, LeaseLength::get), ..Self::default() }
     }
 
-    /// How far the fleet trailed the log at the last survey, not counting its slowest quarter.
-    pub fn fleet_lag(&self) -> FleetLag {
-        self.congestion.fleet_lag()
+    /// Charges a cache for a pause that it tells of, and for the faults of its predecessors.
+    fn charge_past(&mut self, now: Moment, told: Health, account: &mut CacheAccount) {
+        let pause = told.pause.filter(|_| !self.has_stalled(now));
+        if let Some(outage) = pause.and_then(|pause| account.as_outage(now, pause)) {
+            self.charge_outage(now, outage, account);
+        }
+        if let Some(server) = self.servers.get_mut(&account.server).filter(|_| account.is_new(now))
+        {
+            server.note_process(now - told.running_for, account.terms.scale);
+            account.penalty = server.penalty;
+        }
     }
 
-    /// Charges a cache for a pause that it reports, and for the faults of its predecessors.
-    fn charge_past_faults(
+    /// Charges a cache that a survey has found behind its peers, whether it is heard or not.
+    fn charge_straggler(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
+        let holds_lease = record.holds_lease(now);
+        let is_liable = holds_lease || !account.is_catching_up();
+        if is_liable && self.charge_lateness(now, record, account) && holds_lease {
+            let scale = Scale::adaptive(self.fleet.asked.unwrap_or_default());
+            let server = self.servers.entry(account.server).or_default();
+            server.charge_wait(self.surveyed_at..now, scale);
+        }
+        if now.since(record.heard_at()) >= OUTAGE.at(account.terms.scale) {
+            self.charge_silence(now, record, account);
+        }
+    }
+
+    /// Returns whether the cache is late. One that has no lease is charged as if it had, or it would
+    /// be let in again while it is still unwell.
+    fn charge_lateness(
         &mut self,
         now: Moment,
-        server: CacheName,
-        request: &LeaseRequest,
-        scale: Scale,
-        account: &mut Account,
-    ) {
-        if let Some(watched) = &mut account.watched {
-            let pause = request.condition.pause.filter(|_| self.may_judge(now));
-            if let Some(pause) = pause
-                && let Some(began) = watched.spells.take_pause(now, pause)
-            {
-                let outage = Outage { began, lasted: pause.lasted, scale: watched.scale };
-                watched.penalty.charge_pause(now, outage);
-            }
-        } else if let Some(penalty) = self.left_behind.remove(&server) {
-            let watched = account.watch(now, server, scale);
-            (watched.penalty, watched.newcomer) = (penalty.inherited(now), false);
+        record: &Record,
+        account: &mut CacheAccount,
+    ) -> bool {
+        let scale = account.terms.scale;
+        let late_since = self.progress.late_since(now, record.applied(), scale);
+        if let Some(since) = late_since.filter(|_| now >= self.unfit_until) {
+            // However long a silence lasts, it costs one lease.
+            let lease_ends = record.heard_at().max(since) + account.terms.lease;
+            let until = if account.is_catching_up() { since } else { lease_ends.min(now) };
+            let during = since.max(self.unfit_until)..until;
+            account.penalty.charge_lateness(now, during.clone(), scale);
+            let server = self.servers.entry(account.server).or_default();
+            server.penalty.charge_lateness(now, during, scale);
         }
-        let present_since = account.watched.as_ref().map_or(now, |it| it.spells.present_since());
-        let started = now - request.condition.running_for;
-        // Watched even if the suppression is over, since it may crash before it gets a lease.
-        if let Some(until) = self.servers.suppression(now, server, present_since, started, scale) {
-            account.watch(now, server, scale).penalty.suppress_until(until);
+        late_since.is_some()
+    }
+
+    /// Charges a silent cache for an outage, once, if its peers have gone on without it.
+    fn charge_silence(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
+        if self.progress.behind_peers(now, record.applied()) > TOLERATED_LAG.at(account.terms.scale)
+            && let Some(outage) = account.take_outage(now)
+        {
+            self.charge_outage(now, outage, account);
         }
     }
 
-    /// Whether a cache is behind its peers, or, since it may have none yet, behind the log and not
-    /// gaining on it. A cache that is gaining is let in, so that writers slow down for a slow fleet.
-    fn would_only_delay(&self, now: Moment, scale: Scale, record: &Record) -> bool {
+    fn charge_outage(&mut self, now: Moment, outage: Outage, account: &mut CacheAccount) {
+        if outage.began > self.unfit_until {
+            account.penalty.charge_outage(now, outage);
+            let server = self.servers.entry(account.server).or_default();
+            server.penalty.charge_outage(now, outage);
+            server.is_down = true;
+        }
+    }
+
+    fn is_barred(&self, now: Moment, account: &CacheAccount) -> bool {
+        let server = self.servers.get(&account.server);
+        now < account.penalty.suppressed_until || server.is_some_and(|it| now < it.overflowed_until)
+    }
+
+    fn has_stalled(&self, now: Moment) -> bool {
+        now.since(self.surveyed_at) > NODE_STALL
+    }
+
+    /// Whether a cache, which may have no peers to be late for, trails the log and is not gaining on
+    /// it. One that is gaining is let in, so that writers slow down for a slow fleet.
+    fn is_stuck(&self, now: Moment, record: &Record, scale: Scale) -> bool {
         let gaining = record.advanced_at().is_some_and(|at| now.since(at) < OUTAGE.at(scale));
-        let trails_log = self.progress.behind_log(now, record.applied()) >= STUCK.at(scale);
-        trails_log && !gaining || self.progress.late_since(now, record.applied(), scale).is_some()
+        !gaining && self.progress.behind_log(now, record.applied()) >= STUCK.at(scale)
     }
 
-    /// A lease far longer than the fleet's is given on credit, which delaying writes uses up.
-    fn allowed_length(&self, now: Moment, server: CacheName) -> Duration {
+    /// A lease far longer than the fleet's is given on credit, which delaying writes uses up. Without
+    /// credit, a cache that has been `late_for` a while cannot prolong a write's wait by renewing.
+    fn allowed_length(&self, now: Moment, server: CacheName, late_for: Duration) -> Duration {
         let usual = self.fleet.asked.unwrap_or(MAX_LEASE).max(SHORTEST_ADAPTIVE);
-        self.budgets.credit(now, server).max(usual * FLEET_LEASES_FREE).max(self.trusted_lease)
+        let credit = self.servers.get(&server).map_or(MAX_LEASE, |it| it.credit(now));
+        (usual * FLEET_LEASES_FREE).saturating_sub(late_for).max(credit).max(self.trusted_lease)
     }
 
-    /// What was asked for, or more in a congested fleet, less what would harm a write or the cache itself.
+    /// What was asked for, less what would harm a write or the cache itself.
     fn length(
         &self,
         now: Moment,
@@ -225,125 +232,40 @@ impl Suppression {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
         // The cache's clock may be an eighth slow.
-        let unheard_for = request.condition.unheard_for.min(MAX_LEASE) * 8 / 7;
+        let unheard_for = request.health.unheard_for.min(MAX_LEASE) * 8 / 7;
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
-        let mut length = request.length.get().min(allowed);
-        if request.condition.renewal == Renewal::Direct {
-            length = length.max(self.fleet_lag().rescue_length(request.length.get()));
-        }
-        length = length.saturating_sub(deaf_for);
-        if request.condition.renewal != Renewal::Fixed {
+        let mut length = request.length.get().min(allowed).saturating_sub(deaf_for);
+        if request.health.renewal != Renewal::Fixed {
             // N2 would lift a longer lease's floor above the cache, which could then not use it.
             let usable = self.progress.until_overdue(now, record.applied());
             length = length.min(usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE));
         }
         LeaseLength::clamped(length)
     }
-
-    /// A node that has itself been paused or cut off blames nobody.
-    fn may_judge(&self, now: Moment) -> bool {
-        now.since(self.surveyed_at) <= NODE_STALL && self.fleet.reached.is_some()
-    }
-
-    /// Charges the time since the last survey to each server that writes are waiting for.
-    fn charge_delays(&mut self, now: Moment, caches: &[Cache<'_, Account>]) {
-        if !self.may_judge(now) {
-            return;
-        }
-        let late = leaseholders(now, caches).filter(|(record, it)| {
-            self.progress.late_since(now, record.applied(), it.scale).is_some()
-        });
-        let scale = Scale::adaptive(self.fleet.asked.unwrap_or_default());
-        for server in late.map(|(_, it)| it.server).collect::<BTreeSet<_>>() {
-            self.budgets.charge(now, server, now.since(self.surveyed_at), scale);
-        }
-    }
-
-    /// Charges each cache that has been silent for an outage, well into which others were heard.
-    /// Less proves nothing: a cache that renews in turn may pass a node over for most of that.
-    fn find_silent(&mut self, now: Moment, caches: &mut [Cache<'_, Account>]) {
-        let may_judge = self.may_judge(now) && self.contact.is_sound(now);
-        let last_heard = caches.iter().map(|cache| cache.record.heard_at()).max().unwrap_or(now);
-        for Cache { record, account } in caches {
-            let Some(watched) = &mut account.watched else { continue };
-            let (heard_at, outage) = (record.heard_at(), OUTAGE.at(watched.scale));
-            if !may_judge {
-                watched.spells.excuse();
-            } else if now.since(heard_at) >= outage
-                && last_heard.since(heard_at) > outage / 2
-                && let Some(silence) = self.charge_silence(now, record, watched)
-            {
-                // Whether a pause passes for a silence depends on the scale, which shrinks as the
-                // server's credit does. So a silence counts among the cache's pauses as well.
-                watched.penalty.charge_pause(now, silence);
-            }
-        }
-    }
-
-    /// Charges a cache's server for the present silence, once, if writes have had to wait for it.
-    /// Returns what was charged.
-    fn charge_silence(
-        &mut self,
-        now: Moment,
-        record: &Record,
-        watched: &mut Watched,
-    ) -> Option<Outage> {
-        let scale = watched.scale;
-        if self.progress.behind_peers(now, record.applied()) <= TOLERATED_LAG.at(scale) {
-            return None;
-        }
-        let began = watched.spells.take_silence(now)?;
-        let outage = Outage { began, lasted: now.since(began), scale };
-        self.servers.charge(now, watched.server, outage);
-        Some(outage)
-    }
 }
 
-fn heard<'a>(cache: &'a Cache<'_, Account>) -> Option<Heard<'a>> {
-    let watched = cache.account.watched.as_deref()?;
-    Some(Heard { server: &watched.server, at: cache.record.heard_at(), scale: watched.scale })
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::tuning::CREDIT_ONE_IN;
 
-fn leaseholders<'a>(
-    now: Moment,
-    caches: &'a [Cache<'_, Account>],
-) -> impl Iterator<Item = (&'a Record, &'a Watched)> {
-    let holding = caches.iter().filter(move |it| it.record.holds_lease(now));
-    holding.filter_map(|it| Some((it.record, it.account.watched.as_deref()?)))
-}
-
-impl Account {
-    /// An incarnation that is gone as soon as it has come would only leave its lease behind.
-    fn is_on_probation(&self, now: Moment, asked: LeaseLength) -> bool {
-        let has_had_lease = self.watched.as_ref().is_some_and(|it| !it.asked.is_zero());
-        let probation = asked.get() / PROBATION_ONE_IN;
-        !has_had_lease && self.kept_up_since.is_none_or(|at| now.since(at) < probation)
-    }
-
-    fn watch(&mut self, now: Moment, server: CacheName, scale: Scale) -> &mut Watched {
-        self.watched.get_or_insert_with(|| {
-            let (penalty, spells) = (Penalty::default(), Spells::new(now));
-            let (asked, adaptive) = (Duration::ZERO, false);
-            Box::new(Watched { server, scale, asked, adaptive, penalty, newcomer: true, spells })
-        })
-    }
-}
-
-impl Watched {
-    fn as_leaseholder(&self, record: &Record) -> Leaseholder<'_> {
-        let adaptive = self.adaptive.then(|| record.length());
-        Leaseholder { server: &self.server, applied: record.applied(), asked: self.asked, adaptive }
-    }
-
-    /// The cache has been heard from, and was on time unless it has been `late_since`.
-    fn judge(&mut self, now: Moment, late_since: Option<Moment>) {
-        let Some(since) = late_since else {
-            self.spells.on_time(now);
-            return self.penalty.credit(now);
-        };
-        self.spells.late(now);
-        if !self.newcomer {
-            self.penalty.charge(now, since, self.scale);
+    #[test]
+    fn a_server_takes_one_entry_however_often_it_fails_and_none_once_it_has_stopped() {
+        let mut policy = Suppression::default();
+        let mut now = Moment::ZERO + MAX_LEASE;
+        let server = "ward".parse().unwrap();
+        let lease = LeaseLength::DEFAULT.get();
+        let scale = Scale::of(LeaseLength::DEFAULT);
+        let terms = Terms { lease, is_adaptive: false, free: lease, scale };
+        for _ in 0..1_000 {
+            let outage = Outage { began: now, lasted: lease, terms };
+            now = now + lease;
+            policy.charge_outage(now, outage, &mut CacheAccount::new(now, server, terms));
+            policy.servers.get_mut(&server).unwrap().charge_wait(outage.began..now, scale);
+            policy.on_survey(now, &mut []);
         }
+        assert_eq!(policy.servers.len(), 1);
+        policy.on_survey(now + MAX_LEASE * CREDIT_ONE_IN, &mut []);
+        assert!(policy.servers.is_empty());
     }
 }

@@ -37,7 +37,7 @@ fn fenced_after(phases: &[&[Cache]]) -> u32 {
         node.advance(now, history.clone());
         for cache in *caches {
             let mut asked = request(cache.number, history.mark(), LeaseLength::DEFAULT);
-            asked.condition.is_agent = cache.is_agent;
+            asked.health.is_agent = cache.is_agent;
             node.request(now, server(cache.server), asked);
         }
         node.survey(now);

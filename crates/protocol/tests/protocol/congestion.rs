@@ -1,12 +1,16 @@
-//! Overloaded nodes: what a cache spares them, and what they put first.
+//! Overloaded nodes: what a cache spares them.
 
 use std::time::Duration;
 
-use inforce_protocol::cache::Replica;
-use inforce_protocol::{LeaseLength, NodeName, Renewal};
+use inforce_protocol::cache::{Effect, Replica};
+use inforce_protocol::node::Grantor;
+use inforce_protocol::{
+    Grant, Head, Incarnation, LeaseLength, MAX_LEASE, Membership, Moment, NodeAddress, NodeName,
+    ToFeeder, ToGrantor,
+};
 
 use crate::riding::{Ride, ms};
-use crate::stage::{Stage, node, request, server};
+use crate::stage::{Stage, log_of, node, roster, server};
 
 /// Runs for `span` with a silent feed, while each node takes its `delay` over a direct request.
 /// Returns the nodes that were asked, in order.
@@ -15,7 +19,8 @@ fn asked_during(
     span: Duration,
     delay: impl Fn(NodeName) -> Duration,
 ) -> Vec<NodeName> {
-    let (mut asked, mut replies) = (Vec::new(), Vec::new());
+    let mut asked = Vec::new();
+    let mut replies = Vec::new();
     for _ in 0..span.as_millis() {
         stage.wait(ms(1));
         if stage.now >= stage.cache.next_tick() {
@@ -53,26 +58,44 @@ fn a_feeder_that_alone_is_silent_is_left_a_round_after_the_rescue() {
     }
 }
 
-/// Whether a node's feeds yield, 10 ms after each of these `servers` has asked for a rescue.
-fn yields_to(stage: &mut Stage, servers: impl IntoIterator<Item = u8>) -> bool {
-    for number in servers {
-        let mut asked = request(number, stage.log[1].history.mark(), LeaseLength::clamped(ms(150)));
-        asked.condition.renewal = Renewal::Direct;
-        stage.nodes[0].request(stage.now, server(&format!("server-{number}")), asked);
-    }
-    stage.wait(ms(10));
-    stage.nodes[0].survey(stage.now);
-    stage.nodes[0].policy().fleet_lag().rescuing
-}
-
+/// A node that was asked any later might have vouched beyond the cache, so that its lease is no use.
 #[test]
-fn feeds_yield_only_to_a_wave_of_servers_in_a_congested_fleet_and_only_once() {
-    let mut stage = Stage::new();
-    assert!(!yields_to(&mut stage, 1..100));
-    stage.commit();
-    stage.wait(ms(50));
-    assert!(!yields_to(&mut stage, []));
-    assert!(!yields_to(&mut stage, [1; 100]));
-    assert!(yields_to(&mut stage, 1..100));
-    assert!((0..10).all(|_| !yields_to(&mut stage, 1..100)));
+fn a_rescue_finds_a_majority_of_five_although_another_node_fails_with_the_feeder() {
+    let mut now = Moment::ZERO + MAX_LEASE;
+    let nodes = (0..5).map(|number| NodeAddress { name: node(number), address: String::new() });
+    let membership =
+        Membership { nodes: nodes.collect(), roster: roster(0..5), ..Membership::default() };
+    let head = Head { membership: membership.into(), ..log_of(1, 7).remove(1) };
+    let mut grantor = Grantor::new(Moment::ZERO);
+    grantor.advance(now, head.history.clone());
+    grantor.confirm_read_index(head.history.position());
+    let mut cache = Replica::new(now, Moment::ZERO, Incarnation([0; 16]), None, head);
+    (0..5).for_each(|number| cache.connected(now, node(number)));
+
+    // One grantor answers for all nodes, and every 10 ms the feeder relays that.
+    let mut grants = Vec::new();
+    for _ in 0..100 {
+        now = now + ms(10);
+        cache.grants(now, &grants);
+        while let Some(effect) = cache.next_effect() {
+            let mut grant = |request| grantor.request(now, server("ward"), request);
+            match effect {
+                Effect::Tell(node, ToGrantor::Request(it)) => {
+                    cache.lease_reply(now, node, grant(it))
+                }
+                Effect::Report(ToFeeder::Renew(request)) => {
+                    let reply = grant(request);
+                    grants = (0..5).map(|number| Grant { node: node(number), reply }).collect();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    cache.tick(cache.next_tick());
+    let mut unasked = roster(0..5).0;
+    while let Some(effect) = cache.next_effect() {
+        unasked.retain(|&node| !matches!(effect, Effect::Tell(asked, _) if asked == node));
+    }
+    assert_eq!(Vec::from_iter(unasked), [cache.feeder().unwrap()]);
 }

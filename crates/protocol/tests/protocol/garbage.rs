@@ -87,8 +87,11 @@ fn garble_for_cache(stage: &mut Stage, damage: &[Damage]) {
 fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damage]) {
     let applied = stage.commit();
     stage.wait(ROUND);
-    let (now, history) = (stage.now, &stage.log[applied.0 as usize].history);
-    let (grantor, mark, who) = (&mut stage.nodes[0], history.mark(), Incarnation([1; 16]));
+    let now = stage.now;
+    let history = &stage.log[applied.0 as usize].history;
+    let grantor = &mut stage.nodes[0];
+    let mark = history.mark();
+    let who = Incarnation([1; 16]);
 
     let asked = ToGrantor::Request(request(1, mark, LeaseLength::DEFAULT));
     if let Some(ToGrantor::Request(request)) = damaged(&asked, damage) {
@@ -118,9 +121,11 @@ fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damag
 /// Every node that fed such a cache would crash at the next burst.
 #[test]
 fn a_feeder_survives_repeating_a_request_that_claims_the_longest_silence() {
-    let (stage, mut relay, load) = (Stage::new(), Relay::default(), FeedLoad::default());
+    let stage = Stage::new();
+    let mut relay = Relay::default();
+    let load = FeedLoad::default();
     let mut request = request(1, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
-    request.condition.unheard_for = Duration::MAX;
+    request.health.unheard_for = Duration::MAX;
     relay.deliver(stage.now + MAX_LEASE, load, true).unwrap();
     relay.request(stage.now + MAX_LEASE, request, load).unwrap();
     assert!(relay.repeat(stage.now + MAX_LEASE + Duration::from_millis(1), load).is_some());
@@ -142,7 +147,8 @@ proptest! {
 
     #[test]
     fn a_node_survives_damaged_requests_reports_and_vouches(all in vec(damage(), 1..12)) {
-        let (mut stage, mut collector) = (Stage::new(), Collector::default());
+let mut stage = Stage::new();
+let mut collector = Collector::default();
         all.iter().for_each(|damage| garble_for_node(&mut stage, &mut collector, damage));
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::Suppression;
 use inforce_protocol::{
-    Author, Condition, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment,
-    Position, Renewal,
+    Author, Health, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
+    Moment, Position, Renewal,
 };
 
 use crate::stage::{Stage, log_of, request, server};
@@ -30,7 +30,8 @@ impl Scene {
     fn new(policy: Suppression) -> Self {
         let mut node = Grantor::with_policy(Moment::ZERO, policy);
         node.confirm_read_index(Position(1));
-        let (now, history) = (Moment::ZERO + MAX_LEASE, History::default());
+        let now = Moment::ZERO + MAX_LEASE;
+        let history = History::default();
         let mut scene = Self { now, history, node, waiting: Duration::ZERO, waits: Vec::new() };
         scene.run(ms(1_000), |_| {});
         scene
@@ -46,7 +47,7 @@ impl Scene {
             }
             for cache in 0..HONEST_SERVERS {
                 let mut asked = request(cache, self.history.mark(), LeaseLength::clamped(ms(100)));
-                asked.condition.renewal = Renewal::Relayed;
+                asked.health.renewal = Renewal::Relayed;
                 let reply = self.node.request(self.now, server(&format!("web-{cache}")), asked);
                 assert_eq!((reply.floor.err(), reply.length), (None, asked.length));
             }
@@ -60,13 +61,18 @@ impl Scene {
     }
 
     /// One of the rogue's incarnations claims to be old, and to have been given the longest lease.
-    fn ask(&mut self, incarnation: u32, applied: Mark) -> Option<Duration> {
+    fn reply_to(&mut self, incarnation: u32, applied: Mark) -> LeaseReply {
         let request = LeaseRequest {
             incarnation: Incarnation((u128::from(incarnation) + 1).to_be_bytes()),
-            condition: Condition { running_for: ms(3_600_000), ..Condition::default() },
+            health: Health { running_for: ms(3_600_000), ..Health::default() },
             ..request(0, applied, LeaseLength::MAX)
         };
-        let reply = self.node.request(self.now, server("rogue"), request);
+        self.node.request(self.now, server("rogue"), request)
+    }
+
+    /// The same, for the length of the lease that it gets.
+    fn ask(&mut self, incarnation: u32, applied: Mark) -> Option<Duration> {
+        let reply = self.reply_to(incarnation, applied);
         reply.floor.is_ok().then(|| reply.length.get())
     }
 
@@ -109,6 +115,38 @@ fn a_server_that_abandons_a_long_lease_gets_twice_the_fleets_until_it_has_earned
     assert_eq!(scene.behave(10, ms(520_000)), Some(MAX_LEASE));
 }
 
+/// It renews without applying, for too short a time to be suppressed, and then vanishes.
+#[test]
+fn a_server_without_credit_cannot_prolong_a_wait_by_renewing() {
+    let mut scene = Scene::new(Suppression::default());
+    for incarnation in 0..10 {
+        assert!(scene.behave(incarnation, ms(3_000)).is_some());
+        let stuck = scene.history.mark();
+        scene.run(ms(700), |it| _ = it.ask(incarnation, stuck));
+        scene.run(ms(2_500), |_| {});
+    }
+    scene.waits.retain(|wait| !wait.is_zero());
+    assert!(scene.waits.len() >= 10, "{:?}", scene.waits);
+    assert!(scene.waits[2..].iter().all(|&wait| wait <= ms(280)), "{:?}", scene.waits);
+}
+
+/// Each lease has all but run out before the cache is late, and no stall is long enough for an outage.
+#[test]
+fn a_server_that_runs_for_a_fifth_of_the_time_on_short_leases_soon_stops_delaying_writes() {
+    let mut scene = Scene::new(Suppression::default());
+    for stall in 0..50 {
+        scene.run(ms(40), |it| {
+            let mut asked = request(9, it.history.mark(), LeaseLength::clamped(ms(100)));
+            asked.health.renewal = Renewal::Relayed;
+            it.node.request(it.now, server("rogue"), asked);
+        });
+        scene.waits.clear();
+        scene.run(ms(160), |_| {});
+        let is_delayed = scene.waits.iter().any(|wait| !wait.is_zero());
+        assert!(if stall == 0 { is_delayed } else { stall < 10 || !is_delayed }, "stall {stall}");
+    }
+}
+
 #[test]
 fn a_length_that_the_operator_trusts_is_never_shortened() {
     let mut scene = Scene::new(Suppression::trusting(Some(LeaseLength::MAX)));
@@ -136,13 +174,17 @@ fn siblings_that_take_turns_to_be_late_delay_writes_for_a_quarter_of_the_time_at
 }
 
 #[test]
-fn one_servers_many_lagging_caches_are_not_a_congested_fleet() {
+fn one_servers_many_lagging_caches_do_not_set_the_fleets_pace() {
     let mut scene = Scene::new(Suppression::default());
     scene.run(ms(500), |it| (0..64).for_each(|cache| _ = it.ask(cache, it.history.mark())));
     let stuck = scene.history.mark();
     scene.run(ms(200), |it| (0..64).for_each(|cache| _ = it.ask(cache, stuck)));
     assert_eq!(scene.node.leaseholders(), 64 + u32::from(HONEST_SERVERS));
-    assert_eq!(scene.node.policy().fleet_lag().behind, Duration::ZERO);
+    // Were they the fleet, none of them would be late.
+    scene.run(ms(800), |it| (0..64).for_each(|cache| _ = it.ask(cache, stuck)));
+    assert!((0..64).all(|cache| scene.reply_to(cache, stuck).warning));
+    scene.run(ms(600), |it| (0..64).for_each(|cache| _ = it.ask(cache, stuck)));
+    assert!((0..64).all(|cache| scene.ask(cache, stuck).is_none()), "all lose their leases");
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 mod census;
 mod congestion;
+mod feeders;
 mod garbage;
 mod hostile;
 mod links;
+mod pacing;
 mod pauses;
 mod races;
 mod recoveries;
@@ -14,4 +16,3 @@ mod stage;
 mod stragglers;
 mod suppression;
 mod turns;
-mod write_window;

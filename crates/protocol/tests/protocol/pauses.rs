@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Replica};
-use inforce_protocol::{Condition, Moment, ToGrantor};
+use inforce_protocol::{Health, Moment, ToGrantor};
 
 use crate::stage::{LEASE, ROUND, Stage};
 
 /// What the cache said in its last request.
-fn condition(stage: &Stage) -> Condition {
+fn health(stage: &Stage) -> Health {
     let told = stage.effects.iter().rev().find_map(|effect| match effect {
-        Effect::Tell(_, ToGrantor::Request(request)) => Some(request.condition),
+        Effect::Tell(_, ToGrantor::Request(request)) => Some(request.health),
         _ => None,
     });
     told.unwrap()
@@ -31,7 +31,7 @@ fn run(stage: &mut Stage, span: Duration, answer: &[usize]) {
 #[test]
 fn it_tells_the_age_of_its_process_and_not_of_its_incarnation() {
     let stage = Stage::new();
-    assert_eq!(condition(&stage).running_for, stage.now.since(Moment::ZERO));
+    assert_eq!(health(&stage).running_for, stage.now.since(Moment::ZERO));
 }
 
 #[test]
@@ -40,9 +40,9 @@ fn it_owns_up_to_a_pause_for_one_lease() {
     stage.renew();
     stage.wait(LEASE / 2);
     run(&mut stage, LEASE - ROUND, &[0, 1, 2]);
-    assert_eq!(condition(&stage).pause.unwrap().lasted, LEASE / 2);
+    assert_eq!(health(&stage).pause.unwrap().lasted, LEASE / 2);
     run(&mut stage, ROUND * 2, &[0, 1, 2]);
-    assert_eq!(condition(&stage).pause, None);
+    assert_eq!(health(&stage).pause, None);
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn it_owns_up_to_a_cut_from_all_nodes() {
     let held_back = stage.grant();
     run(&mut stage, LEASE / 2, &[]);
     stage.deliver(held_back);
-    assert!(condition(&stage).pause.unwrap().lasted >= LEASE / 2);
+    assert!(health(&stage).pause.unwrap().lasted >= LEASE / 2);
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn nodes_that_fall_silent_are_no_pause_while_one_answers() {
     stage.renew();
     for _ in 0..8 {
         run(&mut stage, ROUND, &[0]);
-        assert_eq!(condition(&stage).pause, None);
+        assert_eq!(health(&stage).pause, None);
     }
 }
 

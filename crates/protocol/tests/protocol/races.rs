@@ -59,7 +59,8 @@ fn the_snapshot_subscribe_gap_is_fetched() {
 #[test]
 fn the_snapshot_subscribe_gap_is_never_stepped_over() {
     let mut stage = Stage::new();
-    let (_revocation, later) = (stage.commit(), stage.commit());
+    let _revocation = stage.commit();
+    let later = stage.commit();
     assert_eq!(stage.in_force(), later);
     stage.renew();
 

@@ -65,7 +65,8 @@ fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
         stage.renew();
     }
 
-    let (now, mark) = (stage.now, stage.log[position].history.mark());
+    let now = stage.now;
+    let mark = stage.log[position].history.mark();
     let grantor = &mut stage.nodes[0];
     grantor.report(now, Report::Left(Incarnation([0; 16])));
     let mut ask = |now, name, incarnation| {
@@ -73,7 +74,7 @@ fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
     };
     assert!(ask(now, "theatre", 2).is_ok(), "another server");
     assert_eq!(ask(now, "ward", 3), Err(Withheld::Suppressed));
-    assert!(ask(now, "ward", 4).is_ok(), "another worker's private cache");
+    assert_eq!(ask(now, "ward", 4), Err(Withheld::Suppressed), "nor by reloading twice");
     assert!(ask(now + 2 * MAX_LEASE, "ward", 3).is_ok(), "after its suppression");
 }
 

@@ -79,8 +79,10 @@ impl SlowNode {
 
 fn compare_vouches(steps: Vec<Step>) {
     let log = log_of(MAX_STEPS, 7);
-    let (mut now, mut caches) = (Moment::ZERO, [0; CACHES as usize]);
-    let (mut grantor, mut model) = (Grantor::new(now), SlowNode::default());
+    let mut now = Moment::ZERO;
+    let mut caches = [0; CACHES as usize];
+    let mut grantor = Grantor::new(now);
+    let mut model = SlowNode::default();
     grantor.confirm_read_index(Position(1));
     for step in steps {
         let mut mark_of = |cache: u8| {
@@ -147,8 +149,10 @@ fn news() -> impl Strategy<Value = News> {
 
 fn compare_in_force(all_news: Vec<News>) {
     let log = log_of(4 * MAX_STEPS, 7);
-    let (mut collector, mut rosters) = (Collector::default(), Rosters::default());
-    let (mut every_roster, mut vouched) = (vec![BTreeSet::from([0, 1, 2])], [0; NODES]);
+    let mut collector = Collector::default();
+    let mut rosters = Rosters::default();
+    let mut every_roster = vec![BTreeSet::from([0, 1, 2])];
+    let mut vouched = [0; NODES];
     rosters.change(Position(1), roster(0..3));
     let mut in_force = Position::ZERO;
     for news in all_news {
@@ -200,8 +204,10 @@ proptest! {
         ours in vec(0..2u64, 0..6),
         theirs in vec(0..2u64, 0..6),
     ) {
-        let (ours, theirs) = ([&shared[..], &ours].concat(), [&shared[..], &theirs].concat());
-        let (history, mark) = (history_of(&ours), history_of(&theirs).mark());
+let ours = [&shared[..], &ours].concat();
+let theirs = [&shared[..], &theirs].concat();
+let history = history_of(&ours);
+let mark = history_of(&theirs).mark();
         let agreed = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count();
 
         prop_assert_eq!(history.contains(mark), ours.starts_with(&theirs));

@@ -33,22 +33,23 @@ impl Ride {
     /// A cache that has been running for long enough to have settled.
     fn settled() -> Self {
         let mut stage = Stage::new();
-        let (now, head) = (stage.now, stage.cache.head().clone());
+        let now = stage.now;
+        let head = stage.cache.head().clone();
         stage.grant();
         stage.cache = Replica::new(now, Moment::ZERO, Incarnation([0; 16]), None, head);
         (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
-        let (relay, load) = Default::default();
         let mut ride = Self {
             stage,
-            relay,
-            load,
+            relay: Default::default(),
+            load: Default::default(),
             flowing: true,
             length: LEASE,
             direct_requests: 0,
             rescues: 0,
         };
         ride.run(ms(4_000));
-        (ride.direct_requests, ride.rescues) = (0, 0);
+        ride.direct_requests = 0;
+        ride.rescues = 0;
         ride
     }
 
@@ -85,7 +86,7 @@ impl Ride {
                     self.put_to_all(request.unwrap());
                 }
                 Effect::Tell(_, ToGrantor::Request(asked)) => {
-                    self.rescues += usize::from(asked.condition.renewal == Renewal::Direct);
+                    self.rescues += usize::from(asked.health.renewal == Renewal::Direct);
                 }
                 _ => {}
             }
@@ -122,7 +123,6 @@ fn a_cache_that_falls_silent_delays_a_write_by_100_ms() {
     }
 }
 
-/// With the 300 ms for which a check waits, that is more than the 315 ms of a fixed 500 ms lease.
 #[test]
 fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
     for mut ride in Ride::at_every_phase() {
@@ -138,7 +138,7 @@ fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
 #[test]
 fn a_long_lease_from_a_busy_feeder_does_not_outlast_the_feed() {
     let mut ride = Ride::settled();
-    ride.load.batch_interval = ms(250);
+    ride.load = FeedLoad { round: ms(250), burst: true };
     ride.run(ms(3_000));
     assert!(ride.stage.check_after(ms(500)).is_some());
     ride.flowing = false;
@@ -159,35 +159,34 @@ fn a_cache_never_turns_to_a_node_that_it_hears_only_through_its_feeder() {
 }
 
 #[test]
-fn one_stall_at_most_doubles_the_length_and_is_forgotten_in_seconds() {
+fn one_stall_at_most_doubles_one_lease() {
     let mut ride = Ride::settled();
     ride.stage.wait(ms(1_000));
     ride.step();
+    assert_eq!(ride.stage.check_after(ms(200)), None);
     ride.run(ms(100));
-    assert!((ms(150)..=ms(200)).contains(&ride.length), "{:?}", ride.length);
-    ride.run(ms(2_000));
     assert_eq!(ride.length, ms(100));
 }
 
 #[test]
-fn stalls_that_keep_coming_are_soon_ridden_out() {
+fn stalls_that_keep_coming_cost_a_check_one_round_trip_each_and_lengthen_no_lease() {
     let mut ride = Ride::settled();
     for stall in 0..20 {
         ride.stage.wait(ms(200));
-        assert!(stall < 3 || ride.stage.check().is_some(), "stall {stall}");
         ride.step();
         ride.run(ms(200));
+        assert_eq!(ride.length, ms(100), "stall {stall}");
     }
 }
 
 #[test]
-fn a_busy_feeder_lengthens_leases_before_they_are_late() {
+fn a_feeder_gives_every_lease_four_of_its_rounds() {
     let mut ride = Ride::settled();
-    for interval in (20..=200).step_by(10) {
-        ride.load.batch_interval = ms(interval);
+    for round in (30..=250).step_by(10) {
+        ride.load.round = ms(round);
         ride.run(ms(500));
+        assert_eq!(ride.length, ms(round * 4));
     }
-    assert!(ride.length >= ms(900), "{:?}", ride.length);
 }
 
 #[test]
@@ -230,37 +229,11 @@ fn a_cache_cannot_flood_the_nodes_through_its_feeder() {
     assert_eq!((0..100).filter_map(|_| relay.request(stage.now, asked, load)).count(), 4);
 }
 
-/// One node's answer to a cache that is stuck at position 1, `lag` after a write, and asks by `way`.
-fn granted_after(lag: Duration, way: Renewal, length: Duration) -> Duration {
-    let mut stage = Stage::new();
-    let mut asked = request(1, stage.cache.head().history.mark(), LeaseLength::clamped(length));
-    asked.condition.renewal = way;
-    stage.nodes[0].request(stage.now, server("ward"), asked);
-    stage.nodes[0].survey(stage.now);
-    stage.commit();
-    stage.wait(lag);
-    stage.nodes[0].survey(stage.now);
-    stage.nodes[0].request(stage.now, server("ward"), asked).length.get()
-}
-
-#[test]
-fn a_node_lengthens_a_rescue_only_while_the_fleet_is_congested() {
-    assert_eq!(granted_after(ms(40), Renewal::Direct, ms(100)), ms(100));
-    assert_eq!(granted_after(ms(60), Renewal::Direct, ms(150)), ms(960));
-    assert_eq!(granted_after(ms(60), Renewal::Fixed, ms(150)), ms(150));
-}
-
-#[test]
-fn a_distant_fleets_usual_lag_lengthens_no_rescue() {
-    assert_eq!(granted_after(ms(70), Renewal::Direct, ms(250)), ms(250));
-    assert_eq!(granted_after(ms(90), Renewal::Direct, ms(250)), ms(1_440));
-}
-
 #[test]
 fn the_time_that_a_node_takes_over_a_heavy_batch_shortens_no_lease() {
     let mut stage = Stage::new();
     let mut asked = request(1, stage.log[1].history.mark(), LeaseLength::clamped(ms(500)));
-    asked.condition.renewal = Renewal::Relayed;
+    asked.health.renewal = Renewal::Relayed;
     let mut renew_after = |stage: &mut Stage, span| {
         stage.wait(span);
         asked.id.0 += 1;
@@ -295,7 +268,7 @@ fn a_slow_cache_earns_no_leniency_by_asking_for_long_leases() {
     let ask = |stage: &mut Stage, cache, applied: usize, length| {
         let mut asked =
             request(cache, stage.log[applied].history.mark(), LeaseLength::clamped(length));
-        asked.condition.renewal = Renewal::Relayed;
+        asked.health.renewal = Renewal::Relayed;
         stage.nodes[0].request(stage.now, server(&format!("server-{cache}")), asked).floor
     };
     ask(&mut stage, 0, 1, ms(1_500)).unwrap();

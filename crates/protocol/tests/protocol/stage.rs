@@ -7,9 +7,9 @@ use bytes::Bytes;
 use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::{Collector, Grantor};
 use inforce_protocol::{
-    Author, CacheName, Condition, Head, Incarnation, LeaseLength, LeaseReply, LeaseRequest,
-    MAX_LEASE, Mark, Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster,
-    Rosters, ToGrantor,
+    Author, CacheName, Head, Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE,
+    Mark, Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster, Rosters,
+    ToGrantor,
 };
 
 pub(crate) const LEASE: Duration = LeaseLength::DEFAULT.get();
@@ -45,8 +45,9 @@ pub(crate) fn log_of(length: usize, run_id: u64) -> Vec<Head> {
 }
 
 pub(crate) fn request(incarnation: u8, applied: Mark, length: LeaseLength) -> LeaseRequest {
-    let (incarnation, condition) = (Incarnation([incarnation; 16]), Condition::default());
-    LeaseRequest { incarnation, id: RequestId(1), length, applied, condition }
+    let incarnation = Incarnation([incarnation; 16]);
+    let health = Health::default();
+    LeaseRequest { incarnation, id: RequestId(1), length, applied, health }
 }
 
 pub(crate) struct Stage {

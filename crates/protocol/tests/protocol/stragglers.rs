@@ -27,7 +27,8 @@ struct Cache {
 
 impl Cache {
     fn new(now: Moment, number: u8, head: &Head, takes: Duration) -> Self {
-        let (start, incarnation) = (now + ms(13) * number.into(), Incarnation([number; 16]));
+        let start = now + ms(13) * number.into();
+        let incarnation = Incarnation([number; 16]);
         let mut replica =
             Replica::new(start, start, incarnation, Some(LeaseLength::DEFAULT), head.clone());
         head.membership.nodes.iter().for_each(|it| replica.connected(now, it.name));
@@ -69,8 +70,8 @@ fn play(size: usize, peers_take: Duration, straggler_takes: Duration, burst_ever
         roster: roster(0..size),
         ..Membership::default()
     });
-    let (mut head, author) =
-        (Head { membership, ..Head::default() }, Author::Leader { term: 1, run_id: 7 });
+    let mut head = Head { membership, ..Head::default() };
+    let author = Author::Leader { term: 1, run_id: 7 };
     head.history.append(author);
     let start = Moment::ZERO + MAX_LEASE;
     let mut nodes: Vec<_> = (0..size).map(|_| Grantor::new(Moment::ZERO)).collect();

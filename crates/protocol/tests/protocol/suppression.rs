@@ -37,7 +37,9 @@ impl Ward {
         let mut node = Grantor::new(Moment::ZERO);
         node.confirm_read_index(Position(1));
         let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
-        let (now, history, pauses) = (Moment::ZERO + MAX_LEASE, History::default(), [].into());
+        let now = Moment::ZERO + MAX_LEASE;
+        let history = History::default();
+        let pauses = [].into();
         let mut ward = Self { now, history, node, held_up: false, running, pauses };
         ward.run(ms(5_000));
         ward
@@ -70,7 +72,7 @@ impl Ward {
                 .or_insert_with(|| PauseDetector::new(self.now, LeaseLength::DEFAULT));
             pauses.present(self.now);
             let request = LeaseRequest {
-                condition: pauses.condition(self.now),
+                health: pauses.health(self.now),
                 ..request(cache, self.history.mark(), LeaseLength::DEFAULT)
             };
             self.node.report(self.now, Report::Applied(request.incarnation, request.applied));
@@ -405,4 +407,79 @@ fn one_outage_is_forgiven_even_if_a_request_from_before_it_arrives_ahead_of_the_
     ward.node.request(ward.now, server("ward"), delayed);
     ward.fail(0, ms(600), 0);
     assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
+}
+
+/// No suppression may last until the next of them, so it would refuse checks and spare no write.
+#[test]
+fn faults_that_are_far_apart_never_add_up() {
+    for outage in [ms(200), ms(450), ms(1_000)] {
+        let mut ward = Ward::with([0]);
+        for flap in 0..20 {
+            ward.fail(0, outage, 0);
+            assert_eq!(ward.time_to_lease(0), SURVEY_EVERY, "flap {flap} of {outage:?}");
+            ward.run(ms(5_000) - outage);
+        }
+    }
+}
+
+#[test]
+fn the_suppression_is_in_proportion_to_what_the_earlier_outages_cost() {
+    let away_after_three = |pause| {
+        let mut ward = Ward::with([0]);
+        for _ in 0..2 {
+            ward.fail(0, pause, 0);
+            ward.run(ms(2_500));
+        }
+        ward.fail(0, pause, 0);
+        (pause + ward.time_to_lease(0)).as_millis()
+    };
+    // The node measures a pause up to the step after it, and the first 500 ms are free.
+    let away = [240, 250, 260, 270].map(|pause| away_after_three(ms(pause)));
+    assert!(away[0] <= 250 && away[3] < 3_000, "{away:?}");
+    assert!(away[1..].windows(2).all(|it| (700..=900).contains(&(it[1] - it[0]))), "{away:?}");
+}
+
+#[test]
+fn one_outage_is_forgiven_however_long_and_a_second_soon_after_it_is_not() {
+    let mut ward = Ward::with([0]);
+    for outage in [ms(59_000), ms(1_000)] {
+        ward.run(ms(5_000));
+        ward.fail(0, outage, 0);
+        assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
+    }
+    ward.run(ms(1_000));
+    ward.fail(0, ms(1_000), 0);
+    assert!((ms(2_000)..ms(2_200)).contains(&ward.time_to_lease(0)));
+}
+
+#[test]
+fn rare_hiccups_never_add_up_and_frequent_ones_keep_a_cache_out() {
+    // A cache is late only once it has trailed its peers for about 65 ms.
+    for (hiccup, is_frequent) in [(ms(85), false), (ms(210), true)] {
+        let mut ward = Ward::with([0]);
+        for second in 1..1_000 {
+            ward.lose_feed(0, hiccup);
+            ward.run(ms(1_000) - hiccup);
+            assert!(is_frequent && second < 10 || ward.running[&0] != is_frequent, "{second} s");
+        }
+    }
+}
+
+/// A cache is late for a moment when its feeder fails, through no fault of its own.
+#[test]
+fn a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_seconds() {
+    for good_spell in (100..30_000).step_by(100).map(ms) {
+        let mut ward = Ward::with([0]);
+        for _ in 0..3 {
+            ward.run(ms(100));
+            ward.lose_feed(0, ms(450));
+        }
+        ward.run(SURVEY_EVERY);
+        assert!(!ward.running[&0], "the bad spell has it suppressed");
+        ward.run(good_spell);
+        ward.lose_feed(0, ms(460));
+        let away = ward.time_to_lease(0);
+        let limit = ms(5_000).saturating_sub(good_spell + ms(470)).max(SURVEY_EVERY);
+        assert!(away <= limit, "the feeder failed after {good_spell:?}");
+    }
 }

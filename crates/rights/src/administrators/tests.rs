@@ -17,7 +17,8 @@ fn appoint(
     id: u64,
     context: Context<'_>,
 ) -> Actor {
-    let (name, expires_at) = (Name::new(name).unwrap(), time(context.now_ms + DAY_MS));
+    let name = Name::new(name).unwrap();
+    let expires_at = time(context.now_ms + DAY_MS);
     let appoint = RightsChange::Appoint { name: name.clone(), rights: EVERY_RIGHT.clone() };
     let issue = Administration::IssueToken { name: name.clone(), expires_at };
     for action in [Administration::Rights(appoint), issue] {
@@ -30,7 +31,8 @@ fn appoint(
 
 #[test]
 fn a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others() {
-    let (mut administrators, now) = (Administrators::default(), context(NOW_MS));
+    let mut administrators = Administrators::default();
+    let now = context(NOW_MS);
     let maria = appoint(&mut administrators, "maria", 1, now);
     let otto = appoint(&mut administrators, "otto", 2, context(2 * NOW_MS));
     administrators.admit(&maria, Need::Change, now).unwrap();

@@ -1,6 +1,7 @@
 //! Applies a provider's operation to the directory, and collects the changes that follow from it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use inforce_api::{Change, Name, TypedId};
 use inforce_ledger::{Ledger, Op};
@@ -9,12 +10,15 @@ use serde_json::Value;
 use super::{Directory, Record, Resource, paired};
 use crate::access::Access;
 use crate::removals::Entitlement;
-use crate::schema::ACTIVE;
+use crate::schema::{ACTIVE, EXTERNAL_ID};
 use crate::{Error, Id, Kind, LogEntry, Object, Operation, Revision};
 
 /// The members that one entry takes out of a group without their being named. A group may have
 /// millions, and each membership is in its member's own record.
 pub const MAX_UNLISTED: usize = 50_000;
+
+/// Any number of users may share an email. Beyond this many, one is taken to have it as an id too.
+const MAX_NAMESAKES: usize = 100;
 
 /// The result of an operation.
 pub struct Provisioned {
@@ -50,7 +54,8 @@ impl Directory {
         is_administrator: &dyn Fn(&str) -> bool,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let (mut directory, mut access) = (self.clone(), Access::new(ledger, is_administrator));
+        let mut directory = self.clone();
+        let mut access = Access::new(ledger, is_administrator);
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
@@ -78,8 +83,10 @@ impl Directory {
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let old = self.take(id);
-        let mut attributes =
-            revision.apply(old.as_deref().map(Record::attributes).unwrap_or_default())?;
+        let attributes = old.as_deref().map(Record::attributes).unwrap_or_default();
+        let old_administrator = self.administrator(&attributes, access);
+        let mut attributes = revision.apply(attributes)?;
+        let administrator = self.administrator(&attributes, access);
         let subject = self.free_subject(id.kind, &attributes)?;
         let mut active = attributes.get(ACTIVE).and_then(Value::as_bool);
         let before = old.as_ref().map(|old| &old.subject);
@@ -119,7 +126,41 @@ impl Directory {
             return self.revise_members(id, revision, [before, &subject], entry, access);
         }
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
-        self.revise_login(active, [before, &subject], entry, access)
+        self.revise_login(active, [before, &subject], entry, access)?;
+        if *before != subject {
+            self.keep_locked_out(before, id, access);
+        }
+        if let Some(name) = &old_administrator
+            && old_administrator != administrator
+            && (!active || access.is_deactivated(name))
+        {
+            self.keep_locked_out(name, id, access);
+        }
+        revise_administrator(active, before, [old_administrator, administrator], access)
+    }
+
+    /// The administrator who is appointed under a user's `externalId`. That is what most providers
+    /// put in a token's `sub`. A name that is another user's goes by that user's word instead.
+    fn administrator(&self, user: &Object, access: &Access<'_>) -> Option<Name> {
+        let name = user.get(EXTERNAL_ID)?.as_str()?;
+        let is_own_name = user.get(Kind::User.named_by()).is_some_and(|it| it == name);
+        let is_alias = access.is_administrator(name) && !is_own_name && !self.has_user(name);
+        is_alias.then(|| Name::new(name).ok())?
+    }
+
+    /// Suspends an administrator whose name `leaver` gives up, if it is another user's `externalId`.
+    /// That user's next activation would otherwise end the deactivation.
+    fn keep_locked_out(&self, name: &Name, leaver: Id, access: &mut Access<'_>) {
+        let has_id = |user: &Arc<Record>| {
+            user.attributes().get(EXTERNAL_ID).is_some_and(|it| it == name.as_str())
+        };
+        let mut others = self.called(Kind::User, name).filter(|&it| it != leaver);
+        if access.is_administrator(name)
+            && (others.by_ref().take(MAX_NAMESAKES).filter_map(|it| self.record(it)).any(has_id)
+                || others.next().is_some())
+        {
+            access.suspend(name);
+        }
     }
 
     /// Takes a name that the model may know already, unless it is an administrator's group.
@@ -227,11 +268,19 @@ impl Directory {
         if id.kind == Kind::Group && self.shrink(id, access) {
             return Ok(());
         }
+        access.offboard(&self.record(id).ok_or(Error::NotFound)?.subject);
+        if access.is_partial {
+            return Ok(());
+        }
         let record = self.take(id).ok_or(Error::NotFound)?;
         match id.kind {
             Kind::User => {
-                access.offboard(&record.subject);
                 self.deactivate(&record.subject, entry, access);
+                self.keep_locked_out(&record.subject, id, access);
+                if let Some(administrator) = self.administrator(&record.attributes(), access) {
+                    access.deactivate(&administrator);
+                    self.keep_locked_out(&administrator, id, access);
+                }
             }
             Kind::Group => access.disband(&record.subject),
         }
@@ -263,4 +312,26 @@ impl Directory {
         }
         Ok(subject)
     }
+}
+
+/// Has the administrator whom `user` was before a request, and is now, follow her login.
+fn revise_administrator(
+    active: bool,
+    user: &Name,
+    [before, now]: [Option<Name>; 2],
+    access: &mut Access<'_>,
+) -> Result<(), Error> {
+    let is_unchanged = before == now;
+    // Or any user could take the id, and lock a group out or revive somebody who has left.
+    let is_reserved = |it: &Name| access.is_deactivated(it) || access.has_members(it);
+    if !is_unchanged && now.as_ref().is_some_and(is_reserved) {
+        return Err(Error::Taken(EXTERNAL_ID.to_owned()));
+    }
+    if !active {
+        let names = before.iter().chain(now.iter().filter(|_| !is_unchanged));
+        names.for_each(|name| access.deactivate(name));
+    } else if let Some(name) = now.filter(|_| access.is_deactivated(user)) {
+        access.activate(&name)?;
+    }
+    Ok(())
 }

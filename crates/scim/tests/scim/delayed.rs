@@ -53,7 +53,8 @@ fn no_way_of_activating_undoes_a_later_deactivation() {
 #[test]
 fn a_name_that_was_given_up_later_stays_locked() {
     let mut hospital = Hospital::new();
-    let (ana, bo) = (hospital.user("ana"), hospital.user("bo"));
+    let ana = hospital.user("ana");
+    let bo = hospital.user("bo");
     let named = |name: &str| json!({"userName": name});
     let held =
         overtake(&mut hospital, |it| it.put(ana, named("cy")), |it| it.put(ana, named("ana")));
@@ -78,7 +79,8 @@ fn an_addition_undoes_neither_a_later_removal_nor_a_later_list() {
 #[test]
 fn a_request_that_reopens_nothing_is_never_turned_down() {
     let mut hospital = Hospital::new();
-    let (ana, bo) = (hospital.user("ana"), hospital.user("bo"));
+    let ana = hospital.user("ana");
+    let bo = hospital.user("bo");
     let lock_out_ana = |it: &mut Hospital| it.patch(ana, active(false));
     assert_eq!(overtake(&mut hospital, lock_out_ana, lock_out_ana), Ok(()));
     assert_eq!(overtake(&mut hospital, lock_out_ana, |it| it.patch(bo, active(true))), Ok(()));

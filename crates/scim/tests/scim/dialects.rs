@@ -131,7 +131,8 @@ fn filters_find_what_providers_look_for() {
     let mut hospital = Hospital::new();
     let emails = json!([{"type": "work", "value": "a@x"}, {"type": "home", "value": "b@x"}]);
     let document = json!({"userName": "A \"N\" a", "externalId": "E1", "emails": emails});
-    let (ana, bo) = (hospital.create(Kind::User, document).unwrap(), hospital.user("bo"));
+    let ana = hospital.create(Kind::User, document).unwrap();
+    let bo = hospital.user("bo");
     let members = json!({"displayName": "bo", "members": [{"value": ana.to_string()}]});
     let group = hospital.create(Kind::Group, members).unwrap();
     for (filter, expected) in [

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 pub(crate) struct Hospital {
     pub(crate) ledger: Ledger,
     directory: Directory,
+    pub(crate) administrators: &'static [&'static str],
     /// If set, requests were held up since this position.
     pub(crate) held_since: Option<Position>,
     /// The changes of each position, as `watch` shows them.
@@ -30,6 +31,7 @@ impl Hospital {
         Self {
             ledger: Ledger::new().unwrap(),
             directory: Directory::default(),
+            administrators: &[],
             held_since: None,
             written: Vec::new(),
         }
@@ -41,7 +43,8 @@ impl Hospital {
     }
 
     pub(crate) fn write(&mut self, changes: Vec<Change>) {
-        let (request, position) = (WriteRequest::new(changes), self.ledger.position().next());
+        let request = WriteRequest::new(changes);
+        let position = self.ledger.position().next();
         self.ledger.apply(position, 0, &Request::new(&request, "root")).unwrap();
         self.written.push(request.changes);
     }
@@ -87,7 +90,8 @@ impl Hospital {
             unix_ms: 0,
             sender_may_change: false,
         };
-        let provisioned = self.directory.apply(&logged, &self.ledger, &|_| false, entry)?;
+        let is_administrator = &|name: &str| self.administrators.contains(&name);
+        let provisioned = self.directory.apply(&logged, &self.ledger, is_administrator, entry)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
         if provisioned.is_partial { self.apply(operation) } else { Ok(()) }

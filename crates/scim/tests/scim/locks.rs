@@ -25,7 +25,8 @@ fn an_administrators_everyday_changes_leave_a_deactivation_in_place() {
 #[test]
 fn the_next_holder_of_a_name_inherits_nothing() {
     let mut hospital = Hospital::new();
-    let (ana, bo) = (hospital.user("ana"), hospital.user("bo"));
+    let ana = hospital.user("ana");
+    let bo = hospital.user("bo");
     let expires_at = Some(Timestamp::from_second(60).unwrap());
     let [subject, action, resource] = ["bo", "read", "ward/4"].map(|name| name.parse().unwrap());
     hospital.write(vec![Change::Grant { subject, action, resource, expires_at }]);
@@ -188,7 +189,8 @@ impl History {
                 self.hospital.patch(id(it), operations).ok().and(None)
             }
             Step::Member(group, member, joins) => {
-                let (op, member) = (if joins { "add" } else { "remove" }, id(member).to_string());
+                let op = if joins { "add" } else { "remove" };
+                let member = id(member).to_string();
                 let operations = json!([{"op": op, "path": "members", "value": [member]}]);
                 self.hospital.patch(id(group), operations).ok().and(None)
             }
@@ -201,7 +203,8 @@ impl History {
 
     /// Whether a grant of its own would be of no use to `subject`, even with no deactivation.
     fn is_suspended(&self, subject: &str) -> bool {
-        let (ledger, mut above) = (&self.hospital.ledger, vec![subject.to_owned()]);
+        let ledger = &self.hospital.ledger;
+        let mut above = vec![subject.to_owned()];
         for _ in 0..2 * NAMES.len() {
             let groups: Vec<_> = above.iter().flat_map(|it| ledger.groups_of(it)).collect();
             above.extend(groups.iter().map(ToString::to_string));
@@ -247,5 +250,80 @@ fn deleting_a_suspended_user_adds_no_suspension_that_the_resume_would_leave() {
     hospital.user("ana");
     assert!(hospital.ledger.locks_out("ana"));
     hospital.change(json!({"op": "resume", "subject": "user:ana"}));
+    assert!(!hospital.ledger.locks_out("ana"));
+}
+
+#[test]
+fn an_administrator_who_is_appointed_under_an_external_id_follows_that_users_login() {
+    let mut hospital = Hospital::new();
+    hospital.administrators = &["00u17"];
+    let user = |name, id, active| json!({"userName": name, "externalId": id, "active": active});
+    let maria = hospital.create(Kind::User, user("maria", "00u17", true)).unwrap();
+    for active in [false, true] {
+        hospital.put(maria, user("maria", "00u17", active)).unwrap();
+        assert_eq!(hospital.ledger.locks_out("00u17"), !active);
+    }
+
+    hospital.apply(&Operation::Delete(maria)).unwrap();
+    assert!(hospital.ledger.locks_out("00u17"));
+    let taken = Err(Error::Taken("externalId".to_owned()));
+    assert_eq!(hospital.create(Kind::User, user("eve", "00u17", false)).map(drop), taken);
+    let eve = hospital.create(Kind::User, user("eve", "00u18", false)).unwrap();
+    assert_eq!(hospital.put(eve, user("eve", "00u17", true)), taken);
+    assert!(hospital.ledger.locks_out("00u17"));
+}
+
+#[test]
+fn a_deactivation_that_drops_the_external_id_still_locks_its_administrator_out() {
+    let mut hospital = Hospital::new();
+    hospital.administrators = &["00u17"];
+    let maria = json!({"userName": "maria", "externalId": "00u17"});
+    let maria = hospital.create(Kind::User, maria).unwrap();
+    hospital.put(maria, json!({"userName": "maria", "active": false})).unwrap();
+    assert!(hospital.ledger.locks_out("00u17"));
+}
+
+#[test]
+fn an_external_id_locks_out_no_other_user_and_nobody_but_an_administrator() {
+    let mut hospital = Hospital::new();
+    hospital.administrators = &["bo"];
+    hospital.user("bo");
+    for (name, id) in [("ana", "bo"), ("cy", "group/nurses")] {
+        let user = json!({"userName": name, "externalId": id, "active": false});
+        hospital.create(Kind::User, user).unwrap();
+        assert!(!hospital.ledger.locks_out(id));
+    }
+}
+
+#[test]
+fn a_user_who_had_the_external_id_all_along_revives_no_administrator_who_has_left() {
+    let user = |name, id, active| json!({"userName": name, "externalId": id, "active": active});
+    for (leaver, is_deleted) in [("1234", true), ("1234", false), ("maria", true), ("maria", false)]
+    {
+        let mut hospital = Hospital::new();
+        hospital.administrators = &["1234"];
+        let leaver = hospital.create(Kind::User, user(leaver, "1234", true)).unwrap();
+        let eve = hospital.create(Kind::User, user("eve", "1234", true)).unwrap();
+        if is_deleted {
+            hospital.apply(&Operation::Delete(leaver)).unwrap();
+        } else {
+            hospital.put(leaver, user("gone", "gone", false)).unwrap();
+        }
+        for active in [false, true] {
+            hospital.put(eve, user("eve", "1234", active)).unwrap();
+            assert!(hospital.ledger.locks_out("1234"));
+        }
+        assert!(!hospital.ledger.locks_out("eve"));
+    }
+}
+
+#[test]
+fn an_external_id_locks_out_no_group_that_has_an_administrators_name() {
+    let mut hospital = Hospital::new();
+    hospital.administrators = &["helpdesk"];
+    hospital.change(json!({"op": "join", "subject": "ana", "group": "helpdesk"}));
+    let eve = json!({"userName": "eve", "externalId": "helpdesk", "active": false});
+    let taken = Err(Error::Taken("externalId".to_owned()));
+    assert_eq!(hospital.create(Kind::User, eve).map(drop), taken);
     assert!(!hospital.ledger.locks_out("ana"));
 }

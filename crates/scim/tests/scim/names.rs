@@ -94,9 +94,12 @@ proptest! {
     fn after_a_restore_and_a_replay_by_hand_no_update_lets_in_anybody_who_was_fired(
         steps in prop::collection::vec((0..4u8, 0..3usize, 0..3usize), 1..12),
     ) {
-        let (mut old, mut restored, mut people) = (Hospital::new(), Hospital::new(), Vec::new());
+let mut old = Hospital::new();
+let mut restored = Hospital::new();
+let mut people = Vec::new();
         for name in &NAMES[..2] {
-            let (id, document) = (Id::random(Kind::User), json!({"userName": name, "active": true}));
+let id = Id::random(Kind::User);
+let document = json!({"userName": name, "active": true});
             let revision = Revision::of_document(Kind::User, document.as_object().unwrap()).unwrap();
             for hospital in [&mut old, &mut restored] {
                 hospital.apply(&Operation::Create(id, revision.clone())).unwrap();

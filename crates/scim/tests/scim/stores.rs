@@ -178,3 +178,17 @@ fn a_member_who_would_copy_too_much_ahead_must_wait_but_a_deactivation_does_not(
     hospital.put(ana, json!({"userName": "anna", "active": false})).unwrap();
     assert!(hospital.ledger.locks_out("ana"));
 }
+
+#[test]
+fn the_tuples_on_a_huge_group_are_offboarded_in_parts() {
+    let mut hospital = pharmacy(false);
+    let group = hospital.create(Kind::Group, json!({"displayName": "staff"})).unwrap();
+    let member = |n| tuple(&format!("user:{n}"), "member", "group:staff");
+    hospital.write(serde_json::from_value((0..2 * MAX_UNLISTED).map(member).collect()).unwrap());
+    hospital.written.clear();
+    hospital.apply(&Operation::Delete(group)).unwrap();
+    assert!(hospital.written.iter().all(|part| part.len() <= MAX_UNLISTED + 1));
+    let pin = hospital.ledger.pin();
+    assert_eq!(pin.tuples_on("group/staff").count(), 0);
+    assert_eq!(pin.tombstones_on("group/staff").count(), 2 * MAX_UNLISTED);
+}

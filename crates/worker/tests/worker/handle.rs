@@ -108,7 +108,8 @@ fn a_token_refuses_until_its_position_is_applied() {
 fn a_waiting_check_returns_when_the_cache_is_current_or_time_is_up() {
     let (path, _directory) = temp_path();
     let cache = Cache::open(&path);
-    let (began, short) = (Instant::now(), Duration::from_millis(30));
+    let began = Instant::now();
+    let short = Duration::from_millis(30);
     let short_wait = Demand { wait: Wait::For(short), ..Demand::default() };
     assert_eq!(ask_with(&cache, short_wait), Err(Refusal::NoCache.into()));
     assert!(began.elapsed() >= short);
@@ -166,7 +167,9 @@ fn attached_regions_obey_the_same_rules() {
         writer.gate().set_deadline(FOREVER);
         writer
     };
-    let (cache, newer, older) = (Cache::detached(), private(9, false), private(8, true));
+    let cache = Cache::detached();
+    let newer = private(9, false);
+    let older = private(8, true);
     assert_eq!(ask(&cache), Err(Refusal::NoCache.into()));
     cache.attach(newer.reader());
     assert_eq!(ask(&cache), Ok((false, 9)));

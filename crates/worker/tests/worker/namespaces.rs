@@ -36,7 +36,8 @@ fn mount_tmpfs(cache: &Path, options: &str) {
 
 /// A region in which one subject's grants fill many pages.
 fn large_region(path: &Path) -> Writer {
-    let (mut writer, mut grants) = (agent(path, 1, 5, true), Delta::default());
+    let mut writer = agent(path, 1, 5, true);
+    let mut grants = Delta::default();
     (1..200_000).for_each(|id| grants.set_edge(Edge::grant(Id(0), Id(0), Id(id * 997)), true));
     writer.apply(&grants.encode(), Position(6)).unwrap();
     writer
@@ -77,7 +78,8 @@ fn a_full_file_system_is_an_error_that_says_how_much_is_needed() {
     let create = |path| Writer::create(path, Origin(1), Incarnation([0; 16])).unwrap();
     let mut large = Delta::default();
     (1..200_000).for_each(|id| large.set_name(Space::Subject, Id(id), Some(&format!("{id:020}"))));
-    let (mut source, mut snapshot) = (create(None), Vec::new());
+    let mut source = create(None);
+    let mut snapshot = Vec::new();
     source.apply(&large.encode(), Position(1)).unwrap();
     source.pin().write_snapshot(&mut snapshot).unwrap();
 
@@ -103,7 +105,8 @@ fn a_reader_outlives_its_region_being_freed_on_a_full_file_system() {
     };
     mount_tmpfs(&path, "size=16m");
     let writer = large_region(&path);
-    let (pinned, cache) = (writer.pin(), Cache::open(&path));
+    let pinned = writer.pin();
+    let cache = Cache::open(&path);
     assert!(cache.check("ana", "read", "chart").unwrap().allowed);
     let free_and_fill = || {
         writer.gate().close();

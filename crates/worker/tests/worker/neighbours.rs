@@ -69,7 +69,8 @@ fn ask(cache: &Cache, wait: Wait) -> Result<(bool, u64, Via), CheckError> {
 fn neighbours_are_asked_before_any_wait_and_never_after_a_denial() {
     let (path, _directory) = temp_path();
     let writer = agent(&path, 1, 5, false);
-    let (denying, allowing) = (Fake::at(1, 5, false), Fake::at(1, 6, true));
+    let denying = Fake::at(1, 5, false);
+    let allowing = Fake::at(1, 6, true);
     let cache = beside(Cache::open(&path), &[&denying, &allowing]);
     assert_eq!(ask(&cache, Wait::Grace), Ok((false, 5, Via::Cache)));
     writer.gate().set_deadline(Moment::ZERO);
@@ -84,7 +85,8 @@ fn neighbours_are_asked_before_any_wait_and_never_after_a_denial() {
 fn a_handle_never_goes_back_between_its_cache_and_its_neighbours() {
     let (path, _directory) = temp_path();
     let mut writer = agent(&path, 1, 9, false);
-    let (behind, ahead) = (Fake::at(1, 8, true), Fake::at(1, 11, true));
+    let behind = Fake::at(1, 8, true);
+    let ahead = Fake::at(1, 11, true);
     let cache = beside(Cache::open(&path), &[&behind, &ahead]);
     assert_eq!(ask(&cache, NO_WAIT), Ok((false, 9, Via::Cache)));
     writer.gate().set_deadline(Moment::ZERO);
@@ -163,7 +165,8 @@ fn a_handle_with_no_cache_stays_in_the_cluster_that_answered_first() {
 #[test]
 fn a_check_waits_for_a_neighbour_that_trails_it_but_not_for_a_token_from_the_future() {
     let (path, _directory) = temp_path();
-    let (writer, neighbour) = (agent(&path, 1, 9, false), Fake::at(1, 8, true));
+    let writer = agent(&path, 1, 9, false);
+    let neighbour = Fake::at(1, 8, true);
     let cache = beside(Cache::open(&path), &[&neighbour]);
     assert!(ask(&cache, NO_WAIT).is_ok());
     drop(writer);
@@ -173,7 +176,8 @@ fn a_check_waits_for_a_neighbour_that_trails_it_but_not_for_a_token_from_the_fut
         neighbour.set(1, 9, false);
         assert_eq!(waiting.join().unwrap(), Ok((false, 9, Via::Neighbour)));
     });
-    let (began, needed) = (Instant::now(), Position(12));
+    let began = Instant::now();
+    let needed = Position(12);
     let at_least = Some(Token { origin: Origin(1), position: needed });
     let refused = cache.check_with("ana", "read", "chart", Demand { at_least, wait: Wait::Grace });
     assert_eq!(refused, Err(Refusal::Behind { position: Position(9), needed }.into()));
@@ -183,7 +187,8 @@ fn a_check_waits_for_a_neighbour_that_trails_it_but_not_for_a_token_from_the_fut
 #[test]
 fn a_neighbour_leads_on_to_a_new_origin_and_never_back() {
     let (path, _directory) = temp_path();
-    let (old, neighbour) = (agent(&path, 1, 9, true), Fake::at(2, 4, false));
+    let old = agent(&path, 1, 9, true);
+    let neighbour = Fake::at(2, 4, false);
     let cache = beside(Cache::open(&path), &[&neighbour]);
     assert!(ask(&cache, NO_WAIT).is_ok());
     drop(old);

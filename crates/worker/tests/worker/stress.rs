@@ -78,7 +78,8 @@ impl Board {
     }
 
     fn await_batches(&self, count: u64) {
-        let (goal, start) = (self.get(Entry::Acknowledged) + count, Instant::now());
+        let goal = self.get(Entry::Acknowledged) + count;
+        let start = Instant::now();
         while self.get(Entry::Acknowledged) < goal {
             assert!(start.elapsed() < TIMEOUT, "the writer is stuck");
             std::thread::sleep(Duration::from_millis(1));
@@ -87,7 +88,8 @@ impl Board {
 }
 
 fn write_until_killed(path: &Path) {
-    let (board, start) = (Board::beside(path), Instant::now());
+    let board = Board::beside(path);
+    let start = Instant::now();
     let mut writer = Writer::create(Some(path), Origin(1), Incarnation([1; 16])).unwrap();
     let mut delta = Delta::default();
     delta.set_name(Space::Action, Id(0), Some("read"));
@@ -98,7 +100,8 @@ fn write_until_killed(path: &Path) {
         let seats =
             (0..SUBJECTS).filter(|&seat| position == first || arrival(seat, position) == position);
         for seat in seats {
-            let (id, arrival) = (Id(seat as u32), arrival(seat, position));
+            let id = Id(seat as u32);
+            let arrival = arrival(seat, position);
             delta.set_name(Space::Subject, id, Some(&subject_name(seat, arrival)));
             writer.view().edges(Relation::Grants, id).for_each(|old| delta.set_edge(old, false));
             for resource in (0..RESOURCES).filter(|&resource| holds(seat, arrival, resource)) {
@@ -117,7 +120,8 @@ fn write_until_killed(path: &Path) {
 /// Asks a page of questions, many times over so that a freeze is likely to land in a check, and
 /// judges the answers. Gives the number that were allowed.
 fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
-    let (acknowledged, mut random) = (board.get(Entry::Acknowledged), rand::rng());
+    let acknowledged = board.get(Entry::Acknowledged);
+    let mut random = rand::rng();
     let page = [(); 40].map(|()| {
         let seat = random.random_range(0..SUBJECTS);
         let came = arrival(seat, acknowledged.max(COHORTS) + random.random_range(0..3));
@@ -142,7 +146,9 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
 }
 
 fn read_until_stopped(path: &Path) {
-    let (cache, board, start) = (Cache::open(path), Board::beside(path), Instant::now());
+    let cache = Cache::open(path);
+    let board = Board::beside(path);
+    let start = Instant::now();
     let mut allowed = 0;
     while board.get(Entry::Stop) == 0 && start.elapsed() < TIMEOUT {
         match ask_and_judge(&cache, &board) {
@@ -184,9 +190,11 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         None => {}
     }
     let (path, _directory) = temp_path();
-    let (board, cache) = (Board::beside(&path), Cache::open(&path));
+    let board = Board::beside(&path);
+    let cache = Cache::open(&path);
     let readers = [(); READERS].map(|()| Process::start("reader", &path));
-    let (mut kills_in_mid_batch, start) = (0, Instant::now());
+    let mut kills_in_mid_batch = 0;
+    let start = Instant::now();
     while kills_in_mid_batch < KILLS_IN_MID_BATCH {
         let writer = Process::start("writer", &path);
         board.await_batches(20);

@@ -1,5 +1,7 @@
 //! The rules for checks: fresh, right for their position, and refused only when they should be.
 
+use std::time::Duration;
+
 use crate::{
     Checker, Count, Report, Rule,
     conditions::Spans,
@@ -8,6 +10,10 @@ use crate::{
     store::Answer,
     ward::{Scope, Triple, Ward},
 };
+
+/// The longest that a healthy server may keep a check waiting for an adaptive lease. The workers'
+/// grace period is longer, and would by itself hide a failover that had become slow.
+const LONGEST_LAPSE: Duration = Duration::from_millis(300);
 
 pub(crate) fn judge(
     checker: &Checker,
@@ -59,7 +65,8 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn round(&mut self, round: &Round) {
-        let duty = self.duty(round);
+        let duty = self.duty(round, Span { from: round.began, to: round.end() });
+        self.lapse(round);
         let mut first_position = None;
         for (question, reply) in round.first.onwards().zip(&round.replies) {
             self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
@@ -120,14 +127,33 @@ impl Judge<'_> {
     fn under_model(&mut self, round: &Round, scope: Scope, check: (Position, Triple, Answer)) {
         let is_right = stores::is_right(self.checker, (round, scope), check, &mut self.report);
         self.require(Rule::Prefix, is_right, round, || {
-            let ((position, question, answer), ward) = (check, Ward::store(scope.store).0);
+            let (position, question, answer) = check;
+            let ward = Ward::store(scope.store).0;
             format!("gave {answer:?} to {question} in {scope:?} (ward {ward}) at {position}")
         });
     }
 
-    fn duty(&self, round: &Round) -> Duty {
+    /// Judges how long a worker waited for its own cache. Over HTTP or with neighbours, a round's
+    /// time is more than that wait, and with a fixed lease nothing waits.
+    fn lapse(&mut self, round: &Round) {
         let conditions = &self.checker.conditions;
-        let span = Span { from: round.began, to: round.end() };
+        let allowed = Span { from: round.began, to: round.began + LONGEST_LAPSE };
+        let only_waits = round.manner != Manner::Http
+            && self.handle.neighbours == 0
+            && conditions.stage.is_some_and(|stage| stage.lease.is_none());
+        if only_waits
+            && round.end() > allowed.to
+            && self.duty(round, allowed) == Duty::Answer
+            && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
+        {
+            let took = Duration::from_micros(round.took);
+            self.require(Rule::Available, false, round, || format!("waited for {took:?}"));
+        }
+    }
+
+    /// What the server owed `round` throughout `span`.
+    fn duty(&self, round: &Round, span: Span) -> Duty {
+        let conditions = &self.checker.conditions;
         let from_the_future = matches!(round.manner, Manner::AtLeast(1..));
         if self.leaseless.cover(span) {
             let all_leaseless = self.leaseless_neighbours.iter().all(|spans| spans.cover(span));
@@ -177,7 +203,8 @@ impl Judge<'_> {
         let right = version.allowed.holds(question);
         self.require(Rule::Prefix, right != Some(!allowed), round, || {
             let verb = if allowed { "allowed" } else { "denied" };
-            let (ward, since) = (round.ward.0, version.since);
+            let ward = round.ward.0;
+            let since = version.since;
             format!("{verb} {question} in ward {ward} at {position}; it last changed at {since}")
         });
         let reversed = version.since >= round.told.max(1)

@@ -34,7 +34,8 @@ fn compare(checker: &Checker, export: &Export, report: &mut Report) {
     let one_of = |grants: u128| Triple(grants.trailing_zeros() as u8);
     for (ward, grants) in exported {
         let expected = checker.timeline.ward(ward).at(position).grants;
-        let (missing, extra) = (expected.surely & !grants, grants & !expected.possibly);
+        let missing = expected.surely & !grants;
+        let extra = grants & !expected.possibly;
         require(missing == 0, &|| format!("lacks {} in ward {}", one_of(missing), ward.0));
         require(extra == 0, &|| format!("holds {} in ward {}", one_of(extra), ward.0));
     }

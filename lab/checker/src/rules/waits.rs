@@ -52,7 +52,8 @@ fn bounds(checker: &Checker, report: &mut Report) {
         let running = conditions.running_time(span);
         let own = UNDELAYED + COPYING * u32::from(copying.contains(&attempt.request));
         report.require(Rule::Wait, running <= delay + own, || {
-            let (id, outcome) = (attempt.request, &attempt.outcome);
+            let id = attempt.request;
+            let outcome = &attempt.outcome;
             format!(
                 "request {id} waited from {span} for {outcome:?}; the machine ran {running:?}, \
                  and a cache might delay it by {delay:?}"

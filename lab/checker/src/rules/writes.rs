@@ -42,7 +42,8 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
 }
 
 fn applied(checker: &Checker, story: &Story, position: Position, report: &mut Report) {
-    let (request, told) = (story.request, story.told());
+    let request = story.request;
+    let told = story.told();
     report.require(Rule::Order, position > told, || {
         format!("request {} got {position}, though sent after {told} was acknowledged", request.id)
     });
@@ -71,7 +72,8 @@ fn applied(checker: &Checker, story: &Story, position: Position, report: &mut Re
 
 /// The precondition must have been false at some position while the request was under way.
 fn rejected(checker: &Checker, story: &Story, attempt: &Attempt, report: &mut Report) {
-    let (first, last) = (story.told(), checker.requests.first_sent_after(attempt.span.to) - 1);
+    let first = story.told();
+    let last = checker.requests.first_sent_after(attempt.span.to) - 1;
     let request = story.request;
     let is_unfit = |store: Option<&Store>, op: &Op| store.is_none_or(|it| !it.takes(op));
     if stores::ever(checker, request, (first, last), is_unfit) {

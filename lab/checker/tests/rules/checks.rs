@@ -122,6 +122,46 @@ fn only_a_long_stall_of_a_core_excuses_a_refusal_through_a_leaders_death() {
     history.passes();
 }
 
+/// With adaptive leases and a node down, a check on a healthy server is answered after `ms`.
+fn waiting_for(ms: u64) -> History {
+    let mut history = History::sound();
+    history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
+    history.fault(Reach::Minority, span(10_000, 12_000));
+    history.check(0, 10_100, 30, Reply::Deny(0)).took = ms * 1_000;
+    history
+}
+
+fn is_available(history: &History) -> bool {
+    !history.report().broken().contains(&Rule::Available)
+}
+
+#[test]
+fn a_healthy_server_keeps_no_check_waiting_for_over_300_ms() {
+    assert!(is_available(&waiting_for(300)));
+    assert!(!is_available(&waiting_for(301)));
+}
+
+#[test]
+fn a_long_wait_is_not_excused_by_trouble_that_began_after_its_first_300_ms() {
+    for (began, is_excused) in [(10_390, true), (10_410, false)] {
+        let mut stalled = waiting_for(900);
+        stalled.stall(StallMonitor::Core(0), span(began, began + 200));
+        assert_eq!(is_available(&stalled), is_excused);
+        let mut hampered = waiting_for(900);
+        hampered.fault(Reach::Hampered(vec![0]), span(began, began + 200));
+        assert_eq!(is_available(&hampered), is_excused);
+    }
+}
+
+#[test]
+fn a_freeze_of_workers_excuses_only_a_wait_that_lasted_until_the_thaw() {
+    for (thawed, is_excused) in [(10_990, true), (11_500, false), (10_050, false)] {
+        let mut history = waiting_for(900);
+        history.fault(Reach::Workers, span(10_000, thawed));
+        assert_eq!(is_available(&history), is_excused, "thawed at {thawed} ms");
+    }
+}
+
 /// Expires at 71 s, with a write every 100 ms around it: position 100 at 70 s, 110 at 71 s.
 fn expiring() -> History {
     let mut history = History::sound();

@@ -46,7 +46,8 @@ impl History {
         history.write(10, span(90, 100), vec![grant(CHART)]);
         history.check(0, 110, 10, Reply::Allow(0));
         history.export(10, 10, &[CHART]);
-        let (asked, allowed) = (vec![CHART], vec![Some(CHART)]);
+        let asked = vec![CHART];
+        let allowed = vec![Some(CHART)];
         let inquiry = Inquiry { told: 10, position: 10, ward: WARD, asked, allowed };
         history.events.push(Event::Inquiry(inquiry));
         history.write(REVOCATION, span(190, 200), vec![Op::Revoke { grant: CHART }]);
@@ -114,7 +115,9 @@ impl History {
         told: Position,
         reply: Reply,
     ) -> &mut Round {
-        let (began, manner, replies) = (at(ms), Manner::Singly, vec![reply]);
+        let began = at(ms);
+        let manner = Manner::Singly;
+        let replies = vec![reply];
         let rounds = &mut self.rounds[server];
         let place = rounds.partition_point(|round| round.began <= began);
         rounds.insert(
@@ -126,7 +129,9 @@ impl History {
 
     /// The same, by a handle on server 1 that has neighbours.
     pub(crate) fn fall_back(&mut self, ms: u64, told: Position, reply: Reply) {
-        let (began, manner, replies) = (at(ms), Manner::Singly, vec![reply]);
+        let began = at(ms);
+        let manner = Manner::Singly;
+        let replies = vec![reply];
         let round = Round { began, took: 5, told, ward: WARD, first: CHART, manner, replies };
         self.falling_back.push(round);
     }

@@ -49,7 +49,8 @@ impl History {
 #[track_caller]
 fn assert_gives(right: &Reply, pin: Option<u32>, ops: &[Op]) {
     for reply in [Reply::Allow(0), Reply::Deny(0), Reply::NoModel, Reply::NoStore] {
-        let (mut history, told) = (clinic(), 44 + ops.len() as u64);
+        let mut history = clinic();
+        let told = 44 + ops.len() as u64;
         (45..).zip(ops).for_each(|(at, op)| history.change(at, op.clone(), Outcome::InForce(at)));
         history.check(0, (told + 30) * 1000 + 20, told, reply.clone()).ward =
             Ward::store(0).pinned(pin);

@@ -84,7 +84,8 @@ impl Data {
         };
         // Each of a subject's grants draws its resource from a ward of its own. So no two keys
         // spell the same grant, and the next chart in the ward is not granted to that subject.
-        let (subject, ward) = (key / GRANTS_PER_SUBJECT, key % GRANTS_PER_SUBJECT);
+        let subject = key / GRANTS_PER_SUBJECT;
+        let ward = key % GRANTS_PER_SUBJECT;
         let charts = (self.subjects / GRANTS_PER_RESOURCE).max(2);
         let draw = xxh3_64_with_seed(&key.to_le_bytes(), self.seed);
         let chart = (draw % charts + shift) % charts;

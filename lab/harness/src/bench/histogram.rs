@@ -74,7 +74,8 @@ mod tests {
 
     #[test]
     fn two_slow_checks_in_a_hundred_show_at_p99() {
-        let (fast, slow) = (Duration::from_micros(1), Duration::from_millis(5));
+        let fast = Duration::from_micros(1);
+        let slow = Duration::from_millis(5);
         let mut histogram = Histogram::default();
         histogram.0[bucket_of(fast)] = 98;
         histogram.0[bucket_of(slow)] = 2;

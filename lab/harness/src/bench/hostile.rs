@@ -35,7 +35,8 @@ pub(crate) fn during<T>(
         (request(fleet.token(), &bad_body), 400, BETWEEN_BAD_BODIES),
     ];
     let stalled = addresses.clone().map(|address| stall(address, fleet.token()));
-    let (_stalled, until) = (stalled.collect::<io::Result<Vec<_>>>()?, Instant::now() + length);
+    let _stalled = stalled.collect::<io::Result<Vec<_>>>()?;
+    let until = Instant::now() + length;
     thread::scope(|scope| {
         let mut attackers = vec![
             scope.spawn(move || links::attack(fleet, until)),
@@ -89,7 +90,8 @@ fn stall(address: &str, token: &str) -> io::Result<Vec<TcpStream>> {
 /// Sends `request` again and again, each time on a new connection.
 fn repeat(address: &str, request: &str, status: u16, gap: Duration, until: Instant) -> Result<()> {
     while Instant::now() < until {
-        let (mut stream, mut reply) = (TcpStream::connect(address)?, String::new());
+        let mut stream = TcpStream::connect(address)?;
+        let mut reply = String::new();
         stream.write_all(request.as_bytes())?;
         stream.read_to_string(&mut reply)?;
         ensure!(reply.starts_with(&format!("HTTP/1.1 {status}")), "a hostile client got: {reply}");

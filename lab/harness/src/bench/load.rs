@@ -101,7 +101,8 @@ impl Load {
         let admin = Admin::new(connect()?, audience.clone());
         let colleagues = (0..COLLEAGUES).map(|_| Ok(admin.colleague(connect()?)));
         let colleagues = colleagues.collect::<Result<_>>()?;
-        let (size, data) = (size.clone(), size.data());
+        let size = size.clone();
+        let data = size.data();
         Ok(Self { size, data, runtime, audience, admin, colleagues, observer: connect()?, traffic })
     }
 

@@ -7,14 +7,17 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Result;
+use inforce_api::client::Client;
+use inforce_faults::Network;
 use inforce_local::{Config, Fleet, Node, Scratch};
 use tokio::runtime::Runtime;
 
 use crate::bench::load::Load;
 use crate::bench::report::{Format, Output, Report};
-use crate::bench::scenario::Scenario;
+use crate::bench::scenario::{Scenario, Victim};
 use crate::bench::servers::{Servers, Site};
 use crate::bench::size::Size;
+use crate::bench::slow_node::{Role, SlowNode};
 use crate::bench::traffic::Traffic;
 use crate::bench::{Machine, Plan, cpu_priority, hostile, starvation};
 use crate::binaries::Build;
@@ -26,6 +29,9 @@ pub(crate) struct Args {
     /// Log nodes
     #[arg(long, default_value_t = 3)]
     nodes: usize,
+    /// Which node the storm-node scenarios slow down
+    #[arg(long, value_enum, default_value = "follower")]
+    slow_node: Role,
     #[command(flatten)]
     machine: Machine,
     #[command(flatten)]
@@ -33,7 +39,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
-    let (size, started) = (args.plan.size_flags.size()?, Instant::now());
+    let size = args.plan.size_flags.size()?;
+    let started = Instant::now();
     let mut report = Report::new(args.output.clone(), format, size.clone())?;
     eprintln!("starting {size}");
     let disk = Scratch::new(&args.machine.scratch)?;
@@ -45,11 +52,20 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     }
     let runtime = crate::bench::runtime()?;
     let build = args.machine.build()?;
-    let config = Config { nodes: args.nodes, ..Config::new(&build.inforce, disk.path()) };
-    let fleet = runtime.block_on(Fleet::start(config))?;
-    let servers = Servers::plan(&site(&fleet, &size, build), &size, &args.plan.scenarios)?;
+    let delays = args.plan.scenarios.contains(&Scenario::StormNodeDelayed);
+    let network = delays.then(Arc::<Network>::default);
+    let fleet = runtime.block_on(Fleet::start(Config {
+        nodes: args.nodes,
+        router: network.clone().map(|it| it as _),
+        proxied_nodes: delays,
+        ..Config::new(&build.inforce, disk.path())
+    }))?;
+    let slow_node = SlowNode::choose(args.slow_node, &leader_first(&runtime, &fleet)?, network);
+    let site = Site { route: slow_node.route()?, ..site(&fleet, &size, build) };
+    let servers = Servers::plan(&site, &size, &args.plan.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
-    let connect = || Ok(fleet.client());
+    let urls = fleet.nodes().iter().map(|it| slow_node.url_of(it)).collect::<Result<Vec<_>>>()?;
+    let connect = || Ok(Client::new(&urls, fleet.token())?);
     let audience = Arc::new(noticeboard);
     let traffic = Traffic { node_ports: starvation::ports(fleet.nodes())? };
     let load = Load::new(&size, runtime.handle().clone(), connect, audience, traffic)?;
@@ -61,10 +77,20 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     eprintln!("every worker answers after {:.1?}", started.elapsed());
     for &scenario in &args.plan.scenarios {
         let nodes = leader_first(&runtime, &fleet)?;
+        if scenario.harm_to_slow_node().is_some() {
+            slow_node.ensure_role(&nodes[0])?;
+        }
+        let throttle = |begin| {
+            scenario.faults(&size).iter().try_for_each(|fault| match fault.victim {
+                Victim::AllNodes => starvation::inject(fault, &nodes, begin),
+                Victim::SlowNode => slow_node.inject(fault, begin),
+                _ => Ok(()),
+            })
+        };
         let play = || {
             thread::scope(|scope| {
                 let writes = scope.spawn(|| load.play(scenario));
-                let checks = servers.play(scenario, &cues, &nodes);
+                let checks = servers.play(scenario, &cues, &nodes, throttle);
                 (writes.join().expect("the load does not panic"), checks)
             })
         };
@@ -91,6 +117,7 @@ fn site(fleet: &Fleet, size: &Size, build: Build) -> Site {
         build,
         authority: fleet.dir().join("ca"),
         nodes: fleet.node_addresses(),
+        route: None,
         disk: fleet.dir().to_owned(),
         memory: fleet.regions(),
         logs: fleet.dir().join("logs"),

@@ -78,7 +78,8 @@ struct Contender {
 /// Runs the benchmark, and hands each row to `show`. It fails at the first wrong answer.
 pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let (runtime, mut report) = (crate::bench::runtime()?, Report::new(show));
+    let runtime = crate::bench::runtime()?;
+    let mut report = Report::new(show);
     let began = Instant::now();
     let fill = |kind| runtime.block_on(Contender::fill(kind, seed, args));
     let contenders = thread::scope(|scope| {
@@ -141,7 +142,8 @@ impl Contender {
     /// Deletes tuples, verifies that they are gone, and writes them again.
     fn bursts(&self, runtime: &Runtime, report: &mut Report) -> Result<()> {
         let Self { name, cluster, worker } = self;
-        let (mut times, mut changes) = (Times::default(), Default::default());
+        let mut times = Times::default();
+        let mut changes = Default::default();
         for _ in 0..BURSTS_A_ROUND {
             let (victims, afterwards) =
                 cluster.data.burst(&mut SmallRng::from_rng(&mut rand::rng()));

@@ -1,16 +1,18 @@
 //! A benchmark spread over machines, against nodes that are running already.
 //!
 //! Each machine of servers runs `servers`, and one more runs `load`, all with the same scenarios
-//! and size. Each writes a file, and `merge` makes one report of them.
+//! and size. Each writes a file, and `merge` makes one report of them. If a machine of servers is
+//! lost, the others go on, and the report says so.
 
 pub(crate) mod load;
+mod machines;
 pub(crate) mod merge;
 pub(crate) mod servers;
 
-use std::fs;
 use std::io::{Read, Write};
 use std::ops::Range;
 use std::path::Path;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bench::Plan;
 use crate::bench::load::Writes;
+use crate::bench::report::{Cause, Loss};
 use crate::bench::scenario::Scenario;
 use crate::bench::servers::Checks;
 use crate::bench::size::Size;
@@ -29,14 +32,31 @@ struct Run {
     scenarios: Vec<Scenario>,
 }
 
-/// The first thing that a machine of servers says. After it, it only says when it is ready.
+/// One machine's share of the servers.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::Args, Serialize, Deserialize,
+)]
+struct Share {
+    /// How many machines share the servers
+    #[arg(long)]
+    machines: usize,
+    /// Which of them this is, from 0
+    #[arg(long, value_name = "NUMBER")]
+    machine: usize,
+}
+
+/// The first thing that a machine of servers says. After it, it says only the bytes below.
 #[derive(Serialize, Deserialize)]
 struct Hello {
     run: Run,
-    servers: Range<usize>,
+    share: Share,
 }
 
+/// Said once a second, since a machine that vanishes closes no connection.
+const ALIVE: u8 = b'A';
+/// Said before each scenario, and after the last.
 const READY: u8 = b'R';
+const FAILED: u8 = b'F';
 
 /// The file that each part writes.
 #[derive(Serialize, Deserialize)]
@@ -47,8 +67,17 @@ struct Results {
 
 #[derive(Serialize, Deserialize)]
 enum Part {
-    Load(Vec<Writes>),
-    Servers(Range<usize>, Vec<Checks>),
+    Load(LoadResults),
+    /// Of the scenarios that the machine has finished.
+    Servers(Share, Vec<Checks>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct LoadResults {
+    writes: Vec<Writes>,
+    /// The machines that came.
+    present: Vec<Share>,
+    losses: Vec<Loss>,
 }
 
 impl Run {
@@ -67,23 +96,37 @@ impl Run {
         ensure!(self == other, "parts of different runs:\n{self:?}\n{other:?}");
         Ok(())
     }
+}
 
-    /// Fails unless `shares` hold every server exactly once.
-    fn ensure_whole(&self, shares: impl Iterator<Item = Range<usize>>) -> Result<()> {
-        let mut servers: Vec<_> = shares.flatten().collect();
-        servers.sort_unstable();
-        let (found, all) = (servers.len(), self.size.servers);
-        ensure!(
-            servers.into_iter().eq(0..all),
-            "{found} servers do not make up the {all} of the run"
-        );
-        Ok(())
+impl Share {
+    fn servers(self, size: &Size) -> Range<usize> {
+        let edge = |machine| size.servers * machine / self.machines.max(1);
+        edge(self.machine)..edge(self.machine + 1)
+    }
+
+    /// The share of every machine, this one included.
+    fn all(self) -> impl Iterator<Item = Self> {
+        (0..self.machines).map(move |machine| Self { machine, ..self })
+    }
+
+    fn loss(self, size: &Size, cause: Cause) -> Loss {
+        let servers = self.servers(size).len();
+        Loss { machine: self.machine, servers, cause, during: None, noticed_after_s: None }
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "machine {} of {}", self.machine, self.machines)
     }
 }
 
 impl Results {
+    /// Replaces the file at once, so that a part that is killed leaves no half of one.
     fn write(&self, path: &Path) -> Result<()> {
-        fs::write(path, serde_json::to_vec(self)?)
+        let draft = path.with_extension("draft");
+        fs::write(&draft, serde_json::to_vec(self)?)
+            .and_then(|()| fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

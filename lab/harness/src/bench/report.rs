@@ -2,6 +2,7 @@
 
 mod figures;
 mod incident;
+mod loss;
 mod plot;
 mod text;
 
@@ -13,6 +14,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 
 use self::figures::Figures;
+pub(crate) use self::loss::{Cause, Loss};
 use self::text::{Line, Table};
 use crate::bench::load::Writes;
 use crate::bench::scenario::Scenario;
@@ -44,6 +46,7 @@ pub(crate) struct Report {
     title: String,
     heading: String,
     scenarios: Vec<Figures>,
+    pub losses: Vec<Loss>,
 }
 
 impl Report {
@@ -53,7 +56,7 @@ impl Report {
         }
         let title = format!("{} caches, leases of {}", size.caches(), size.lease_in_words());
         let heading = format!("{size}; a worker's checks fall due together every {:?}", size.tick);
-        Ok(Self { output, format, size, title, heading, scenarios: Vec::new() })
+        Ok(Self { output, format, size, title, heading, scenarios: Vec::new(), losses: Vec::new() })
     }
 
     /// Shows a scenario as soon as it has ended.
@@ -75,21 +78,28 @@ impl Report {
         plot::draw(&path, &title, &scenario.faults(&self.size), writes, checks)
     }
 
-    /// Prints the summary. A stale or wrong answer fails the run; a slow one does not.
+    /// Prints the summary. A stale or wrong answer fails the run, and so does a machine that gave up.
+    /// A slow answer or a machine that vanished does not.
     pub(crate) fn finish(self) -> Result<ExitCode> {
         if self.format == Format::Json {
             println!("{}", self.json()?);
         } else {
             println!("{}\n{}", self.heading, Line::LEGEND);
             self.scenarios.iter().for_each(|figures| println!("{}", Line(figures)));
+            self.losses.iter().for_each(|loss| println!("{loss}"));
         }
-        let clean = self.scenarios.iter().all(|figures| figures.bad_answers() == 0);
+        let clean = self.scenarios.iter().all(|figures| figures.bad_answers() == 0)
+            && self.losses.iter().all(|loss| loss.cause != Cause::Failed);
         Ok(if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     fn json(&self) -> Result<String> {
-        let report =
-            json!({ "size": self.size, "heading": self.heading, "scenarios": self.scenarios });
+        let report = json!({
+            "size": self.size,
+            "heading": self.heading,
+            "scenarios": self.scenarios,
+            "lost_machines": self.losses,
+        });
         Ok(serde_json::to_string_pretty(&report)?)
     }
 }

@@ -104,10 +104,12 @@ impl Run<'_> {
         phase: &'static str,
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let (term, started) = (self.term().await?, Instant::now());
+        let term = self.term().await?;
+        let started = Instant::now();
         let timed = async { work.await.map(|()| started.elapsed().as_secs_f64()) };
         let (seconds, felt) = self.canary.during(timed).await?;
-        let (elections, node_peak_mb) = (self.term().await? - term, self.node_peak_mb()?);
+        let elections = self.term().await? - term;
+        let node_peak_mb = self.node_peak_mb()?;
         match self.format {
             Format::Text => {
                 let Stalls { write_p50_ms: p50, longest_write_ms: longest, refused_checks } = felt;

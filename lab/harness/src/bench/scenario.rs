@@ -19,6 +19,10 @@ const UPGRADE_WAVES: usize = 10;
 const SLOW_SERVERS: usize = 10;
 const RACKS: usize = 30;
 const AGENT_PAUSE: Duration = Duration::from_millis(400);
+const ONSET: Duration = Duration::from_secs(6);
+
+/// Long enough to measure how much CPU time the node uses.
+const BEFORE_A_NODE_SLOWS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -74,6 +78,12 @@ pub(crate) enum Scenario {
     RollingUpgrade,
     /// One server keeps up until it has leases, then stalls and vanishes, again and again
     Impostor,
+    /// A storm, with 30 to 70 ms added to all that one node sends. The first 8 s are reported apart
+    StormNodeDelayed,
+    /// The same storm, with that node left a quarter of the CPU time that it was using. Needs root
+    StormNodeStarved,
+    /// The same storm, with that node killed
+    StormNodeOff,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -101,6 +111,7 @@ pub(crate) enum FaultKind {
     StopAndEmptyDisk,
     ThrottleCpu,
     ThrottleLinks,
+    Delay,
 }
 
 /// Servers and workers are numbered from 0, across the whole fleet.
@@ -114,6 +125,8 @@ pub(crate) enum Victim {
     /// A node that is not the leader. Like every node, it feeds its share of the caches.
     Follower,
     AllNodes,
+    /// The leader or a follower, as `--slow-node` says.
+    SlowNode,
 }
 
 impl Scenario {
@@ -122,9 +135,22 @@ impl Scenario {
     }
 
     /// The first span of a scenario, whose waits are reported apart. No node can foresee a
-    /// server's first lapse, and `Slow` is about servers that are known to be bad.
+    /// first lapse, and these scenarios are about servers and nodes that are known to be bad.
     pub(crate) fn onset(self) -> Duration {
-        if self == Self::Slow { 6 * SECOND } else { Duration::ZERO }
+        match self {
+            Self::Slow => ONSET,
+            _ if self.harm_to_slow_node().is_some() => BEFORE_A_NODE_SLOWS + ONSET,
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn harm_to_slow_node(self) -> Option<FaultKind> {
+        match self {
+            Self::StormNodeDelayed => Some(FaultKind::Delay),
+            Self::StormNodeStarved => Some(FaultKind::ThrottleCpu),
+            Self::StormNodeOff => Some(FaultKind::Kill),
+            _ => None,
+        }
     }
 
     pub(crate) fn length(self, size: &Size) -> Duration {
@@ -157,14 +183,17 @@ impl Scenario {
                 | Self::FeederFrozen
                 | Self::NodesStarved
                 | Self::LinksStarved
-        )
+        ) || self.harm_to_slow_node().is_some()
     }
 
     /// The same size gives the same faults, so each machine can work out its own share.
     pub(crate) fn faults(self, size: &Size) -> Vec<Fault> {
         let length = self.length(size);
-        let mut plan = Plan { size, length, rng: StdRng::seed_from_u64(size.seed ^ self as u64) };
-        let mut faults = match self {
+        // The storms beside a slow node are compared with each other, so they are drawn alike.
+        let drawn_as = if self.harm_to_slow_node().is_some() { Self::Storm } else { self };
+        let rng = StdRng::seed_from_u64(size.seed ^ drawn_as as u64);
+        let mut plan = Plan { size, length, rng };
+        let mut faults = match drawn_as {
             Self::FrozenWorkers => plan.frozen_workers(),
             Self::Storm => plan.storm(),
             Self::Slow => plan.slow_servers(),
@@ -182,6 +211,7 @@ impl Scenario {
             Self::RollingUpgrade => plan.rolling_upgrade(),
             _ => Vec::new(),
         };
+        faults.extend(self.harm_to_slow_node().map(|harm| plan.slow_node(harm)));
         for fault in &mut faults {
             fault.lasts = fault.lasts.min(length - fault.at);
         }
@@ -266,7 +296,9 @@ impl Plan<'_> {
     }
 
     fn rack_cut(&mut self) -> Vec<Fault> {
-        let (at, lasts, harm) = (self.length / 4, 3 * SECOND, FaultKind::CutOff);
+        let at = self.length / 4;
+        let lasts = 3 * SECOND;
+        let harm = FaultKind::CutOff;
         let rack = self.some_servers(self.size.servers.div_ceil(RACKS));
         rack.into_iter().map(|victim| Fault { at, lasts, harm, victim }).collect()
     }
@@ -284,13 +316,18 @@ impl Plan<'_> {
         vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim }]
     }
 
+    fn slow_node(&self, harm: FaultKind) -> Fault {
+        Fault { at: BEFORE_A_NODE_SLOWS, lasts: self.length, harm, victim: Victim::SlowNode }
+    }
+
     fn starvation(&self, harm: FaultKind) -> Vec<Fault> {
         let lasts = self.size.length;
         vec![Fault { at: lasts / 4, lasts, harm, victim: Victim::AllNodes }]
     }
 
     fn rolling_upgrade(&self) -> Vec<Fault> {
-        let (servers, gap) = (self.size.servers, self.length / (UPGRADE_WAVES as u32 + 1));
+        let servers = self.size.servers;
+        let gap = self.length / (UPGRADE_WAVES as u32 + 1);
         let restart = |server| Fault {
             at: gap / 2 + gap * (server * UPGRADE_WAVES / servers) as u32,
             lasts: Duration::ZERO,

@@ -25,7 +25,6 @@ use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{FaultKind, Scenario, Victim};
 use crate::bench::size::Size;
-use crate::bench::starvation;
 use crate::bench::usage::{Meter, Pids, Role};
 use crate::binaries::Build;
 
@@ -49,6 +48,8 @@ pub(crate) struct Site {
     pub build: Build,
     pub authority: PathBuf,
     pub nodes: Vec<NodeAddress>,
+    /// A node that must be dialled through a proxy, and the proxy's address.
+    pub route: Option<NodeAddress>,
     pub disk: PathBuf,
     /// A directory in shared memory, for the regions and the board.
     pub memory: PathBuf,
@@ -110,7 +111,9 @@ impl Servers {
             Server::plan(site, &size, &authority, number, cut_off.contains(&victim), &ports)
         });
         let servers = servers.collect::<Result<_>>()?;
-        let (size, first, board) = (size.clone(), site.servers.start, Arc::new(board));
+        let size = size.clone();
+        let first = site.servers.start;
+        let board = Arc::new(board);
         Ok(Self { size, first, servers, board, _ports: ports })
     }
 
@@ -136,30 +139,31 @@ impl Servers {
     }
 
     /// Plays this machine's part in a scenario, and returns once the servers are well again.
-    /// `nodes` are those on this machine, the leader first.
+    /// `nodes` are those on this machine, the leader first. `throttle` is told when the scenario
+    /// begins, and injects the faults that slow them down.
     pub(crate) fn play(
         &self,
         scenario: Scenario,
         cues: &Receiver<Cue>,
         nodes: &[Arc<Node>],
+        throttle: impl FnOnce(Instant) -> Result<()> + Send,
     ) -> Result<Checks> {
         let faults = scenario.faults(&self.size);
         let local_faults = self.aim(&faults, nodes);
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
-        let (begin, began) = (Instant::now(), clock::now());
+        let begin = Instant::now();
+        let began = clock::now();
         let (mut checks, answered, meter) = thread::scope(|scope| {
             let meter = scope.spawn(|| Meter::start(&self.pids(nodes)));
-            let faults = scope.spawn(|| match faults.as_slice() {
-                [fault] if fault.victim == Victim::AllNodes => {
-                    starvation::inject(fault, nodes, begin)
-                }
-                _ => self.inject(&local_faults, begin),
-            });
+            let faults = scope.spawn(|| self.inject(&local_faults, begin));
+            let throttle = scope.spawn(|| throttle(begin));
             let checks = record(&self.board.tallies, cues, begin)?;
             let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
+            throttle.join().expect("throttling does not panic")?;
             anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))
         })?;
+        checks.servers = self.servers.len();
         checks.usage = meter.read(&self.pids(nodes));
         let unjudged = self.await_verdicts(&answered);
         self.answering_since(clock::now())?;

@@ -60,6 +60,9 @@ pub(crate) struct SizeFlags {
     /// Give each worker 8 other agents on its machine to ask when its cache refuses
     #[arg(long)]
     fallback: bool,
+    /// Have agents that start without a checkpoint share the download, as `inforce agent --share`
+    #[arg(long)]
+    share: bool,
     /// How long each scenario is measured
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -79,6 +82,7 @@ pub(crate) struct Size {
     pub tick: Duration,
     pub lease: Option<Duration>,
     pub fallback: bool,
+    pub share: bool,
     /// Of each scenario.
     pub length: Duration,
     pub seed: u64,
@@ -91,6 +95,7 @@ impl SizeFlags {
         ensure!(servers > 0 && self.workers != Some(0), "a fleet needs a server and a worker");
         ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
         ensure!(!self.fallback || self.shape != Shape::Private, "--fallback needs agents to ask");
+        ensure!(!self.share || self.shape != Shape::Private, "--share needs agents");
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -103,6 +108,7 @@ impl SizeFlags {
             tick: self.tick,
             lease: self.lease,
             fallback: self.fallback,
+            share: self.share,
             length: Duration::from_secs(self.seconds),
             seed,
         })
@@ -161,6 +167,7 @@ impl Size {
             tick: Duration::from_millis(200),
             lease: None,
             fallback: false,
+            share: false,
             length: Duration::from_secs(60),
             seed: 1,
         }

@@ -27,7 +27,8 @@ pub(crate) fn isolate_network() -> Result<()> {
 
 /// Measures from now until the `fault` is due, and returns once it has ended.
 pub(crate) fn inject(fault: &Fault, nodes: &[Arc<Node>], begin: Instant) -> Result<()> {
-    let (start, end) = (begin + fault.at, begin + fault.at + fault.lasts);
+    let start = begin + fault.at;
+    let end = begin + fault.at + fault.lasts;
     if fault.harm == FaultKind::ThrottleLinks {
         let shaper = Shaper::new(&ports(nodes)?)?;
         shaper.cap(measure_until(start))?;

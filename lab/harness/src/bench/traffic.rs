@@ -27,7 +27,8 @@ impl Traffic {
 
     /// Misses what was sent on connections that have closed since.
     pub(crate) fn since(&self, before: Reading) -> Option<u64> {
-        let (before, now) = (before?, self.read()?);
+        let before = before?;
+        let now = self.read()?;
         let more = |(ends, sent): (_, &u64)| sent.saturating_sub(*before.get(ends).unwrap_or(&0));
         Some(now.iter().map(more).sum())
     }

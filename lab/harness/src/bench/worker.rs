@@ -98,7 +98,8 @@ fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
 
 fn private_config(args: &Args) -> Result<PrivateConfig> {
     let tls = args.tls.clone().context("--tls is missing")?;
-    let (nodes, routes) = (args.node.clone(), args.route.clone());
+    let nodes = args.node.clone();
+    let routes = args.route.clone();
     Ok(PrivateConfig { tls, nodes, routes, lease: args.lease.map(TryInto::try_into).transpose()? })
 }
 

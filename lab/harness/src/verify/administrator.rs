@@ -87,16 +87,15 @@ impl Administrator {
         clock: Clock,
         event_log: EventLog,
     ) -> Arc<Self> {
-        let (decided, youngest_success, watched, is_closing) = Default::default();
         Arc::new(Self {
             publisher,
             clock,
             event_log,
             client: client.into(),
-            decided,
-            youngest_success,
-            watched,
-            is_closing,
+            decided: Default::default(),
+            youngest_success: Default::default(),
+            watched: Default::default(),
+            is_closing: Default::default(),
         })
     }
 
@@ -155,11 +154,13 @@ impl Administrator {
     /// Sends a request until its fate is known. Some go to two nodes at once, and some are given
     /// up after "not applied", so that the word is put to the test. Returns whether it was decided.
     async fn pursue(self: Arc<Self>, request: Request) -> bool {
-        let (body, written) = (names::request(&request, self.clock), Instant::now());
+        let body = names::request(&request, self.clock);
+        let written = Instant::now();
         let submission = Arc::new(Submission { id: request.id, aim: aim(&request), body, written });
         self.event_log.record(&Event::Request(request));
         self.publisher.announce(|notice| notice.set_pending(submission.aim));
-        let (began, mut in_doubt) = (self.clock.now(), false);
+        let began = self.clock.now();
+        let mut in_doubt = false;
         loop {
             let copies = if random_ratio(1, 20) { 2 } else { 1 };
             let outcomes = join_all((0..copies).map(|_| self.attempt(&submission, false))).await;
@@ -210,8 +211,9 @@ impl Administrator {
         }
         body.changes
             .extend(altered.then(|| names::grant(submission.aim.0, submission.aim.1).grant()));
-        let (node, told, from) =
-            (self.any_node(), self.publisher.latest().told(), self.clock.now());
+        let node = self.any_node();
+        let told = self.publisher.latest().told();
+        let from = self.clock.now();
         let reply = node.write_once(0, &body).await;
         let span = self.clock.until_now(from);
         if let Ok(reply) = &reply {

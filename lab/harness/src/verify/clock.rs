@@ -23,7 +23,8 @@ impl Clock {
         // Being preempted between the two clocks would shift every expiry.
         const CLOSE_ENOUGH_MICROS: u64 = 100;
         loop {
-            let (before, wall) = (monotonic(), Timestamp::now());
+            let before = monotonic();
+            let wall = Timestamp::now();
             if monotonic() - before < CLOSE_ENOUGH_MICROS {
                 return Self { epoch, began: wall - Duration::from_micros(before - epoch) };
             }

@@ -52,18 +52,20 @@ impl HttpProbe {
     }
 
     async fn round(&self, http: &Client, told: Position, (ward, first): (Ward, Triple)) -> Round {
-        let ([subject, action, resource], (store, model)) =
-            (names::question(ward, first), names::scope(ward));
+        let [subject, action, resource] = names::question(ward, first);
+        let (store, model) = names::scope(ward);
         let name = |text: String| Name::new(text).expect("every spelling is a valid name");
         let grant =
             Grant { subject: name(subject), action: name(action), resource: name(resource) };
-        let (store, model) = (store.map(name), model.map(name));
+        let store = store.map(name);
+        let model = model.map(name);
         let question = CheckRequest { wait_ms: self.wait_ms, store, model, ..grant.into() };
         let began = self.clock.now();
         let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
         let reply = async { read(response.await?, told).await }.await;
         let replies = vec![reply.unwrap_or_else(|error| Reply::Refused(Some(error.to_string())))];
-        let (took, manner) = (self.clock.now().0 - began.0, Manner::Http);
+        let took = self.clock.now().0 - began.0;
+        let manner = Manner::Http;
         Round { began, took, told, ward, first, manner, replies }
     }
 }

@@ -27,15 +27,18 @@ impl LeaseMonitor {
     /// Runs until it is dropped.
     pub(crate) async fn run(self) {
         // When the last look that told something began, and the process that it looked at.
-        let (mut since, mut known) = (self.clock.now(), None);
+        let mut since = self.clock.now();
+        let mut known = None;
         let mut pause = PAUSE;
         loop {
-            let (began, pid) = (self.clock.now(), self.node.pid());
+            let began = self.clock.now();
+            let pid = self.node.pid();
             let node = self.node.name.clone();
             if known.is_some() && pid != known {
                 let span = self.clock.until_now(since);
                 self.event_log.record(&Event::Leases(Leases { node, span, left_ms: None }));
-                (since, known) = (began, None);
+                since = began;
+                known = None;
             } else if pid.is_none() {
                 self.event_log.record(&Event::Isolated(node, Span { from: since, to: began }));
                 since = began;
@@ -44,11 +47,11 @@ impl LeaseMonitor {
                 if let Ok(status) = self.client.status().await
                     && self.node.pid() == pid
                 {
-                    let (span, left_ms) =
-                        (self.clock.until_now(since), Some(self.left_ms(&status)));
+                    let span = self.clock.until_now(since);
+                    let left_ms = Some(self.left_ms(&status));
                     self.event_log.record(&Event::Leases(Leases { node, span, left_ms }));
-                    (since, pause) =
-                        (began, PAUSE.max(PAUSE_PER_CACHE * status.caches.len() as u32));
+                    since = began;
+                    pause = PAUSE.max(PAUSE_PER_CACHE * status.caches.len() as u32);
                 }
             }
             sleep(pause).await;

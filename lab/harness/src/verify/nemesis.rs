@@ -26,7 +26,8 @@ pub(crate) async fn run(
     only: &str,
     absences: bool,
 ) -> Result<()> {
-    let (links, until) = (Links::new(&testbed.network), Instant::now() + duration);
+    let links = Links::new(&testbed.network);
+    let until = Instant::now() + duration;
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
         Lane { testbed, links: &links, random, only, until }

@@ -142,9 +142,11 @@ impl Subscriber {
     /// Unparks the calling thread at each acknowledgement, and dials again if the wire breaks.
     pub(crate) fn on_wire(administrator: SocketAddr) -> Self {
         let latest = Arc::<Mutex<Notice>>::default();
-        let (heard, asker) = (latest.clone(), thread::current());
+        let heard = latest.clone();
+        let asker = thread::current();
         let listen = move || -> io::Result<()> {
-            let (mut wire, mut frame) = (TcpStream::connect(administrator)?, [0; FRAME_BYTES]);
+            let mut wire = TcpStream::connect(administrator)?;
+            let mut frame = [0; FRAME_BYTES];
             loop {
                 wire.read_exact(&mut frame)?;
                 let notice = Notice::scan(&frame).ok_or(io::ErrorKind::InvalidData)?;

@@ -45,7 +45,8 @@ impl StallMonitors {
                 post.keep(|| Ok(()))
             });
         }
-        let (file, post) = (File::create(directory.join("bystander"))?, post(StallMonitor::Disk));
+        let file = File::create(directory.join("bystander"))?;
+        let post = post(StallMonitor::Disk);
         thread::spawn(move || {
             post.keep(|| file.write_all_at(b".", 0).and_then(|()| file.sync_all()))
         });

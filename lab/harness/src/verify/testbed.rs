@@ -87,7 +87,8 @@ impl Testbed {
     pub(crate) async fn set(args: &Args, dir: &Path) -> Result<Self> {
         let Build { inforce, worker } = Build::find(args.binary.as_deref())?;
         let has_neighbours = worker != inforce;
-        let (clock, records) = (Clock::start(), dir.join("records"));
+        let clock = Clock::start();
+        let records = dir.join("records");
         println!("times count from {:.3}", clock.on_the_wall(history::Moment(0)));
         let event_log = EventLog::create(&records)?;
         let _stall_monitors = StallMonitors::start(dir, clock, &event_log)?;
@@ -102,8 +103,8 @@ impl Testbed {
         })
         .await?;
 
-        let (listener, board) =
-            (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?, fleet.regions().join("board"));
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let board = fleet.regions().join("board");
         let wire = listener.local_addr()?;
         let publisher = Publisher::start(args.load.wards, listener, Some(File::create(&board)?));
         let administrator = Administrator::new(fleet.client(), publisher, clock, event_log.clone());
@@ -121,7 +122,8 @@ impl Testbed {
         let fallback_probes =
             probe_flags.fallback_probes(if has_neighbours { &hosts } else { &[] });
 
-        let (layout, lease) = (args.layout, args.lease.map(LeaseLength::get));
+        let layout = args.layout;
+        let lease = args.lease.map(LeaseLength::get);
         let mut testbed = Self {
             hosts,
             fallback_probes,
@@ -148,7 +150,8 @@ impl Testbed {
     fn monitor_leases(&mut self) {
         for (index, node) in self.fleet.nodes().iter().cloned().enumerate() {
             let client = self.fleet.client().only(index).with_timeout(LOOK_TIMEOUT);
-            let (servers, event_log) = (self.hosts.len(), self.event_log.clone());
+            let servers = self.hosts.len();
+            let event_log = self.event_log.clone();
             let monitor = LeaseMonitor { node, client, servers, clock: self.clock, event_log };
             self.lease_monitors.spawn(monitor.run());
         }
@@ -162,15 +165,18 @@ impl Testbed {
         timeout(self.fleet.config().timeout, self.all_current())
             .await
             .context("the caches did not all start")?;
-        let (span, reach) = (self.clock.until_now(began), Reach::Hampered(hosts.collect()));
+        let span = self.clock.until_now(began);
+        let reach = Reach::Hampered(hosts.collect());
         let start =
             Fault { kind: "start every server".into(), reach, span, held: span, fired: true };
         self.event_log.record(&Event::Fault(start));
 
         for (server, host) in self.hosts.iter().enumerate() {
             if let Some(url) = host.server.url.clone() {
-                let (records, administrator) = (records.to_owned(), self.administrator.clone());
-                let (clock, wait_ms) = (self.clock, self.lease.map(|_| 0));
+                let records = records.to_owned();
+                let administrator = self.administrator.clone();
+                let clock = self.clock;
+                let wait_ms = self.lease.map(|_| 0);
                 let caller = HttpProbe { server, url, wait_ms, records, clock, administrator };
                 self.callers.lock().spawn(caller.run());
             }
@@ -224,7 +230,8 @@ impl Testbed {
                 if let Some(status) = process.exit_status()
                     && !(status.success() || expected.contains(&status.signal()))
                 {
-                    let (log, words) = (process.log().display(), process.log_tail());
+                    let log = process.log().display();
+                    let words = process.log_tail();
                     return anyhow!("a process ended with {status}; {log} ends:\n{words}");
                 }
             }

@@ -85,9 +85,12 @@ impl Workload {
 
     /// An op, and the op that undoes it.
     fn novelty(&mut self, ward: Ward, now: Option<Moment>) -> (Op, Option<Op>) {
-        let [one, other] = [self.triple(), self.triple()];
-        let (subject, group) = (one.subject(), other.subject());
-        let (resource, parent) = (one.resource(), other.resource());
+        let one = self.triple();
+        let other = self.triple();
+        let subject = one.subject();
+        let group = other.subject();
+        let resource = one.resource();
+        let parent = other.resource();
         match self.random.random_range(0..100) {
             0..4 => (Op::RevokeAll { subject }, None),
             4..10 => (Op::Suspend { subject }, Some(Op::Resume { subject })),

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::Duration;
 
-use inforce_local::Port;
-use serde_json::Value;
+use inforce_local::{Fleet, Port, Process};
+use serde_json::{Value, json};
 
 use crate::harness::{LAB, Lab, fixed_lease, inforce_binary};
 
@@ -73,28 +74,124 @@ async fn it_fails_on_a_build_that_answers_wrongly() {
 }
 
 #[tokio::test]
+async fn a_storm_is_played_beside_a_node_that_is_delayed_or_off() {
+    let lab = Lab::new().await;
+    let line = format!("bench storm-node-delayed storm-node-off {} --json", tiny());
+    assert_all_verified(&lab.run(&line).await.json(), 2);
+}
+
+#[tokio::test]
+async fn no_write_is_quicker_than_the_delay_of_the_only_node() {
+    let lab = Lab::new().await;
+    let line = format!("bench storm-node-delayed --nodes 1 --slow-node leader {} --json", tiny());
+    let report = lab.run(&line).await.json();
+    // Every reply is at least 30 ms late.
+    assert!(report["scenarios"][0]["wait_ms"]["p50"].as_f64() >= Some(30.0), "{report}");
+}
+
+/// The command lines of a run that is spread over machines.
+struct Parts {
+    load: String,
+    servers: Vec<String>,
+    _port: Port,
+}
+
+impl Parts {
+    fn new(cluster: &Fleet, run: &str, machines: usize) -> Self {
+        let port = Port::any().unwrap();
+        let address = port.address();
+        let nodes: String =
+            cluster.nodes().iter().map(|it| format!(" --node {}", it.address)).collect();
+        let urls: String = cluster.nodes().iter().map(|it| format!(" --url {}", it.url)).collect();
+        let dir = cluster.dir().display();
+        let servers = |number| {
+            let share = format!("--machines {machines} --machine {number}");
+            let files = format!("--results {dir}/{number}.json --authority {dir}/ca");
+            format!("bench servers {run} {share} {files} --load {address}{nodes}")
+        };
+        let files = "--token-file token --results load.json";
+        Self {
+            load: format!("bench load {run} {files} --listen {address}{urls}"),
+            servers: (0..machines).map(servers).collect(),
+            _port: port,
+        }
+    }
+}
+
+#[tokio::test]
 async fn its_parts_run_apart_and_merge_into_one_report() {
     let lab = Lab::new().await;
-    let (cluster, port) = (lab.cluster(0).await, Port::any().unwrap());
-    let (run, address) = (format!("storm burst {}", tiny()), port.address());
-    let nodes: String = cluster.node_addresses().iter().map(|it| format!(" --node {it}")).collect();
-    let urls: String = cluster.nodes().iter().map(|it| format!(" --url {}", it.url)).collect();
-    let servers = async |number: usize| {
-        let share = format!("--machines 2 --machine {number} --results {number}.json");
-        lab.run(&format!("bench servers {run} {share} --load {address} --authority ca{nodes}"))
-            .await
-    };
-    let load =
-        format!("bench load {run} --listen {address} --token-file token --results load.json");
-    let load = format!("{load}{urls}");
-    for part in <[_; 3]>::from(tokio::join!(lab.run(&load), servers(0), servers(1))) {
+    let cluster = lab.cluster(0).await;
+    let Parts { load, servers, _port } =
+        Parts::new(&cluster, &format!("storm burst --share {}", tiny()), 2);
+    let parts = tokio::join!(lab.run(&load), lab.run(&servers[0]), lab.run(&servers[1]));
+    for part in <[_; 3]>::from(parts) {
         part.succeeded();
     }
 
-    let partial = lab.run("bench merge load.json 0.json").await;
-    assert!(partial.code == Some(1) && partial.stderr.contains("do not make up"), "{partial:#?}");
-    let merged = lab.run("bench merge load.json 0.json 1.json --json").await;
-    assert_all_verified(&merged.json(), 2);
+    let merged = lab.run("bench merge load.json 0.json 1.json --json").await.json();
+    assert_all_verified(&merged, 2);
+    assert_eq!(merged["scenarios"][1]["caches"], 2);
+    assert_eq!(merged["lost_machines"], json!([]));
+    let partial = lab.run("bench merge load.json 0.json --json").await.json();
+    assert_eq!(partial["scenarios"][1]["caches"], 1);
+    assert_eq!(partial["lost_machines"][0]["cause"], "results-missing");
+    let twice = lab.run("bench merge load.json 0.json 0.json").await;
+    assert!(twice.code == Some(1) && twice.stderr.contains("given twice"), "{twice:#?}");
+}
+
+#[tokio::test]
+async fn a_run_goes_on_without_machines_that_are_killed_fall_silent_or_never_come() {
+    let lab = Lab::new().await;
+    let cluster = lab.cluster(0).await;
+    let run = format!("steady storm {}", tiny().replace("--servers 2", "--servers 4"));
+    let Parts { load, servers, _port } = Parts::new(&cluster, &run, 4);
+    let [killed, silent] = [1, 2].map(|number| {
+        let argv = [LAB].into_iter().chain(servers[number].split_whitespace()).map(String::from);
+        Process::new(argv.collect(), lab.dir.path().join("victims.log"))
+    });
+    let lose_after_a_scenario = async |victim: &Process, results: &str, lose: fn(&Process)| {
+        victim.start().unwrap();
+        while victim.is_running() && !lab.dir.path().join(results).exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        lose(victim);
+    };
+    let load = format!("{load} --patience 10s");
+    let (load, survivor, (), ()) = tokio::join!(
+        lab.run(&load),
+        lab.run(&servers[0]),
+        lose_after_a_scenario(&killed, "1.json", Process::kill),
+        lose_after_a_scenario(&silent, "2.json", Process::freeze),
+    );
+    load.succeeded();
+    survivor.succeeded();
+
+    let report = lab.run("bench merge load.json 0.json 1.json 2.json --json").await.json();
+    assert_all_verified(&report, 2);
+    assert_eq!(report["scenarios"][0]["servers"], 3);
+    assert_eq!(report["scenarios"][1]["servers"], 1);
+    let losses = report["lost_machines"].as_array().unwrap().iter();
+    let mut losses: Vec<_> =
+        losses.map(|it| format!("{} {}", it["machine"], it["cause"])).collect();
+    losses.sort();
+    assert_eq!(losses, [r#"1 "disconnected""#, r#"2 "silent""#, r#"3 "never-came""#]);
+}
+
+#[tokio::test]
+async fn a_machine_whose_agent_crashes_fails_the_run_without_ending_it() {
+    let lab = Lab::new().await;
+    let cluster = lab.cluster(0).await;
+    let Parts { load, servers, _port } = Parts::new(&cluster, &format!("steady {}", tiny()), 2);
+    let broken = format!("{} --binary /bin/false", servers[1]);
+    let (load, sound, broken) =
+        tokio::join!(lab.run(&load), lab.run(&servers[0]), lab.run(&broken));
+    load.succeeded();
+    sound.succeeded();
+    assert_eq!(broken.code, Some(1), "{broken:#?}");
+
+    let merged = lab.run("bench merge load.json 0.json").await;
+    assert!(merged.code == Some(1) && merged.stdout.contains("machine 1 failed"), "{merged:#?}");
 }
 
 #[tokio::test]

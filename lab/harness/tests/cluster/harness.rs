@@ -54,7 +54,8 @@ impl Lab {
     /// Starts 3 nodes and this many servers.
     pub(crate) async fn cluster(&self, servers: usize) -> Fleet {
         let mut config = Config::new(inforce_binary(), self.dir.path());
-        (config.servers, config.timeout) = (servers, TIMEOUT);
+        config.servers = servers;
+        config.timeout = TIMEOUT;
         config.server.lease = fixed_lease().map(|it| it.try_into().unwrap());
         Fleet::start(config).await.unwrap()
     }

@@ -7,7 +7,8 @@ use crate::harness::Lab;
 #[tokio::test]
 async fn records_that_were_made_apart_are_judged_together() {
     let lab = Lab::new().await;
-    let (cluster, port) = (lab.cluster(2).await, Port::any().unwrap());
+    let cluster = lab.cluster(2).await;
+    let port = Port::any().unwrap();
     let wire = port.address();
     let urls: Vec<_> = cluster.nodes().iter().map(|node| format!("--url={}", node.url)).collect();
     let administer = format!(

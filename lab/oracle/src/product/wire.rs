@@ -58,7 +58,7 @@ impl Product {
     }
 
     fn lasting(&self, mut fields: Value, lifetime: Lifetime) -> Value {
-        if let Some(end) = lifetime.end(self.node.now_ms) {
+        if let Some(end) = lifetime.end(self.node.machine.now_ms) {
             fields["expires_at"] = json!(inforce_api::time(end));
         }
         fields

@@ -366,6 +366,9 @@ impl Scene<'_> {
         if !receipt.reached_nobody.is_empty() {
             self.coverage.note(Seen::ReachedNobody);
             ensure!(least == 0, "it has locked somebody out");
+            let is_user = name.entity.kind() == Type::User
+                && self.after.world.provisioned.contains(&name.entity);
+            ensure!(!is_user, "{name} is one of the provider's users, whatever they hold");
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
+use inforce_protocol::policy::{DelayMeter, Probe};
 use inforce_protocol::{
     Gossip, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder,
     ToGrantor,
@@ -37,6 +38,7 @@ pub(super) struct Process<L> {
     pub(super) feed: Feed,
     grantor: Grantor<SimPolicy>,
     collector: Collector,
+    meter: DelayMeter,
     in_force: Position,
     /// What the other nodes are to be told next.
     news: Gossip,
@@ -64,6 +66,7 @@ impl<L: Ledger> Process<L> {
             applied,
             grantor: Grantor::with_policy(clock.read(env.now), SimPolicy::new(env)),
             collector: Collector::default(),
+            meter: DelayMeter::new(clock.read(env.now)),
             in_force: Position::ZERO,
             news: Gossip::default(),
             gossip_due: false,
@@ -78,7 +81,9 @@ impl<L: Ledger> Process<L> {
         }
         process.advance(env);
         process.set_timer(env, Duration::ZERO, NodeTimer::Vouch);
-        let (survey, barrier) = (env.lag(), env.lag());
+        process.set_timer(env, Duration::ZERO, NodeTimer::Probe);
+        let survey = env.lag();
+        let barrier = env.lag();
         process.set_timer(env, survey, NodeTimer::Survey);
         env.after(barrier, Event::Commit(Proposal::ReadIndex(id, run_id)));
         process
@@ -104,6 +109,10 @@ impl<L: Ledger> Process<L> {
             NodeTimer::Gossip => self.spread_news(env),
             // No vouch follows, so that polling cannot hide a wake-up that was never asked for.
             NodeTimer::Survey => return self.survey(env),
+            NodeTimer::Probe => {
+                self.probe(env);
+                return Ok(());
+            }
         }
         self.vouch(env)
     }
@@ -111,7 +120,7 @@ impl<L: Ledger> Process<L> {
     pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
         match message {
             ToGrantor::Request(request) => {
-                let reply = self.grant(env, from, request);
+                let reply = self.grant(env, from, self.feed.load().lengthen(request));
                 env.tell_server(self.id, from, ToServer::Reply(self.id, reply));
             }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
@@ -138,11 +147,22 @@ impl<L: Ledger> Process<L> {
                 self.report(env, Report::Applied(incarnation, applied));
                 self.feed.follow(env, (from, incarnation), applied.position, relayed);
             }
-            ToFeeder::Applied(mark) => self.report(env, Report::Applied(incarnation, mark)),
-            ToFeeder::Renew(asked) => match self.feed.request(self.clock.read(env.now), asked) {
-                Some(request) => self.relay(env, from, request),
-                None => self.report(env, Report::Applied(incarnation, asked.applied)),
-            },
+            // A real incarnation has a connection of its own, and cannot be fed on another's.
+            _ if self.feed.serves_predecessor(env, from, incarnation) => {
+                self.feed.unfollow(from);
+                env.refuse_feed(self.id, from);
+            }
+            ToFeeder::Applied(mark) => {
+                self.report(env, Report::Applied(incarnation, mark));
+                self.feed.report(env, from, mark.position);
+            }
+            ToFeeder::Renew(asked) => {
+                match self.feed.request(self.clock.read(env.now), asked) {
+                    Some(request) => self.relay(env, from, request),
+                    None => self.report(env, Report::Applied(incarnation, asked.applied)),
+                }
+                self.feed.report(env, from, asked.applied.position);
+            }
         }
         self.vouch(env)
     }
@@ -163,6 +183,27 @@ impl<L: Ledger> Process<L> {
             self.collect(env)?;
         }
         self.vouch(env)
+    }
+
+    pub(super) fn echo(&mut self, env: &Env, probe: Probe) {
+        self.meter.echo(self.clock.read(env.now), probe);
+    }
+
+    pub(super) fn answer_probe(&mut self, env: &mut Env, from: NodeId, probe: Probe) {
+        if self.applied.members.contains(&from) {
+            self.meter.hear(self.clock.read(env.now), from.name(), probe);
+            env.tell_node(Party::Node(self.id), from, ToNode::Echo(probe));
+        }
+    }
+
+    fn probe(&mut self, env: &mut Env) {
+        let probe = self.meter.probe(self.clock.read(env.now));
+        self.grantor.set_slow(self.meter.is_slow());
+        for &peer in self.applied.members.iter().filter(|&&peer| peer != self.id) {
+            env.tell_node(Party::Node(self.id), peer, ToNode::Probe(self.id, probe));
+        }
+        let due = self.clock.reaches(self.meter.next_probe());
+        self.set_timer(env, due - env.now, NodeTimer::Probe);
     }
 
     fn grant(&mut self, env: &mut Env, to: ServerId, request: LeaseRequest) -> LeaseReply {
@@ -188,10 +229,10 @@ impl<L: Ledger> Process<L> {
 
     /// Where ranges are slow to apply, some are taken for bursts, ahead of which leases lengthen.
     fn vary_load(&mut self, env: &mut Env, upto: Position) {
-        self.feed.load.batch_interval = env.weather.latency;
         let is_slow = env.weather.lag > Weather::CALM.lag;
-        if self.feed.next_heartbeat().is_some() && is_slow && env.dice.chance(0.1) {
-            (self.burst_upto, self.feed.load.burst) = (upto, true);
+        if self.feed.is_relaying() && is_slow && env.dice.chance(0.1) {
+            self.burst_upto = upto;
+            self.feed.burst = true;
             for (server, request) in self.feed.repeat(self.clock.read(env.now)) {
                 env.tally.count(Count::RequestsRepeatedAheadOfABurst);
                 self.relay(env, server, request);
@@ -213,7 +254,8 @@ impl<L: Ledger> Process<L> {
             && env.dice.chance(0.5)
         {
             env.tally.count(Count::SnapshotsInstalled);
-            (self.applied, self.ledger) = (snapshot.entry, L::restore(Some(&snapshot.bytes)));
+            self.applied = snapshot.entry;
+            self.ledger = L::restore(Some(&snapshot.bytes));
             self.feed.restart(env, self.applied.position());
             let lag = env.lag();
             self.set_timer(env, lag, NodeTimer::Learn(upto));
@@ -238,7 +280,8 @@ impl<L: Ledger> Process<L> {
     }
 
     fn advance(&mut self, env: &mut Env) {
-        let (now, position) = (self.clock.read(env.now), self.applied.position());
+        let now = self.clock.read(env.now);
+        let position = self.applied.position();
         self.grantor.advance(now, self.applied.head.history.clone());
         self.unvouched.push_back((now, position));
         env.judge.applied(self.id, &self.applied);
@@ -261,7 +304,7 @@ impl<L: Ledger> Process<L> {
             self.wake_at = Some(due);
             self.set_timer(env, self.clock.reaches(due) - env.now, NodeTimer::Vouch);
         }
-        if let Some(due) = self.feed.next_heartbeat().map(|due| due.max(now))
+        if let Some(due) = self.feed.wake_at.map(|due| due.max(now))
             && self.deliver_at.is_none_or(|planned| due < planned)
         {
             self.deliver_at = Some(due);
@@ -274,7 +317,7 @@ impl<L: Ledger> Process<L> {
     fn collect(&mut self, env: &mut Env) -> Verdict {
         let Entry { head, rosters, .. } = &*self.applied;
         self.in_force = self.collector.in_force(&head.history, rosters).position;
-        self.feed.load.burst = self.in_force < self.burst_upto;
+        self.feed.burst = self.in_force < self.burst_upto;
         env.judge.acknowledge(&env.log, self.in_force)
     }
 
@@ -293,11 +336,13 @@ impl<L: Ledger> Process<L> {
         self.spread_news(env);
         let last = env.log.last();
         if last.members.contains(&self.id) && last.position() > self.applied.position() {
-            let (upto, lag) = (last.position(), env.lag());
+            let upto = last.position();
+            let lag = env.lag();
             self.set_timer(env, lag, NodeTimer::Learn(upto));
         }
         if self.applied.rosters.unsettled().is_some_and(|change| change <= self.in_force) {
-            let (entry, lag) = (Rc::clone(env.log.at(self.in_force)), env.lag());
+            let entry = Rc::clone(env.log.at(self.in_force));
+            let lag = env.lag();
             env.after(lag, Event::Commit(Proposal::Settle(entry)));
         }
     }

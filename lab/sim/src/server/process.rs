@@ -210,7 +210,8 @@ impl<I: Index> Process<I> {
     ) -> Result<Option<Ending>, Violation> {
         match effect {
             Effect::Apply { delta, position } => {
-                (self.busy, self.applying) = (true, Some((delta, position)));
+                self.busy = true;
+                self.applying = Some((delta, position));
                 let (slow_until, slowness) = host.slow;
                 let takes = if env.now < slow_until { slowness } else { env.lag() };
                 host.set_timer(env, takes, CacheTimer::Publish);
@@ -249,7 +250,8 @@ impl<I: Index> Process<I> {
     }
 
     fn set_deadline(&self, env: &Env, host: &Host, deadline: Moment) -> Verdict {
-        let (until, state) = (host.clock.reaches(deadline), self.region.state());
+        let until = host.clock.reaches(deadline);
+        let state = self.region.state();
         let backs = |state| env.judge.backs(self.region.incarnation, state, until);
         require!(
             until <= env.now || backs(&state) || backs(&self.earlier),
@@ -277,7 +279,8 @@ impl<I: Index> Process<I> {
 
     fn publish(&mut self, env: &mut Env, host: &mut Host) -> Verdict {
         let (delta, position) = self.applying.take().expect("a range is being applied");
-        let (before, after) = (self.region.state(), Rc::clone(&self.incoming));
+        let before = self.region.state();
+        let after = Rc::clone(&self.incoming);
         require!(
             position == after.position() && position > before.position(),
             NotAPrefix,
@@ -320,7 +323,8 @@ impl<I: Index> Process<I> {
 
     /// Dials the nodes that its state names, and those that its operator does: the present roster.
     fn dial_members(&mut self, env: &mut Env, host: &Host) {
-        let (state, last) = (self.region.state(), Rc::clone(env.log.last()));
+        let state = self.region.state();
+        let last = Rc::clone(env.log.last());
         for &node in state.members.union(&last.roster) {
             if self.dialed.insert(node) {
                 self.dial(env, host, node, Duration::ZERO);
@@ -338,7 +342,8 @@ impl<I: Index> Process<I> {
     /// A handshake needs both directions.
     fn dialed(&mut self, env: &mut Env, host: &Host, now: Moment, node: NodeId) {
         self.dialing.remove(&node);
-        let (here, there) = (Party::Server(host.id), Party::Node(node));
+        let here = Party::Server(host.id);
+        let there = Party::Node(node);
         let mut is_cut = |from, to| env.network.wire(from, to, Lane::Control).is_cut(env.now);
         if is_cut(here, there) || is_cut(there, here) {
             self.dial(env, host, node, REDIAL_BACKOFF);

@@ -70,7 +70,8 @@ impl Index for Bits {
 
     fn apply(&mut self, mut deltas: &[u8], _: Position) {
         while let Ok((delta, rest)) = postcard::take_from_bytes::<Assignment>(deltas) {
-            (self.0, deltas) = (delta.over(self.0), rest);
+            self.0 = delta.over(self.0);
+            deltas = rest;
         }
     }
 

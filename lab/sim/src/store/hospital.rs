@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use inforce_ledger::{Condition, Op, Request, Triple};
+use inforce_ledger::{Op, Precondition, Request, Triple};
 
 use super::names::{ACTIONS, Grant, Name, RESOURCES, SUBJECTS, questions};
 use super::product::{Command, ProductIndex, ProductLedger};
@@ -51,8 +51,10 @@ impl Model for Hospital {
             }
             self.ids_used += 1;
         }
-        let condition = condition.map(|(grant, exists)| Condition { grant: triple(grant), exists });
-        let (id, preconditions) = (&id.to_string(), Vec::from_iter(condition));
+        let condition =
+            condition.map(|(grant, exists)| Precondition { grant: triple(grant), exists });
+        let id = &id.to_string();
+        let preconditions = Vec::from_iter(condition);
         let request = Request { id, actor: "admin", reason: None, preconditions, changes };
         encode(&Command::Write { unix_ms, request })
     }
@@ -66,7 +68,8 @@ impl Model for Hospital {
 impl Hospital {
     fn allows(&self, (subject, action, resource): Grant) -> bool {
         let subjects = reach(&self.groups, subject);
-        let (actions, resources) = (reach(&self.roles, action), reach(&self.parents, resource));
+        let actions = reach(&self.roles, action);
+        let resources = reach(&self.parents, resource);
         let reaches = |(s, a, r): &Grant| {
             subjects.contains(s) && actions.contains(a) && resources.contains(r)
         };
@@ -102,7 +105,8 @@ impl Hospital {
                 (false, (resource, parent)) => Op::UnsetParent { resource, parent },
             },
             _ => {
-                let (role, count) = (dice.pick(&ACTIONS), dice.pick(&[0, 0, 0, 1, 2]));
+                let role = dice.pick(&ACTIONS);
+                let count = dice.pick(&[0, 0, 0, 1, 2]);
                 let actions: Vec<_> = (0..count).map(|_| dice.pick(&ACTIONS)).collect();
                 self.roles.retain(|&(_, wider)| wider != role);
                 self.roles.extend(actions.iter().map(|&action| (action, role)));

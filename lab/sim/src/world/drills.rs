@@ -47,6 +47,7 @@ impl<M: Model> World<M> {
             Drill::CrashingCache => self.crashing_cache(culprit, lease),
             Drill::DeafCache => self.deaf_cache(culprit, lease),
             Drill::LaggingFeeder => self.lagging_feeder(culprit, lease),
+            Drill::SlowFeeder => self.slow_feeder(culprit),
         }?;
         self.become_well(READMISSION)?;
         self.env.tally.count(passed);
@@ -163,6 +164,32 @@ impl<M: Model> World<M> {
         let left = self.run_until(limit, |it| it.servers[cache.0].feeder() != Some(feeder))?;
         require!(left, Stuck, "{cache} still follows {feeder}, which has lagged for {limit:?}");
         Ok(Count::LaggingFeedersLeft)
+    }
+
+    /// All that its feeder sends is late, though not by enough to make any cache late. Every cache
+    /// must leave that node and stay away, even one that starts afresh.
+    fn slow_feeder(&mut self, cache: ServerId) -> Outcome {
+        const DELAY: Duration = ms(40);
+        const LEFT_WITHIN: Duration = ms(2_000);
+        let slow = self.servers[cache.0].feeder().expect("a cache that is well has a feeder");
+        self.delay_all_from(slow, DELAY);
+        self.run_for(LEFT_WITHIN)?;
+        self.servers[cache.0].crash();
+        self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
+        let is_followed = |it: &Self| it.servers.iter().any(|server| server.feeder() == Some(slow));
+        let followed = self.run_until(3 * WATCH, is_followed)?;
+        require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
+        self.delay_all_from(slow, Duration::ZERO);
+        Ok(Count::SlowFeedersShunned)
+    }
+
+    fn delay_all_from(&mut self, node: NodeId, delay: Duration) {
+        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
+        for to in NodeId::all().map(Party::Node).chain(servers) {
+            for lane in [Lane::Control, Lane::Feed] {
+                self.env.network.wire(Party::Node(node), to, lane).delay = delay;
+            }
+        }
     }
 
     /// For `span`, no write may wait longer than `wait`, and only the `culprit` may refuse.

@@ -37,7 +37,8 @@ impl<M: Model> World<M> {
         let mut ailment = "";
         let well = self.run_until(limit + STEADY, |world| {
             if let Some(found) = world.ailment() {
-                (last_ill, ailment) = (world.env.now, found);
+                last_ill = world.env.now;
+                ailment = found;
             }
             world.env.now >= last_ill + STEADY
         })?;
@@ -46,7 +47,8 @@ impl<M: Model> World<M> {
     }
 
     fn ailment(&self) -> Option<&'static str> {
-        let (now, last) = (self.env.now, self.env.log.last());
+        let now = self.env.now;
+        let last = self.env.log.last();
         if self.servers.iter().any(|server| server.host.answers_from(now).is_none()) {
             Some("a cache refuses")
         } else if self.longest_wait() > PROMPT {

@@ -30,7 +30,8 @@ impl<M: Model> World<M> {
     }
 
     fn strike(&mut self, fault: Fault) {
-        let (node, server) = (self.env.any_member(), self.any_server());
+        let node = self.env.any_member();
+        let server = self.any_server();
         let span = self.env.outage();
         let until = self.env.now + span;
         self.env.note(format_args!("FAULT: {fault:?} ({node} or {server}, for {span:?})"));
@@ -95,7 +96,8 @@ impl<M: Model> World<M> {
 
     /// Cuts one direction of one link, or of both links, between a node and a cache.
     fn cut_link(&mut self, node: NodeId, server: ServerId, span: Duration) -> Count {
-        let (node, server) = ([Party::Node(node)], [Party::Server(server)]);
+        let node = [Party::Node(node)];
+        let server = [Party::Server(server)];
         let (from, to) = if self.env.dice.chance(0.5) { (node, server) } else { (server, node) };
         let lanes = self.env.dice.pick(&[&[Lane::Control], &[Lane::Feed], BOTH_LANES]);
         self.cut(&from, &to, lanes, span);

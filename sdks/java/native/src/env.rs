@@ -88,7 +88,8 @@ impl Env {
     /// Has `Native.fail` throw. If a step fails, the JVM's own error is thrown instead.
     #[cold]
     fn throw(self, failure: &Failure) -> Option<()> {
-        let (jni, signature) = (self.jni(), c"(ILjava/lang/String;Ljava/lang/String;)V");
+        let jni = self.jni();
+        let signature = c"(ILjava/lang/String;Ljava/lang/String;)V";
         // SAFETY: each step follows one that succeeded, and the arguments match the signature.
         unsafe {
             let class = non_null((jni.FindClass)(self.0, c"inforce/Native".as_ptr()))?;

@@ -79,11 +79,13 @@ unsafe extern "system" fn Java_inforce_Native_check(
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
     let cache = unsafe { &*(cache as *const Handle) };
     env.throwing(|| {
-        let (mut names, mut allowed) = (<[Name; 3]>::default(), [false]);
+        let mut names = <[Name; 3]>::default();
+        let mut allowed = [false];
         for (string, name) in [subject, action, resource].into_iter().zip(&mut names) {
             env.read(string, name).ok_or_else(Failure::bad_name)?;
         }
-        let (at_least, wait) = (token(env, at_least)?, wait_ms.cast_unsigned());
+        let at_least = token(env, at_least)?;
+        let wait = wait_ms.cast_unsigned();
         let position =
             check(cache, &mut [question(&names)], &mut allowed, at_least.as_deref(), wait)?;
         Ok(pack(position, allowed[0]) as jlong)
@@ -106,7 +108,8 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
     env.throwing(|| {
         let names = env.strings(names).ok_or_else(Failure::bad_name)?;
         let mut questions: Vec<_> = names.as_chunks().0.iter().map(question).collect();
-        let (mut allowed, at_least) = (vec![false; questions.len()], token(env, at_least)?);
+        let mut allowed = vec![false; questions.len()];
+        let at_least = token(env, at_least)?;
         let wait = wait_ms.cast_unsigned();
         let position = check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait)?;
         env.fill(answers, &allowed);

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use inforce_api::{AuditEntry, AuditOutcome, Effect};
+use inforce_model::Tuple;
 
 use crate::output::{count, harmless, word};
 use crate::wording::{administration, change, issuers, phrase};
@@ -83,9 +84,17 @@ fn asked(entry: &AuditEntry) -> impl Iterator<Item = String> {
 }
 
 fn done(entry: &AuditEntry) -> impl Iterator<Item = String> {
-    let listed = entry.effects.iter().flatten().map(|Effect { added, fact, names }| {
-        phrase(&format!("{} {}", if *added { "added" } else { "removed" }, word(fact)), names)
-    });
+    let listed = entry.effects.iter().flatten().map(effect);
     let omitted = entry.effects_omitted;
     listed.chain((omitted > 0).then(|| format!("and {}", count(omitted, "more effect"))))
+}
+
+/// A tuple is spelled as it was written, and not by the names under which it is stored.
+fn effect(effect: &Effect) -> String {
+    let verb = format!("{} {}", if effect.added { "added" } else { "removed" }, word(effect.fact));
+    let Some((store, Tuple { user, relation, object })) = effect.tuple() else {
+        return phrase(&verb, &effect.names);
+    };
+    let names = [&user.to_string(), relation, &object.to_string()].map(harmless).join(" ");
+    format!("{verb} {names} --store {}", harmless(store))
 }

@@ -36,10 +36,12 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     }
     let first = intact(&client, 0, None).await?;
     for node in 1..client.urls().len() {
-        let (other, urls) = (intact(&client, node, Some(first.position)).await?, client.urls());
+        let other = intact(&client, node, Some(first.position)).await?;
+        let urls = client.urls();
         ensure!(other.hash == first.hash, "{} and {} have different trails", urls[0], urls[node]);
     }
-    let (nodes, anchor) = (client.urls().len(), format!("{}:{}", first.position, first.hash));
+    let nodes = client.urls().len();
+    let anchor = format!("{}:{}", first.position, first.hash);
     let trimmed = match first.trimmed_through {
         Position::ZERO => String::new(),
         last => format!(", but all through position {last} has been trimmed away"),

@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::{Context, Result};
 use inforce_api::client::Client;
-use inforce_audit::SegmentMeta;
+use inforce_audit::{SegmentMeta, SegmentStore};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
@@ -27,7 +27,8 @@ pub(super) async fn fetch_all(
     dir: &SavedSegments,
     wanted: &[SegmentMeta],
 ) -> Result<Vec<Missing>> {
-    let (mut fetcher, mut missing) = (Fetcher { client, dir, node: 0 }, Vec::new());
+    let mut fetcher = Fetcher { client, dir, node: 0 };
+    let mut missing = Vec::new();
     for meta in wanted {
         if fetcher.ask_each_node(meta).await?.is_some() {
             // An election looks just like a loss. Any read waits one out, whereas retrying the
@@ -48,7 +49,8 @@ struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     async fn ask_each_node(&mut self, meta: &SegmentMeta) -> Result<Option<Missing>> {
-        let (urls, mut reasons) = (self.client.urls(), Vec::new());
+        let urls = self.client.urls();
+        let mut reasons = Vec::new();
         for _ in urls {
             let failure = match self.download(meta).await {
                 Ok(file) => match self.keep(*meta, file).await {
@@ -71,8 +73,9 @@ impl Fetcher<'_> {
         Ok(file)
     }
 
+    /// Fails with `InvalidData` if `file` is not the segment that `meta` names.
     async fn keep(&self, meta: SegmentMeta, file: Vec<u8>) -> io::Result<()> {
-        let dir = self.dir.clone();
-        spawn_blocking(move || dir.keep(&meta, &file)).await?
+        let store = SegmentStore::at(&self.dir.0);
+        spawn_blocking(move || store.accept(&meta, &file)).await?
     }
 }

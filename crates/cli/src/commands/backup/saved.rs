@@ -36,7 +36,8 @@ impl SavedSegments {
     pub(super) fn scan(&self, listed: &[SegmentMeta], allowance: Duration) -> Scan {
         let bookmark = fs::read_to_string(self.0.join(BOOKMARK)).unwrap_or_default();
         let last_backup = self.modified(BOOKMARK);
-        let (mut scan, mut unchanged) = (Scan::default(), Vec::new());
+        let mut scan = Scan::default();
+        let mut unchanged = Vec::new();
         for meta in listed {
             match self.modified(&meta.file_name()) {
                 None => scan.wanted.push(*meta),
@@ -57,11 +58,6 @@ impl SavedSegments {
             }
         }
         scan
-    }
-
-    /// Saves `file`, or fails with `InvalidData` if it is not the segment that `meta` names. Blocks.
-    pub(super) fn keep(&self, meta: &SegmentMeta, file: &[u8]) -> io::Result<()> {
-        SegmentStore::at(&self.0).accept(meta, file)
     }
 
     /// Leaves the bookmark. Do it after the downloads, or they will count as changed.

@@ -21,8 +21,9 @@ use crate::output::warn;
 pub(super) struct Bookmark {
     #[serde(skip)]
     path: PathBuf,
-    run: RequestId,
-    grants_done: u64,
+    /// Shared by the ids of all batches of this import.
+    pub(super) run: RequestId,
+    pub(super) grants_done: u64,
 }
 
 impl Bookmark {
@@ -42,15 +43,6 @@ impl Bookmark {
             ));
         }
         Ok(bookmark)
-    }
-
-    /// Shared by the ids of all batches of this import.
-    pub(super) fn run(&self) -> &RequestId {
-        &self.run
-    }
-
-    pub(super) fn grants_done(&self) -> u64 {
-        self.grants_done
     }
 
     /// A bookmark that cannot be written is no reason to stop importing.

@@ -27,8 +27,9 @@ type Row = Result<(Change, usize)>;
 pub(crate) struct Source {
     file: File,
     pub(super) has_changes: bool,
-    grants: u64,
-    digest: blake3::Hash,
+    pub(super) grants: u64,
+    /// Tells this file's contents from any other's.
+    pub(crate) digest: blake3::Hash,
 }
 
 /// Consecutive grants. The same file is always cut in the same places.
@@ -53,15 +54,6 @@ impl Source {
         let digest = digesting.1.finalize();
         file.rewind()?;
         Ok(Self { file, has_changes, grants, digest })
-    }
-
-    pub(super) fn grants(&self) -> u64 {
-        self.grants
-    }
-
-    /// Tells this file's contents from any other's.
-    pub(crate) fn digest(&self) -> blake3::Hash {
-        self.digest
     }
 
     /// The batches after the first `skipped` grants, read ahead on a thread of their own.

@@ -65,7 +65,8 @@ impl Reach {
                 Err(end) => return Ok(Some(end)),
             };
             state.apply(entry)?;
-            (self.position, self.time) = (entry.position, entry.unix_ms().map_or(self.time, time));
+            self.position = entry.position;
+            self.time = entry.unix_ms().map_or(self.time, time);
             reader.advance();
         }
     }

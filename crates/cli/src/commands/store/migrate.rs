@@ -83,9 +83,17 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         "the source is inforce, and a copy through OpenFGA's API would lift the blocks of its \
          tombstones: use `inforce export --store` and `inforce import`"
     );
-    let (client, store) = (args.connection.client()?, args.store.parse()?);
-    let (plans, newest, batch, tally) = Default::default();
-    let mut migration = Migration { source, client, store, plans, newest, batch, tally };
+    let client = args.connection.client()?;
+    let store = args.store.parse()?;
+    let mut migration = Migration {
+        source,
+        client,
+        store,
+        plans: Vec::new(),
+        newest: None,
+        batch: Vec::new(),
+        tally: Tally::default(),
+    };
     migration
         .send(vec![Change::CreateStore { name, id: Some(args.store), allow_same_name: true }])
         .await?;
@@ -171,7 +179,8 @@ impl Migration {
     }
 
     async fn copy_model(&mut self, id: &Ulid, model: Model) -> Result<()> {
-        let (store, definition) = (self.store.clone(), model.definition()?);
+        let store = self.store.clone();
+        let definition = model.definition()?;
         let plan = Plan::compile(&definition);
         self.send(vec![Change::WriteModel { store, definition, id: Some(id.clone()) }]).await?;
         self.plans.push((id.clone(), plan?));

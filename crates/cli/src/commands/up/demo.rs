@@ -36,7 +36,7 @@ pub(super) async fn fill(fleet: &Fleet) -> Result<()> {
 pub(super) fn introduction(dir: &str) -> String {
     format!(
         "The demo hospital is at work: shifts change, a worker checks on every server, and the last \
-         server\nfreezes now and then. Offboard {FIRM} in the console, and watch the answers here.\n\n\
+         server\nfreezes now and then. Suspend {FIRM} in the console, and watch the answers here.\n\n\
          A patient has blocked one of the nurses who treat them. See the block:\n\n  \
          inforce explain {} --store {STORE} --cluster {dir}",
         hospital::blocked_nurse()
@@ -53,7 +53,8 @@ pub(super) async fn run(fleet: &Fleet) -> Result<Infallible> {
 }
 
 async fn change_shifts(fleet: &Fleet) -> Result<Infallible> {
-    let (client, mut shift) = (fleet.client(), 0);
+    let client = fleet.client();
+    let mut shift = 0;
     loop {
         // A visitor may have stopped the nodes, to see what happens.
         shift += usize::from(client.write(&hospital::handover(shift)?).await.is_ok());

@@ -34,7 +34,7 @@ const CHARTS_PER_WARD: usize = 12;
 const STAFF: usize = 120;
 const CONTRACTORS: usize = 34;
 
-/// The firm that there is to offboard.
+/// The firm that there is to suspend.
 pub(super) const FIRM: &str = "group/northwind-staffing";
 
 /// Holds every team, and the firm.
@@ -79,7 +79,7 @@ pub(super) fn blocked_nurse() -> String {
     format!("{} reader {}", user(BLOCKED), patient(0))
 }
 
-/// A check that is allowed until the firm is offboarded.
+/// A check that is allowed until the firm is suspended.
 pub(super) fn contractor_at_work() -> Result<Grant> {
     Ok(Grant::new(&person(STAFF), "read", &chart(STAFF % WARDS.len(), 0))?)
 }
@@ -135,7 +135,8 @@ fn firm() -> Vec<Change> {
 fn patients() -> Vec<Change> {
     let doctor = |ward| user(STAFF - WARDS.len() + ward);
     let one = |ward| {
-        let (patient, chart) = (patient(ward), format!("chart:{}-general", FIRST_PATIENT + ward));
+        let patient = patient(ward);
+        let chart = format!("chart:{}-general", FIRST_PATIENT + ward);
         [
             tuple("hospital:larkspur", "hospital", &patient),
             tuple(&format!("group:{}-nurses#member", WARDS[ward]), "treats", &patient),
@@ -186,20 +187,7 @@ fn grant(subject: &str, action: &str, resource: &str, expires_at: Option<Timesta
 }
 
 fn tuple(user: &str, relation: &str, object: &str) -> Change {
-    let ([user, relation, object], store) = ([user, relation, object].map(name), store());
-    let (model, expires_at, strict, condition) = (None, None, false, None);
-    Change::WriteTuple {
-        store,
-        user,
-        relation,
-        object,
-        model,
-        expires_at,
-        strict,
-        condition,
-        old_condition: inforce_api::OldCondition::Replace,
-        tombstone: false,
-    }
+    Change::write_tuple(store(), [user, relation, object].map(name), None)
 }
 
 fn store() -> StoreName {

@@ -41,7 +41,8 @@ pub(super) fn text(cluster: &ClusterFile, dir: &Path, is_demo: bool, console: &s
                 cache.unwrap_or_default(),
             ]
         });
-    let (nodes, servers) = (count(cluster.nodes.len(), "node"), cluster.servers.len());
+    let nodes = count(cluster.nodes.len(), "node");
+    let servers = cluster.servers.len();
     let (tour, again) = match is_demo {
         true => (format!("\n{}\n", demo::introduction(&quote(dir))), " --demo"),
         false => (tour(cluster, dir).unwrap_or_default(), ""),

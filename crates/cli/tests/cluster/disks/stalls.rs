@@ -105,7 +105,8 @@ async fn writes_through_a_follower_do_not_wait_for_its_slow_disk() {
     let leader = cluster.leader().await.unwrap();
     let index = cluster.nodes().iter().position(|node| node.name != leader.name).unwrap();
     syncs::slow_down(&cluster.nodes()[index], 800);
-    let (follower, mut waited) = (cluster.client.only(index), 0);
+    let follower = cluster.client.only(index);
+    let mut waited = 0;
     for subject in 0..200 {
         let reply = follower.write(&WriteRequest::new(vec![reader(subject).grant()])).await;
         waited += usize::from(reply.unwrap().waited_ms > 300);

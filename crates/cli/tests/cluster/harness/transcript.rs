@@ -109,7 +109,9 @@ impl Block<'_> {
 
 /// A line of code that is only indented is a block too, of no kind, so that it cannot be overlooked.
 fn blocks(markdown: &str) -> Vec<Block<'_>> {
-    let (mut blocks, mut heading, mut lines) = (Vec::new(), "", markdown.lines());
+    let mut blocks = Vec::new();
+    let mut heading = "";
+    let mut lines = markdown.lines();
     while let Some(line) = lines.next() {
         heading = line.strip_prefix("## ").or(line.strip_prefix("# ")).unwrap_or(heading);
         if let Some((indent, kind)) = line.split_once("```") {

@@ -58,7 +58,8 @@ impl Worker {
 
     fn start(command: Inforce) -> Self {
         let mut child = command.spawn();
-        let (questions, answers) = (child.stdin.take().unwrap(), child.stdout.take().unwrap());
+        let questions = child.stdin.take().unwrap();
+        let answers = child.stdout.take().unwrap();
         Self { child, questions, answers: BufReader::new(answers).lines() }
     }
 

@@ -76,7 +76,8 @@ async fn its_own_suites_pass() {
     }
     assert_eq!(BTreeSet::from_iter(with("fail").map(|(name, _)| &**name)), exceptions);
 
-    let (passed, skipped) = (with("pass").count(), with("skip").count());
+    let passed = with("pass").count();
+    let skipped = with("skip").count();
     let failed = with("fail").filter(|(name, _)| !name.contains(EXPERIMENTAL)).count();
     println!("{passed} passed, {failed} failed, {skipped} skipped by the suites themselves");
     assert_eq!(passed + skipped + exceptions.len(), 4_933, "the suites did not all run");
@@ -129,7 +130,8 @@ async fn openfga() -> (impl Sized, Store) {
 #[tokio::test]
 #[ignore = "needs OpenFGA's server: run `cargo xtask test openfga`"]
 async fn a_running_store_is_migrated() {
-    let (cluster, (_server, theirs)) = (Cluster::start(0).await, openfga().await);
+    let cluster = Cluster::start(0).await;
+    let (_server, theirs) = openfga().await;
     for nth in 0..60 {
         theirs.change("writes", (0..100).map(|id| format!("user:{id} treats patient:{nth}"))).await;
     }
@@ -227,8 +229,8 @@ async fn expect_alike(theirs: &Store, ours: &Store) {
     assert_eq!(models(ours).await, models(theirs).await);
     for model in models(theirs).await {
         for (endpoint, mut question) in questions() {
-            (question["authorization_model_id"], question["context"]) =
-                (model.clone(), json!({"hour": 9}));
+            question["authorization_model_id"] = model.clone();
+            question["context"] = json!({"hour": 9});
             let (expected, got) =
                 tokio::join!(theirs.post(endpoint, &question), ours.post(endpoint, &question));
             assert_eq!((got.0, canonical(got.1)), (200, canonical(expected.1)), "{question}");

@@ -68,7 +68,8 @@ struct Proxy {
 impl Proxy {
     async fn start(cluster: &Cluster, command: &str, configuration: &str) -> Self {
         let application = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (agent, port) = (cluster.server(0).url.clone().unwrap(), Port::any().unwrap());
+        let agent = cluster.server(0).url.clone().unwrap();
+        let port = Port::any().unwrap();
         let ports = [
             ("8080", port.address().port().to_string()),
             ("8000", application.local_addr().unwrap().port().to_string()),

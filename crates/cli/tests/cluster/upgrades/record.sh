@@ -1,68 +1,119 @@
 #!/bin/bash
-# Makes a fixture for the next release's tests: the disks and a backup that a release wrote, and what it answered.
+# Makes a fixture for later releases' tests: the disks, the backup and the archive that a release wrote, and
+# what it answered. The fixture is VERSION.tar.xz, beside this script.
 #
-#     record.sh BINARY NAME.tar.gz
+#     record.sh BINARY
 #
 # The clock is set to 2 days in January 2026, and a test must set it back there, so nothing expires.
 # The fixture holds no key. Its only secrets are 2 tokens of a cluster that no longer exists.
 set -euo pipefail
-binary=$(realpath "$1") fixture=$(realpath "$2") here=$(realpath "$(dirname "$0")")
+binary=$(realpath "$1")
+here=$(realpath "$(dirname "$0")")
+fixture=$here/$("$binary" --version | cut -d' ' -f2).tar.xz
 work=$(mktemp -d) && cd "$work"
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$work"' EXIT
+stop() { kill $(jobs -p) 2>/dev/null || true; wait; }
+trap 'stop; rm -r "$work"' EXIT
 
 cc -shared -fPIC "$here"/../expiry/clock.c -o clock.so
 export AHEAD=$work/ahead INFORCE_CLUSTER=$work/cluster
+back_then=(env LD_PRELOAD="$work/clock.so" "$binary")
+inforce() { "${back_then[@]}" "$@"; }
 set_clock() { echo $(($(date -d "$1" +%s) - $(date +%s))) >ahead.new && mv ahead.new ahead; }
-inforce() { LD_PRELOAD=$work/clock.so "$binary" "$@"; }
 field() { python3 -c "import json, sys; print(json.load(sys.stdin)$1)"; }
-api() {
-    curl -fsS -H "Authorization: Bearer $(cat cluster/token)" -H "Content-Type: application/json" \
-        -X "$1" "$(field '["nodes"][0]["url"]' <cluster/cluster.json)$2" ${3:+-d "$3"}
-}
+await() { timeout 60 bash -c "until $1; do sleep 0.2; done"; }
+api() { curl -fsS -H "$bearer" -H "Content-Type: application/json" -X "$1" "$url$2" ${3:+-d "$3"}; }
 
-up() {
-    rm -f cluster/cluster.json
-    LD_PRELOAD=$work/clock.so "$binary" up --dir cluster --servers 1 >up.log &
-    until [[ -e cluster/cluster.json ]]; do sleep 0.2; done
-}
-down() { kill $! && wait; }
+# Exit code 3 says that a removal is in force, but that its receipt is not a clean one.
+remove() { inforce "$@" || [[ $? == 3 ]]; }
 
-# Each kind of change, once before the snapshot and once after it, where only the log has it.
-changes() {
+grants() {
     inforce define-role carer-$1 read write
     inforce set-parent chart/$1 ward/$1
     inforce grant nurses-$1 carer-$1 ward/$1 --id key-$1 --reason "day $1"
     for person in ana bo cy; do inforce join $person-$1 nurses-$1; done
     inforce suspend bo-$1
-    inforce revoke-all cy-$1
+    remove revoke-all cy-$1
     inforce grant locum-$1 read chart/$1 --expires 2026-02-01T00:00:00Z
+}
+
+# Of 2 accesses, one is reviewed.
+administration() {
     inforce admin appoint maria-$1 --read --change-under ward/$1
     inforce admin issue-token maria-$1 --out maria-$1.token
+    inforce grant maria-$1 break-glass:read ward/$1
+    for resource in ward/$1 chart/$1; do
+        access=$(inforce break-glass open read $resource --reason unconscious --token-file maria-$1.token --json)
+    done
+    inforce break-glass review "$(field '["position"]' <<<"$access")" --unjustified --note "not her patient"
+}
+
+provisioning() {
     user=$(api POST /scim/v2/Users "{\"userName\": \"di-$1\", \"externalId\": \"$1\"}" | field '["id"]')
     api POST /scim/v2/Groups "{\"displayName\": \"porters-$1\", \"members\": [{\"value\": \"$user\"}]}"
     api POST /scim/v2/Users "{\"userName\": \"ed-$1\", \"active\": false}"
 }
 
+# Di treats through the bound group, Flo under a condition, and Gus leaves a tombstone.
+tuples() {
+    inforce store create store-$1
+    inforce model write store-$1 "$here/model.json"
+    inforce store bind store-$1 member
+    write() { inforce grant "${@:2}" --store store-$1; }
+    write $1 "group:porters-$1#member" treats patient:1
+    write $1 user:flo treats patient:1 --condition on_site --context '{"network": "10.0.0.0/8"}'
+    write $1 user:locum-$1 treats patient:1 --expires 2026-02-01T00:00:00Z
+    write $1 'user:*' treats patient:2
+    write $1 user:gus-$1 blocked patient:2
+    remove revoke-all gus-$1
+}
+
+changes() { for kind in grants administration provisioning tuples; do $kind $1; done; }
+
+# Hal has so many tuples that the sweep needs several entries, and the backup must come before the last.
+back_up_before_the_sweep_ends() {
+    local entries=6 tuples_an_entry=5000
+    local tuple='{"op": "write_tuple", "store": "store-1", "user": "user:hal", "relation": "%s", "object": "patient:%s"}\n'
+    printf "$tuple" blocked 2 >hal.jsonl
+    printf "$tuple" $(seq -f 'treats %g' $((entries * tuples_an_entry))) >>hal.jsonl
+    inforce apply hal.jsonl
+    # The command fetches the sealed segments, but starts too slowly for the race that follows.
+    inforce backup backups/earlier
+    position=$(curl -fsS --parallel --parallel-immediate --no-progress-meter \
+        -H "$bearer" --json '{"id": "hal", "changes": [{"op": "revoke_all", "subject": "hal"}]}' \
+        -o offboarded.json "$url/v1/changes" \
+        --next -f -H "$bearer" -w '%header{inforce-position}' -o backups/backup "$url/v1/backup")
+    local between=$((position - $(field '["position"]' <offboarded.json)))
+    ((0 < between && between <= entries)) || { echo "the backup missed the sweep: record again" >&2; exit 1; }
+}
+
 set_clock 2026-01-01T12:00:00Z
-INFORCE_SNAPSHOT_EVERY=5 up
+"${back_then[@]}" up --dir cluster --servers 1 >up.log &
+await '[[ -e cluster/cluster.json ]]'
+url=$(field '["nodes"][0]["url"]' <cluster/cluster.json)
+bearer="Authorization: Bearer $(cat cluster/token)"
+mkdir backups answers
+"${back_then[@]}" archive backups &
+await 'compgen -G "backups/archive/*.log"'
+
+# Each kind of change is made twice. The backup, and the snapshot of the node that gives it, have the first.
+# Only the logs and the archive have the second.
 changes 1
 # A new day seals the audit trail's first segment.
 set_clock 2026-01-02T12:00:00Z
 inforce grant visitor read chart/1 --expires 1s
-for round in {1..10}; do inforce grant filler read filler/$round && sleep 0.3; done
-down
-
-up
+back_up_before_the_sweep_ends
+await 'compgen -G "backups/audit-volumes/*"'
 changes 2
 
-# Until the trail says when its last entry was in force.
-sleep 1
-mkdir answers
-api GET /v1/export >answers/export.csv
-api GET "/v1/audit?oldest_first=true" >answers/audit.json
-api GET /v1/administrators >answers/administrators.json
-api GET /scim/v2/Users >answers/users.json
-api GET /scim/v2/Groups >answers/groups.json
-inforce backup backup
-down
-tar czf "$fixture" --owner 0 --group 0 answers backup audit-volumes maria-?.token -C cluster data
+# Until the trail says when its last entry was in force, and the archive has that too.
+sleep 3
+inforce export >answers/grants.csv
+for day in 1 2; do inforce export --store store-$day >answers/store-$day.jsonl; done
+# Hal's entries in the trail are long, and the hashes of the later ones stand for them.
+audit=(/v1/audit?oldest_first=true\&{limit=30,after=$position})
+for path in "${audit[@]}" /v1/{administrators,break-glass{,?reviewed=true}} /scim/v2/{Users,Groups}; do
+    echo "$path $(api GET "$path")"
+done >answers/replies.txt
+stop
+tar cJf "$fixture" --owner 0 --group 0 answers maria-?.token -C backups backup archive audit-volumes -C ../cluster data
+echo "recorded $fixture"

@@ -37,7 +37,7 @@ function spelled({ store, user, relation, object, condition }, { end, action, te
 }
 
 /** Who issued an API token, and who issued theirs. */
-export const issuers = (token) => token.issued_by.join(" via ") || "an unknown issuer";
+export const issuers = (token) => token.issued_by.join(" via ");
 
 const NAMES_OF = {
   grant: ["subject", "action", "resource"],
@@ -86,7 +86,10 @@ function administered(action, { text, resource, time }) {
   if (action.restore) return [`Restore the cluster${action.restore.held ? ", and hold it" : ""}`];
   if (action.release) return ["Release the cluster, so that servers answer again"];
   if (action.seal) return ["Seal the cluster against every further change"];
-  if (action.review) return [`Review the emergency access at position ${action.review.position}`];
+  if (action.review) {
+    const found = action.review.unjustified ? "unjustified" : "justified";
+    return [`Review the emergency access at position ${action.review.position}: ${found}`];
+  }
   if (action.break_glass) {
     const { action: what, resource: where, seconds, store, via } = action.break_glass;
     const access = [text(what), " on ", resource(where)];

@@ -4,7 +4,7 @@ import { get } from "../../api.js";
 import { go } from "../../route.js";
 import { fill, h, joined } from "../../ui/dom.js";
 import { button, checkbox, field, form, nameField } from "../../ui/form.js";
-import { count, instant, number, time } from "../../ui/format.js";
+import { count, instant, number, time, ZONE } from "../../ui/format.js";
 import { badge, heading } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
 import { action, name, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
@@ -72,7 +72,12 @@ export function audit({ subject, resource, actor, since, until, with_groups: wit
     symbol: "download",
   });
   return [
-    heading("Audit trail", "Who changed what, when and why.", exported, saveButton),
+    heading(
+      "Audit trail",
+      `Who changed what, when and why, in the time zone ${ZONE}.`,
+      exported,
+      saveButton,
+    ),
     form("card.row", (values) => go("audit", values), fields),
     spellings,
     h(

@@ -5,9 +5,9 @@ import { refresh } from "../../route.js";
 import { me } from "../../session.js";
 import { ask, openDialog } from "../../ui/dialog.js";
 import { h } from "../../ui/dom.js";
-import { button, field } from "../../ui/form.js";
+import { button, checkbox, field } from "../../ui/form.js";
 import { time } from "../../ui/format.js";
-import { card, heading } from "../../ui/layout.js";
+import { badge, card, heading } from "../../ui/layout.js";
 import { failure } from "../../ui/loading.js";
 import { action, name, resourceLink, storeLink, subjectLink } from "../../ui/name.js";
 import { pagedTable } from "../../ui/table.js";
@@ -32,11 +32,16 @@ const COLUMNS = {
   Access: (it) => [subjectLink(it.subject), " took ", access(it)],
   Reason: (it) => name(it.reason),
   Review: (it) => {
-    if (it.review) return [name(it.review.by), it.review.note && h("small", name(it.review.note))];
+    if (it.review) return finding(it.review);
     if (it.subject === me.name) return h("span.muted", "For somebody else");
     return button("Review", () => review(it));
   },
 };
+
+const finding = ({ unjustified, by, note }) => [
+  unjustified ? badge("bad", "Unjustified") : badge("good", "Justified"),
+  [" by ", name(by), note && h("small", name(note))],
+];
 
 const access = (it) => [
   [action(it.action), " on ", resourceLink(it.resource)],
@@ -46,15 +51,19 @@ const access = (it) => [
 
 function review(it) {
   const about = [name(it.subject), " took ", access(it), ": ", name(it.reason)];
-  const fields = field("What you found", { name: "note", hint: "Kept in the audit trail." });
+  const fields = [
+    field("What you found", { name: "note", hint: "Kept in the audit trail." }),
+    checkbox("It was not justified", { name: "unjustified" }),
+  ];
   const title = "Review an emergency access";
   const failed = (error) => {
     const close = button("Close", () => dialog.close());
     const dialog = openDialog(title, h("div.stack", failure(error), h("div.actions", close)));
     dialog.addEventListener("close", refresh);
   };
-  ask({ title, verb: "Mark as reviewed", kind: "primary", about, fields }, ({ note }) => {
-    const request = { position: it.position, note: note || undefined };
+  ask({ title, verb: "Mark as reviewed", kind: "primary", about, fields }, (values) => {
+    const { note, unjustified } = values;
+    const request = { position: it.position, unjustified: !!unjustified, note: note || undefined };
     post("break-glass/reviews", request).then(refresh, failed);
   });
 }

@@ -20,7 +20,7 @@ const NAMES = {
   role: ["Role", "role"],
 };
 
-const FOR_GOOD = "In your time zone. Leave it empty to grant for good.";
+const FOR_GOOD = "Leave it empty to grant for good.";
 
 const missing = (given, ...keys) =>
   keys

@@ -8,7 +8,7 @@ import { fill, h } from "../../ui/dom.js";
 import { button } from "../../ui/form.js";
 import { card, chips, heading, notice } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
-import { name, resourceLink, roleLink, subjectLink } from "../../ui/name.js";
+import { name, person, resourceLink, roleLink, subjectLink } from "../../ui/name.js";
 import { subjectOf } from "../../ui/tuple.js";
 import * as changes from "./changes.js";
 import { reach } from "./reach.js";
@@ -17,6 +17,7 @@ import { access, accessInStores, grants, tuples } from "./tables.js";
 const SUBJECT = {
   kind: "subject",
   about: "What this person or group can reach, and why.",
+  title: person,
   show: subjectLink,
   above: { title: "Member of", add: "Add to a group", own: "subject", other: "group" },
   below: { title: "Members", add: "Add a member", own: "group", other: "subject" },
@@ -28,6 +29,7 @@ const SUBJECT = {
 const RESOURCE = {
   kind: "resource",
   about: "Who can reach this resource, and why.",
+  title: name,
   show: resourceLink,
   above: { title: "Part of", add: "Add a parent", own: "resource", other: "parent" },
   below: { title: "Contains", add: "Put a resource inside", own: "parent", other: "resource" },
@@ -75,7 +77,7 @@ function page(words, own) {
     suspension,
     mayGrant() && button("Grant", grant, { kind: "primary", symbol: "plus" }),
   ];
-  return [heading(name(own), words.about, actions), content];
+  return [heading(words.title(own), words.about, actions), content];
 }
 
 function neighbours({ show, nesting }, side, own, sample) {
@@ -102,7 +104,7 @@ function everyCheck(kind, own, profile) {
 function suspensionButton(own, { suspended, below }) {
   if (suspended === own) return button("Resume", () => changes.resume(own));
   // Suspending a group locks out its members, which nobody should do without seeing who they are.
-  if (below.total > 0) return button("Offboard", () => go("offboard", { group: own }));
+  if (below.total > 0) return button("Suspend", () => go("suspend", { group: own }));
   return button("Suspend", () => changes.suspend(own));
 }
 

@@ -54,7 +54,7 @@ export function addButton(store, given) {
     const fields = h(
       "div.columns",
       tupleFields(store, ends, (it) => it.admits.length > 0),
-      expiryField({ hint: "In your time zone. A block ends then too." }),
+      expiryField({ hint: "A block ends then too." }),
     );
     const foresee = (values) => me.rights.read && strangers(store, values);
     const about = ["To ", name(store), ". If it is there already, this replaces it."];

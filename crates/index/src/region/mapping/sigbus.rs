@@ -40,7 +40,8 @@ pub(crate) struct SigbusGuard(&'static Place);
 impl SigbusGuard {
     pub(crate) fn new(map: &MmapRaw) -> Self {
         install();
-        let (mut place, start) = (&FIRST, map.as_mut_ptr());
+        let mut place = &FIRST;
+        let start = map.as_mut_ptr();
         while place.start.compare_exchange(ptr::null_mut(), start, AcqRel, Relaxed).is_err() {
             place = place.next.get_or_init(|| Box::new(Place::vacant()));
         }
@@ -106,7 +107,8 @@ fn map_zeroes(fault: usize) -> bool {
     // its header a freed region is all zeroes and is never written, so no reader sees a difference.
     unsafe {
         let is_freed = (*start.cast::<AtomicU64>().add(HORIZON)).load(Relaxed) == u64::MAX;
-        let (from, length) = (start.add(offset).cast(), MAX_BYTES - offset);
+        let from = start.add(offset).cast();
+        let length = MAX_BYTES - offset;
         is_freed && libc::mmap(from, length, libc::PROT_READ, flags, -1, 0) != libc::MAP_FAILED
     }
 }

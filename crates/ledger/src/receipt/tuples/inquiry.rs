@@ -10,9 +10,10 @@ use inforce_model::{Reader, Readers, Tuple, User};
 
 use super::members::members;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
+use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
+use crate::stores::Model;
 use crate::stores::proof::spelling;
-use crate::stores::{Model, from_user};
 
 /// What is asked about a tuple that a change wrote, or asked to remove.
 #[derive(Clone, Copy)]
@@ -85,8 +86,8 @@ impl Judge<'_> {
         let marks = &state.stores.labels[&tuple.to.0];
         let Some(store) = state.stores.by_id.get(&marks.store) else { return Ok(()) };
         let Some(model) = store.model(None) else { return Ok(()) };
-        let (label, [user, object]) = spelling(state, tuple);
-        let spelled = Tuple::of_label(&label, &user, &object).expect("it is a label");
+        let spelling = spelling(state, tuple);
+        let spelled = spelling.tuple();
         let scope = Scope::new(&marks.store);
         let fate = Fate::of(state, tuple, is_written);
         let Some(readers) = self.readers(model, tuple.to, None)? else {
@@ -201,8 +202,8 @@ impl Judge<'_> {
     ) -> Result<(), Unchecked> {
         let readers = self.readers(inquiry.model, tuple.to, Some(moved.definition))?;
         let Some(readers) = readers.filter(|it| !it.relations.is_empty()) else { return Ok(()) };
-        let (label, [user, object]) = spelling(self.state, tuple);
-        let spelled = Tuple::of_label(&label, &user, &object).expect("it is a label");
+        let spelling = spelling(self.state, tuple);
+        let spelled = spelling.tuple();
         // As with `leave`, a larger group that the user still belongs to does not count.
         let is_nesting = spelled.user.object.kind == spelled.object.kind
             && spelled.user.relation == Some(spelled.relation);

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use inforce_index::{Edge, Id, Relation};
-use inforce_model::Tuple;
 
 use super::{Unchecked, unchecked_if};
+use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
+use crate::stores::Mirror;
 use crate::stores::proof::spelling;
-use crate::stores::{Mirror, from_user};
 
 /// Every user from whom tuples of `store` lead up to `object`, by any relation. That includes all
 /// who are in any of its usersets. It fails at a wildcard.
@@ -28,8 +28,8 @@ pub(super) fn members(
             if marks.store != store {
                 continue;
             }
-            let (label, [user, object]) = spelling(state, tuple);
-            let user = Tuple::of_label(&label, &user, &object).expect("it is a label").user;
+            let spelling = spelling(state, tuple);
+            let user = spelling.tuple().user;
             unchecked_if(user.is_wildcard())?;
             members.extend(user.relation.is_none().then(|| user.to_string()));
             // Every label that a model follows as a link has a mirror.

@@ -85,7 +85,7 @@ impl<'a> Lister<'a> {
         for root in definitions(self.graph.plan) {
             let Some(relation) = found.wanted(root) else { continue };
             self.in_time()?;
-            let Ok(ids) = walk::objects(&mut self.graph, (who, asker.place), root.place) else {
+            let Ok(ids) = walk::objects(&mut self.graph, who, asker.place, root.place) else {
                 found.too_long.insert(relation);
                 continue;
             };
@@ -107,7 +107,7 @@ impl<'a> Lister<'a> {
         let Some(relation) = relation else { return Ok(()) };
         for asker in definitions(self.graph.plan) {
             self.in_time()?;
-            let Ok(ids) = walk::users(&mut self.graph, (object, root.place), asker.place) else {
+            let Ok(ids) = walk::users(&mut self.graph, object, root.place, asker.place) else {
                 found.too_long.insert(relation);
                 continue;
             };

@@ -7,7 +7,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Plan, Tuple};
 
 use crate::Pin;
-use crate::pin::name_of;
+use crate::reads::name_of;
 use crate::stores::queries::unanswerable;
 use crate::stores::{Model, home_of};
 
@@ -35,13 +35,20 @@ impl<'a> Graph<'a> {
         let plan = model.plan();
         let labels = plan.labels.iter().zip(model.label_ids());
         let labels = labels.map(|(label, &id)| (home_of(&label.name), Id(id))).collect();
-        let (strangers, contextual_by_user, contextual_by_object) = Default::default();
-        let mut graph =
-            Self { pin, model, plan, labels, strangers, contextual_by_user, contextual_by_object };
+        let mut graph = Self {
+            pin,
+            model,
+            plan,
+            labels,
+            strangers: Default::default(),
+            contextual_by_user: Default::default(),
+            contextual_by_object: Default::default(),
+        };
         for key in scope.given.iter().flat_map(|given| &given.contextual_tuples) {
             let tuple = Tuple::parse(&key.user, &key.relation, &key.object)?;
             let label = plan.label(&tuple.label()).ok_or(Unanswerable::InvalidTuple)? as u32;
-            let (user, object) = (graph.id(tuple.user.object), graph.id(tuple.object));
+            let user = graph.id(tuple.user.object);
+            let object = graph.id(tuple.object);
             graph.contextual_by_user.insert((label, user, object));
             graph.contextual_by_object.insert((label, object, user));
         }
@@ -71,13 +78,13 @@ impl<'a> Graph<'a> {
     /// The objects of the tuples of `label` that have this user.
     pub(super) fn objects(&self, label: u32, user: Id) -> impl Iterator<Item = Id> {
         let relations = [Relation::Objects, Relation::Shares];
-        self.other_ends((label, user), relations, &self.contextual_by_user)
+        self.other_ends(label, user, relations, &self.contextual_by_user)
     }
 
     /// The users of the tuples of `label` that have this object.
     pub(super) fn users(&self, label: u32, object: Id) -> impl Iterator<Item = Id> {
         let relations = [Relation::Users, Relation::Usersets];
-        self.other_ends((label, object), relations, &self.contextual_by_object)
+        self.other_ends(label, object, relations, &self.contextual_by_object)
     }
 
     /// Whether the tuple of `label` that has these ends is a tombstone, and not also contextual.
@@ -90,7 +97,8 @@ impl<'a> Graph<'a> {
 
     fn other_ends<'b>(
         &'b self,
-        (label, end): (u32, Id),
+        label: u32,
+        end: Id,
         [of_plain_users, of_others]: [Relation; 2],
         contextual: &'b BTreeSet<Half>,
     ) -> impl Iterator<Item = Id> + 'b {

@@ -43,7 +43,8 @@ impl Sign {
 /// Every object on which `user`, who is of the definition `kind`, may have `root`.
 pub(super) fn objects(
     graph: &mut Graph<'_>,
-    (user, kind): (Object<'_>, u32),
+    user: Object<'_>,
+    kind: u32,
     root: u32,
 ) -> Result<Vec<Id>, ListError> {
     let ids = [user, Object { id: WILDCARD, ..user }].map(|it| graph.id(it));
@@ -91,13 +92,15 @@ pub(super) fn objects(
 /// If the wildcard is among them, then so is everybody who may be excluded from it.
 pub(super) fn users(
     graph: &mut Graph<'_>,
-    (object, root): (Object<'_>, u32),
+    object: Object<'_>,
+    root: u32,
     kind: u32,
 ) -> Result<BTreeMap<Id, Sign>, ListError> {
     let object = graph.id(object);
     let routes = [Route::Every].into_iter().chain(narrow_routes(graph.plan));
     first_to_fit(routes, |route, budget| {
-        let (mut frontier, mut found) = (Frontier::new(budget), BTreeMap::new());
+        let mut frontier = Frontier::new(budget);
+        let mut found = BTreeMap::new();
         let leaves = leaves_below(graph.plan, root, route);
         frontier.add((root, object, Sign::Positive))?;
         while let Some((definition, id, outer)) = frontier.waiting.pop() {
@@ -160,7 +163,8 @@ fn narrow_routes(plan: &Plan) -> impl Iterator<Item = Route> + Clone + use<> {
 
 /// The leaves on `route` of each definition that `root` depends on.
 fn leaves_below(plan: &Plan, root: u32, route: Route) -> HashMap<u32, Vec<(Step, Sign)>> {
-    let (mut all, mut waiting) = (HashMap::default(), vec![root]);
+    let mut all = HashMap::default();
+    let mut waiting = vec![root];
     while let Some(definition) = waiting.pop() {
         all.entry(definition).or_insert_with(|| {
             let leaves = leaves(&plan.definitions[definition as usize].steps, route);
@@ -172,7 +176,8 @@ fn leaves_below(plan: &Plan, root: u32, route: Route) -> HashMap<u32, Vec<(Step,
 }
 
 fn leaves(steps: &[Step], route: Route) -> Vec<(Step, Sign)> {
-    let (mut leaves, mut waiting) = (Vec::new(), vec![(0, Sign::Positive)]);
+    let mut leaves = Vec::new();
+    let mut waiting = vec![(0, Sign::Positive)];
     while let Some((at, sign)) = waiting.pop() {
         let operands = operands(steps, at);
         match (steps[at], route) {

@@ -205,8 +205,8 @@ fn the_steps_of_a_check_and_of_a_call_are_bounded_however_few_their_visits() {
     assert_eq!(node.check("user:ana reader doc:0"), Ok(false));
     assert_eq!(node.check("user:ana reader doc:1"), Err(Unanswerable::TooComplex));
 
-    let (mut snapshot, mut cache) =
-        (Vec::new(), Writer::create(None, Origin(0), Incarnation([0; 16])).unwrap());
+    let mut snapshot = Vec::new();
+    let mut cache = Writer::create(None, Origin(0), Incarnation([0; 16])).unwrap();
     node.ledger.pin().write_cache_snapshot(&mut snapshot).unwrap();
     cache.load(&snapshot[..], Position(1)).unwrap();
     cache.gate().set_deadline(Moment(u64::MAX));
@@ -226,8 +226,8 @@ fn thousands_of_groups_take_no_allocation_and_little_stack() {
     node.write((500..5_500).map(|n| format!("team:{n}#member reader patient:1"))).unwrap();
     node.write((0..3_000).map(|n| format!("user:busy member team:x{n}"))).unwrap();
     node.write(["team:x2999#member reader patient:2"]).unwrap();
-    let (mut snapshot, mut cache) =
-        (Vec::new(), Writer::create(None, Origin(0), Incarnation([0; 16])).unwrap());
+    let mut snapshot = Vec::new();
+    let mut cache = Writer::create(None, Origin(0), Incarnation([0; 16])).unwrap();
     node.ledger.pin().write_cache_snapshot(&mut snapshot).unwrap();
     cache.load(&snapshot[..], Position(1)).unwrap();
     let checks = move || {
@@ -247,7 +247,8 @@ fn thousands_of_groups_take_no_allocation_and_little_stack() {
 fn an_id_that_the_log_gives_never_replaces_one_that_was_chosen() {
     let mut node = Node::new();
     let create = serde_json::from_value(json!([{"op": "create_store", "name": "given"}])).unwrap();
-    let (request, position) = (WriteRequest::new(create), node.ledger.position().next().next());
+    let request = WriteRequest::new(create);
+    let position = node.ledger.position().next().next();
     let request = Request::new(&request, "root");
     node.send(json!([{"op": "create_store", "name": "chosen", "id": request.created(position)}]))
         .unwrap();

@@ -32,7 +32,8 @@ fn node(tuples: &[&str]) -> Node {
 
 /// The same model, in which `low` takes one string and is true if that ends in `!`.
 fn node_with_texts() -> Node {
-    let (mut node, mut model) = (Node::new(), model());
+    let mut node = Node::new();
+    let mut model = model();
     let parameters = json!({"x": {"type_name": "TYPE_NAME_STRING"}});
     model["conditions"]["low"] =
         json!({"name": "low", "expression": "x.endsWith('!')", "parameters": parameters});
@@ -192,7 +193,8 @@ fn a_false_contextual_tuple_hides_a_stored_grant_but_no_block() {
 
 #[test]
 fn a_long_context_survives_a_restart_and_is_read_back() {
-    let (mut node, text) = (node_with_texts(), "é☃".repeat(6_000) + "!");
+    let mut node = node_with_texts();
+    let text = "é☃".repeat(6_000) + "!";
     node.write([format!("user:ana reads doc:1+low+{}", json!({"x": text}))]).unwrap();
     node.restart();
     assert_eq!(node.check("user:ana reads doc:1"), Ok(true));
@@ -234,7 +236,8 @@ fn whatever_removes_a_tuple_removes_its_context() {
 #[test]
 fn an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry() {
     const TUPLES: usize = 4_096;
-    let (mut node, context) = (node_with_texts(), json!({"x": "x".repeat(32_000)}));
+    let mut node = node_with_texts();
+    let context = json!({"x": "x".repeat(32_000)});
     let mut write = change("write_tuple", &format!("user:ana reads doc:1+low+{context}"));
     write["expires_at"] = json!(time(5));
     for first in (0..TUPLES).step_by(128) {
@@ -245,7 +248,8 @@ fn an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry() {
         node.send(writes.collect()).unwrap();
     }
     // Each tuple has one name among the actions, for its terms. Their pieces are shared.
-    let (most, before) = (inforce_api::MAX_REQUEST_BYTES / 32_000, names(&node));
+    let most = inforce_api::MAX_REQUEST_BYTES / 32_000;
+    let before = names(&node);
     node.ledger.expire(node.ledger.position().next(), 5).unwrap();
     assert!((1..=most).contains(&(before - names(&node))));
 
@@ -261,7 +265,8 @@ fn an_expiry_or_a_sweep_removes_no_more_context_than_a_request_may_carry() {
 
 /// How many names a cache would hold among the actions.
 fn names(node: &Node) -> usize {
-    let (mut bytes, pin) = (Vec::new(), node.ledger.pin());
+    let mut bytes = Vec::new();
+    let pin = node.ledger.pin();
     pin.write_cache_snapshot(&mut bytes).unwrap();
     let mut cache = Writer::in_process(inforce_protocol::Origin(1)).unwrap();
     cache.load(&bytes[..], pin.position()).unwrap();
@@ -275,7 +280,8 @@ fn names(node: &Node) -> usize {
 fn a_check_that_meets_no_condition_allocates_nothing() {
     let node =
         node(&["user:ana reads doc:1", "user:ana reads doc:2+low", "user:bo blocked doc:1+low"]);
-    let (pin, given) = (node.ledger.pin(), given(&json!({"x": 1}), NONE));
+    let pin = node.ledger.pin();
+    let given = given(&json!({"x": 1}), NONE);
     let scope = Scope { given: Some(&given), ..Scope::new("s") };
     let check = |question| pin.relates(scope, tuple(question), &mut ());
     let questions = ["user:ana sees doc:1", "user:cy sees doc:1"].map(tuple);
@@ -288,7 +294,8 @@ fn a_check_that_meets_no_condition_allocates_nothing() {
 
 #[test]
 fn judging_a_context_builds_none_of_the_values_that_may_be_anything() {
-    let (mut node, mut model) = (Node::new(), model());
+    let mut node = Node::new();
+    let mut model = model();
     model["conditions"]["low"]["parameters"]["x"]["type_name"] = "TYPE_NAME_ANY".into();
     node.model(&model).unwrap();
     let tuple = format!("user:ana reads doc:1+low+{}", json!({"x": vec![[0]; 8_000]}));
@@ -322,7 +329,8 @@ fn an_export_names_a_model_that_admits_each_condition_and_drops_no_block() {
         .unwrap();
     node.write(["user:ana sees doc:1"]).unwrap();
     let import = |node: &Node| {
-        let (pin, mut other) = (node.ledger.pin(), Node::new());
+        let pin = node.ledger.pin();
+        let mut other = Node::new();
         other.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
         pin.export(pin.store("s").unwrap()).try_for_each(|it| other.send(json!([it])).map(drop))
     };

@@ -34,7 +34,8 @@ fn hospital() -> Node {
 
 /// Gives up after `checks` candidates.
 fn list<T>(node: &Node, checks: usize, list: impl FnOnce(&mut Lister) -> T) -> T {
-    let (pin, made) = (node.ledger.pin(), Cell::new(0));
+    let pin = node.ledger.pin();
+    let made = Cell::new(0);
     list(&mut pin.lister(Scope::new("s"), &|| made.replace(made.get() + 1) >= checks).unwrap())
 }
 
@@ -87,10 +88,12 @@ fn pages_list_each_lasting_tuple_once_whatever_is_deleted_between_them() {
         (Selection::On { object, relation: Some("member"), user: None }, 20_000),
     ];
     for (selection, expected) in selections {
-        let (mut listed, mut next, mut deleted) =
-            (Vec::new(), Some(TupleCursor::default()), Vec::new());
+        let mut listed = Vec::new();
+        let mut next = Some(TupleCursor::default());
+        let mut deleted = Vec::new();
         while let Some(start) = next {
-            let (pin, start) = (node.ledger.pin(), start.to_string().parse().unwrap());
+            let pin = node.ledger.pin();
+            let start = start.to_string().parse().unwrap();
             let page;
             (page, next) = pin.tuples(pin.store("s").unwrap(), selection, start, 3_000);
             listed

@@ -59,7 +59,8 @@ impl Model {
     pub(super) fn parse(lines: &[&str]) -> Self {
         let definition = |line: &&str| {
             let (name, text) = line.split_once(": ").unwrap();
-            let (mut words, mut kinds) = (text.split(' '), Vec::new());
+            let mut words = text.split(' ');
+            let mut kinds = Vec::new();
             let mut operand = |word: &str| match (word.strip_prefix('['), word.split_once('/')) {
                 (Some(list), _) => {
                     kinds = list.trim_end_matches(']').split(',').map(String::from).collect();
@@ -104,7 +105,8 @@ impl Model {
             definition["metadata"]["relations"][relation]["directly_related_user_types"] =
                 kinds.iter().map(restriction).collect();
         }
-        let (types, conditions) = (Vec::from_iter(types.values()), Value::from_iter(conditions));
+        let types = Vec::from_iter(types.values());
+        let conditions = Value::from_iter(conditions);
         json!({"schema_version": "1.1", "type_definitions": types, "conditions": conditions})
     }
 

@@ -31,7 +31,8 @@ struct History {
 
 impl History {
     fn new(seed: u64, has_conditions: bool) -> Self {
-        let (random, node) = (StdRng::seed_from_u64(seed), Node::new());
+        let random = StdRng::seed_from_u64(seed);
+        let node = Node::new();
         Self {
             random,
             node,
@@ -180,8 +181,8 @@ impl History {
         let objects =
             TYPES.map(|kind| ["1", "2", "3", "new"].map(|id| format!("{kind}:{id}"))).concat();
         let kinds = [("user", None), ("a", None), (self.pick(&TYPES), Some(self.pick(&RELATIONS)))];
-        let ((id, model), pin) =
-            (self.models.choose(&mut self.random).unwrap(), self.node.ledger.pin());
+        let (id, model) = self.models.choose(&mut self.random).unwrap();
+        let pin = self.node.ledger.pin();
         let mut lister =
             pin.lister(Scope { model: Some(id), ..Scope::new("s") }, &|| false).unwrap();
         let mut compared = 0;
@@ -236,9 +237,11 @@ impl History {
             (Selection::On { object: what, relation: None, user: Some(who) }, [user, "", object]),
             (Selection::Of { user: who, relation: None, kind: what.kind }, [user, "", what.kind]),
         ];
-        let (pin, mut compared) = (self.node.ledger.pin(), 0);
+        let pin = self.node.ledger.pin();
+        let mut compared = 0;
         for (selection, [user, relation, object]) in selections {
-            let (mut listed, mut next) = (Vec::new(), Some(TupleCursor::default()));
+            let mut listed = Vec::new();
+            let mut next = Some(TupleCursor::default());
             while let Some(start) = next {
                 let page;
                 (page, next) = pin.tuples(pin.store("s").unwrap(), selection, start, 2);
@@ -442,7 +445,8 @@ fn random_conditions_and_contextual_tuples_agree_with_a_naive_evaluator() {
 
 #[test]
 fn random_models_agree_with_a_naive_evaluator() {
-    let (mut counts, mut sweeps) = ([0; 3], 0);
+    let mut counts = [0; 3];
+    let mut sweeps = 0;
     for seed in 0..150 {
         let mut history = History::new(seed, false);
         for round in 0..3 {
@@ -468,7 +472,8 @@ fn random_models_agree_with_a_naive_evaluator() {
 
 #[test]
 fn random_lists_and_pages_agree_with_a_naive_evaluator() {
-    let (mut listed, mut paged) = (0, 0);
+    let mut listed = 0;
+    let mut paged = 0;
     for seed in 0..100 {
         let mut history = History::new(seed, false);
         for _ in 0..3 {

@@ -56,7 +56,8 @@ impl Node {
         live: &BTreeSet<String>,
         buried: &BTreeSet<String>,
     ) {
-        let (scope, asked) = (Scope { model: Some(model), ..Scope::new("s") }, tuple(question));
+        let scope = Scope { model: Some(model), ..Scope::new("s") };
+        let asked = tuple(question);
         let because = self.ledger.pin().explain_in(scope, asked).unwrap().because;
         let (tuples, tombstones) = match &because {
             Because::Related { tuples, .. } => (tuples, &Vec::new()),
@@ -142,7 +143,8 @@ fn a_reason_is_a_proof_or_the_exclusion_or_what_is_lacking() {
 fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
     let mut node = hospital(&["user:ana member group:ward"]);
     let [write, delete] = ["write_tuple", "delete_tuple"].map(|op| move |tuple| change(op, tuple));
-    let (treats, block) = ("user:ana treats patient:1", "user:ana blocked patient:1");
+    let treats = "user:ana treats patient:1";
+    let block = "user:ana blocked patient:1";
     assert_eq!(node.warnings(write(treats)), ["denied lacks patient:1#clinician"]);
     node.write(["user:* clinician patient:1", "group:ward#member treats patient:1"]).unwrap();
     let by_ward = "user:ana member group:ward, group:ward#member treats patient:1";
@@ -274,7 +276,8 @@ fn safeguards_refuse_a_leave_that_lifts_a_block_and_the_suspension_of_an_unknown
     ];
     for (change, hazard) in cases {
         let request = WriteRequest::new(vec![serde_json::from_value(change.clone()).unwrap()]);
-        let (ops, both) = (Request::new(&request, "root").changes, [UnknownSubject, LiftsLockout]);
+        let ops = Request::new(&request, "root").changes;
+        let both = [UnknownSubject, LiftsLockout];
         let objection = node.ledger.objection(&ops, &both, |_| false, |_| false);
         assert_eq!(objection.map(|it| it.hazard), hazard, "{change}");
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::time::Instant;
 
 use inforce_api::{Change, WriteRequest, time};
 use inforce_ledger::{Fact, Hazard, Request};
@@ -10,7 +11,8 @@ use serde_json::{Value, json};
 
 use super::access::{holders, permissions};
 use super::naive::Model;
-use super::{Node, change, given};
+use super::{Node, change, given, parts};
+use crate::replica::Replica;
 
 const USERS: [&str; 3] = ["user:ana", "user:bo", "user:cy"];
 const TEAMS: [&str; 2] = ["team:1", "team:2"];
@@ -65,6 +67,7 @@ impl Twins {
         write["tombstone"] = (relation == "blocked" && tuple.contains("blocked")).into();
         match self.random.random_range(0..12) {
             0 => return json!({"op": "revoke_all", "subject": user}),
+            5 => return json!({"op": "revoke_all", "subject": self.pick(&[team, team, doc, "*"])}),
             1 => return change("delete_tuple", tuple.split('+').next().unwrap()),
             2..5 => {}
             _ => write["tombstone"] = false.into(),
@@ -131,8 +134,11 @@ fn answers(node: &Node) -> BTreeSet<String> {
     answers.extend(DOCS.iter().flat_map(|doc| holders(node, doc, "sees", 3)));
     answers.extend(USERS.iter().flat_map(|user| permissions(node, user, 3, &|| false)));
     let context = given(&json!({"y": 1}), [""; 0]);
+    let cache = Replica::of(&pin);
     for question in USERS.iter().flat_map(|user| DOCS.map(|doc| format!("{user} sees {doc}"))) {
-        answers.insert(format!("{question}: {:?}", node.check_given(None, &question, &context)));
+        let allowed = cache.relates(parts(&question), &context);
+        assert_eq!(node.check_given(None, &question, &context), Ok(allowed), "{question}");
+        answers.insert(format!("{question}: {allowed}"));
     }
     answers
 }
@@ -169,6 +175,65 @@ fn tuples_that_have_ended_show_nowhere_while_they_wait_for_the_sweep() {
     assert!(unswept > 1_500, "too narrow a test: {unswept}");
 }
 
+/// The size of the delta stands for the time that a node and a cache take.
+#[test]
+fn a_name_in_any_number_of_tuples_and_groups_is_offboarded_by_a_few_assignments() {
+    const MANY: usize = 6_000;
+    let mut node = Node::new();
+    node.model(&model(true)).unwrap();
+    node.write(["user:ana member team:1", "user:* reads doc:0", "user:ana reads doc:own"]).unwrap();
+    node.write(["team:1#member blocked doc:0"]).unwrap();
+    node.write((1..MANY).map(|n| format!("team:1#member reads doc:{n}"))).unwrap();
+    let join = |n| json!({"op": "join", "subject": "team/1", "group": format!("group/{n}")});
+    node.send((0..MANY).map(join).collect()).unwrap();
+
+    let again = change("write_tuple", "team:1#member reads doc:2");
+    let changes = json!([{"op": "revoke_all", "subject": "team/1"}, again]);
+    let request = WriteRequest::new(serde_json::from_value(changes).unwrap());
+    let position = node.ledger.position().next();
+    let (_, delta) = node.ledger.apply(position, 0, &Request::new(&request, "root")).unwrap();
+    assert!(delta.len() < 10, "{delta:?}");
+    // All but one of the tuples are removed, one of them for a tombstone.
+    assert_eq!(node.ledger.take_effects().implied().facts.len(), 2 * MANY);
+
+    // A model that subtracted `reads` would make tombstones of the tuples that are not swept yet.
+    assert_eq!(node.try_model(&model(false)), Err(Hazard::Sweeping));
+    let mut tombstone = change("write_tuple", "team:2#member reads doc:1");
+    tombstone["tombstone"] = true.into();
+    assert_eq!(node.send(json!([tombstone])), Err(Hazard::Sweeping));
+    loop {
+        let sees = |doc| node.check(&format!("user:ana sees doc:{doc}")).unwrap();
+        assert_eq!(["0", "1", "2", "own"].map(sees), [false, false, true, true]);
+        assert_eq!(node.ledger.members_of("group/7", 1).count(), 0);
+        if !node.ledger.needs_sweep() {
+            break;
+        }
+        node.sweep();
+    }
+    assert!(node.stored_names() < 50);
+}
+
+/// The audit trail lists them, and would otherwise fall behind by a scan for each mass expiry.
+#[test]
+fn listing_a_mass_expiry_takes_no_longer_beside_grants_that_are_not_due() {
+    let grant = |n: u64, unix_ms| json!({"op": "grant", "subject": n.to_string(), "action": "read", "resource": "ward", "expires_at": time(unix_ms)});
+    let [alone, beside_many] = [0, 100_000].map(|not_due| {
+        let mut node = Node::new();
+        node.ledger.limit_removals(NonZeroUsize::MIN);
+        let later = (0..not_due).map(|n| grant(2 + n, 1_000));
+        node.send([grant(0, 2), grant(1, 1)].into_iter().chain(later).collect()).unwrap();
+        node.ledger.expire(node.ledger.position().next(), 2).unwrap();
+        let effects = node.ledger.take_effects();
+        let list = |_| {
+            let began = Instant::now();
+            assert_eq!(effects.implied().names, ["", "0", "ward", "read", "1"]);
+            began.elapsed()
+        };
+        (0..100).map(list).min().unwrap()
+    });
+    assert!(beside_many < 20 * alone, "{beside_many:?} against {alone:?}");
+}
+
 #[test]
 fn a_request_may_replace_only_so_many_actions_of_roles() {
     let mut node = Node::new();
@@ -184,6 +249,6 @@ fn a_request_may_replace_only_so_many_actions_of_roles() {
 impl Node {
     /// How many names a cache would hold.
     fn stored_names(&self) -> usize {
-        crate::replica::Replica::of(&self.ledger.pin()).names()
+        Replica::of(&self.ledger.pin()).names()
     }
 }

@@ -1,5 +1,7 @@
 //! Removing a person or a group never gives access, and leaves none.
 
+use std::collections::BTreeSet;
+
 use inforce_api::{FactKind, time};
 use inforce_ledger::{Hazard, Selection, StoredTuple, TupleCursor};
 use serde_json::{Value, json};
@@ -239,4 +241,37 @@ fn a_contextual_tuple_stands_in_for_a_tombstone_and_never_lifts_its_block() {
         assert_eq!(node.check_given(None, ANA, &given), Ok(prescribes), "{tuple} at {x}");
         assert_eq!(node.check_given(None, "user:ana verifier ward:1", &given), Ok(false));
     }
+}
+
+/// Each of these tuples grants one relation and blocks another, so none is safe to write first.
+#[test]
+fn no_part_of_an_import_allows_what_the_whole_denies() {
+    let model = Model::parse(&[
+        "group#member: [user]",
+        "ward#prescriber: [user,user+low]",
+        "ward#pharmacist: [user,group#member]",
+        "ward#prescribes: prescriber but pharmacist",
+        "ward#dispenses: pharmacist but prescriber",
+    ]);
+    let mut node = Node::new();
+    node.model(&model.json()).unwrap();
+    node.write([ANA, "user:ana member group:x", "group:x#member pharmacist ward:1"]).unwrap();
+    node.write([r#"user:bo prescriber ward:1+low+{"x":0}"#, "user:bo pharmacist ward:1"]).unwrap();
+    node.write(["user:cy prescriber ward:1", "user:di pharmacist ward:1"]).unwrap();
+    node.send(json!([revoke_all("di")])).unwrap();
+
+    let mut copy = Node::new();
+    copy.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+    for line in node.exported() {
+        copy.send(json!([line])).unwrap();
+        for user in ["ana", "bo", "di"] {
+            for relation in ["prescribes", "dispenses"] {
+                let question = format!("user:{user} {relation} ward:1");
+                assert_ne!(copy.check(&question), Ok(true), "{question}, after {line}");
+            }
+        }
+    }
+    assert_eq!(copy.check("user:cy prescribes ward:1"), Ok(true));
+    let lines = |node: &Node| BTreeSet::from_iter(node.exported().iter().map(Value::to_string));
+    assert_eq!(lines(&copy), lines(&node));
 }

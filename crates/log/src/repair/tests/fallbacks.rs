@@ -29,7 +29,8 @@ fn report(log: &Contents, integrity: Integrity) -> Report {
 fn two_rounds(own: &Report, first: &[Report], gap: u64, second: &[Report]) -> Verdict {
     let heard =
         |reports: &[Report]| (1..).map(name).zip(reports.to_vec()).collect::<BTreeMap<_, _>>();
-    let (mut survey, excused) = (survey(), BTreeSet::new());
+    let mut survey = survey();
+    let excused = BTreeSet::new();
     survey.judge(own.clone(), heard(first), ms(0)..ms(1_000), &excused);
     survey.judge(own.clone(), heard(second), ms(1_000 + gap)..ms(2_000 + gap), &excused)
 }
@@ -71,8 +72,10 @@ fn an_intact_disk_starts_beside_a_majority_that_has_missed_no_skip() {
 
 #[test]
 fn three_others_of_five_count_and_none_may_be_known_bad() {
-    let (old, log) = (log(1, &[FIVE]), log(2, &[FIVE, FIVE]));
-    let (own, peer) = (report(&old, Unknown), report(&log, Unknown));
+    let old = log(1, &[FIVE]);
+    let log = log(2, &[FIVE, FIVE]);
+    let own = report(&old, Unknown);
+    let peer = report(&log, Unknown);
     let peers = [own.clone(), Report { term: 5, ..own.clone() }, peer.clone()];
     let verdict = after_a_quiet_time(&own, &peers);
     assert!(matches!(verdict, Verdict::Found(it) if (it.term, it.last) == (5, log.last())));
@@ -89,8 +92,8 @@ fn three_others_of_five_count_and_none_may_be_known_bad() {
 #[test]
 fn a_peer_counts_after_3_s_in_one_run_without_answering_a_leader() {
     let own = report(&log(1, &[FIVE]), Unknown);
-    let (peers, not_yet) =
-        ([(); 3].map(|()| own.clone()), Phase::RulingOutLeader([name(4)].into()));
+    let peers = [(); 3].map(|()| own.clone());
+    let not_yet = Phase::RulingOutLeader([name(4)].into());
     assert_eq!(two_rounds(&own, &peers, 2_999, &peers), Verdict::Wait(not_yet.clone()));
     for changed in [Report { answered: 1, ..own.clone() }, Report { run_id: 2, ..own.clone() }] {
         let later = [own.clone(), own.clone(), changed];
@@ -110,7 +113,8 @@ fn changing() -> Contents {
 
 #[test]
 fn during_a_change_both_sets_of_the_highest_log_are_counted() {
-    let (own, peer) = (report(&log(1, &[THREE]), Unknown), report(&changing(), Unknown));
+    let own = report(&log(1, &[THREE]), Unknown);
+    let peer = report(&changing(), Unknown);
     let peers = [(); 3].map(|()| peer.clone());
     assert_eq!(after_a_quiet_time(&own, &peers[1..]), waiting_for(&[3, 4]));
     assert!(matches!(after_a_quiet_time(&own, &peers), Verdict::Found(_)));
@@ -122,7 +126,7 @@ fn usable(log: &Contents, are_appends: bool, answers: &[(usize, u64, u64)]) -> V
     quorum.send(1, ms(0));
     let receive = |&(peer, sent, received): &(usize, u64, u64)| {
         let sent = quorum.send(1, ms(sent));
-        quorum.receive((name(0), log), sent, are_appends.then(|| name(peer)), ms(received))
+        quorum.receive(name(0), log, sent, are_appends.then(|| name(peer)), ms(received))
     };
     answers.iter().map(receive).collect()
 }
@@ -135,7 +139,8 @@ fn a_vote_counts_for_2_s_from_the_start_of_the_campaign() {
 
 #[test]
 fn a_term_lasts_while_a_majority_answers_what_was_sent_in_the_last_2_s() {
-    let (three, five) = (log(1, &[THREE]), log(1, &[FIVE]));
+    let three = log(1, &[THREE]);
+    let five = log(1, &[FIVE]);
     let answers = [(1, 1_500, 1_600), (1, 3_000, 3_100), (1, 4_900, 4_999)];
     assert_eq!(usable(&three, true, &answers), [true; 3]);
     assert_eq!(usable(&five, true, &answers), [true, false, false]);

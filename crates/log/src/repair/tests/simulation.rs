@@ -88,7 +88,8 @@ impl World for Simulated {
         for peer in peers {
             let report = self.call(peer, |Shared { cluster, .. }, peer| {
                 let Node { run_id, memory, watermark, answered, .. } = &cluster.nodes[peer];
-                let (leads, integrity) = (cluster.leads(peer), Integrity::of(memory, *watermark));
+                let leads = cluster.leads(peer);
+                let integrity = Integrity::of(memory, *watermark);
                 Some(Report {
                     leads,
                     integrity,
@@ -207,11 +208,16 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64) -> Self {
         let size = 3 + (seed % 3) as usize;
-        let (cluster, random) = (Cluster::new(size), StdRng::seed_from_u64(!seed));
-        let (cut_off, dead) = Default::default();
+        let cluster = Cluster::new(size);
+        let random = StdRng::seed_from_u64(!seed);
         let mut run = Self {
             size,
-            shared: Rc::new(RefCell::new(Shared { cluster, random, cut_off, dead })),
+            shared: Rc::new(RefCell::new(Shared {
+                cluster,
+                random,
+                cut_off: Default::default(),
+                dead: Default::default(),
+            })),
             random: StdRng::seed_from_u64(seed),
             repairs: BTreeMap::new(),
             backups: vec![vec![Contents::default()]; size],
@@ -230,8 +236,10 @@ impl Simulation {
     fn restart(&mut self, node: usize) {
         let run_id = self.cluster(|cluster| {
             let node = &mut cluster.nodes[node];
-            (node.memory, node.role) = (node.disk.clone(), Role::Repairing);
-            (node.keeps_watermark, node.quorum) = (false, CheckQuorum::default());
+            node.memory = node.disk.clone();
+            node.role = Role::Repairing;
+            node.keeps_watermark = false;
+            node.quorum = CheckQuorum::default();
             node.run_id += 1;
             node.run_id
         });
@@ -463,7 +471,8 @@ impl Simulation {
 #[test]
 fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
     let seeds = std::env::var("REPAIR_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    let (mut disks_repaired, mut fallbacks) = (0, 0);
+    let mut disks_repaired = 0;
+    let mut fallbacks = 0;
     for seed in 0..seeds {
         let outcome = catch_unwind(|| {
             let mut run = Simulation::new(seed);
@@ -479,7 +488,8 @@ fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
             (run.disks_repaired, run.fallbacks)
         });
         let (disks, without_a_voter) = outcome.unwrap_or_else(|_| panic!("seed {seed} fails"));
-        (disks_repaired, fallbacks) = (disks_repaired + disks, fallbacks + without_a_voter);
+        disks_repaired += disks;
+        fallbacks += without_a_voter;
     }
     println!("{seeds} seeds, {disks_repaired} disks repaired, {fallbacks} starts without a voter");
     assert!(disks_repaired.min(fallbacks) > seeds, "too few faults fired to prove anything");

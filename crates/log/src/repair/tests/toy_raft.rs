@@ -115,7 +115,8 @@ impl Cluster {
         for entry in log.entries(0..u64::MAX) {
             assert_eq!(self.parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");
         }
-        let (term, last) = (log.term(), log.last());
+        let term = log.term();
+        let last = log.last();
         for other in (0..self.nodes.len()).filter(|other| *other != node) {
             let Node { memory, quorum, role, .. } = &mut self.nodes[other];
             if let Role::Leader(matched) = role
@@ -123,7 +124,7 @@ impl Cluster {
             {
                 // D7: a leader whose term has lapsed will never look.
                 let sent = quorum.send(memory.term(), self.now);
-                let looks = quorum.receive((name(other), memory), sent, None, self.now);
+                let looks = quorum.receive(name(other), memory, sent, None, self.now);
                 assert!(!looks || matched.get(&node).copied().flatten() <= last, "a log went back");
             }
         }
@@ -180,8 +181,7 @@ impl Cluster {
         }
         if is_reply && term == node.memory.term() {
             let follower = matches!(body, Body::Acknowledge(_)).then(|| name(from));
-            let usable =
-                node.quorum.receive((name(to), &node.memory), request.1, follower, self.now);
+            let usable = node.quorum.receive(name(to), &node.memory, request.1, follower, self.now);
             if !usable && request.1.term == term {
                 node.role = Role::Follower;
             }
@@ -207,7 +207,8 @@ impl Cluster {
                 return (chosen && last >= memory.last()).then_some(Body::Vote);
             }
             (Body::Append(leader), role) => {
-                (*role, *answered) = (Role::Follower, *answered + 1);
+                *role = Role::Follower;
+                *answered += 1;
                 follow(memory, &leader);
                 self.sync(to);
                 return Some(Body::Acknowledge(leader.last()));

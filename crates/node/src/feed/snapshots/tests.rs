@@ -34,11 +34,12 @@ async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let (node, name) =
-        (NodeAddress { name: "n".parse().unwrap(), address }, cache.parse().unwrap());
-    let (acceptor, snapshot) = (Acceptor::new(issue(Identity::Node(node.name))), snapshot.clone());
+    let node = NodeAddress { name: "n".parse().unwrap(), address };
+    let name = cache.parse().unwrap();
+    let acceptor = Acceptor::new(issue(Identity::Node(node.name)));
+    let snapshot = snapshot.clone();
     tokio::spawn(async move {
-        let (_, _, link) = acceptor.accept(listener.accept().await?.0).await?;
+        let link = acceptor.accept(listener.accept().await?.0).await?.link;
         snapshot.share(name, Offer { port: 1, ticket: Ticket([0; 16]) }, link).await
     });
     let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());
@@ -60,8 +61,10 @@ async fn sent_to_another(frames: usize) -> (Link, Weak<Snapshot>) {
 
 #[tokio::test(start_paused = true)]
 async fn readers_that_never_finish_keep_only_a_few_snapshots_in_memory() {
-    let (_clock, mut kept) = (hold_the_clock(), Kept::default());
-    let (mut links, mut spoolers) = (Vec::new(), Vec::new());
+    let _clock = hold_the_clock();
+    let mut kept = Kept::default();
+    let mut links = Vec::new();
+    let mut spoolers = Vec::new();
     for _ in 0..MOST_KEPT + 3 {
         links.push(join(&kept.recent_or(|spooler| spoolers.push(spooler)), "a").await);
         advance(SHARED_FOR).await;

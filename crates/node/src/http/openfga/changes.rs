@@ -39,7 +39,8 @@ impl Cursor {
 pub(super) async fn read(call: Call) -> Reply<Changes> {
     let query: ReadChanges = call.query()?;
     let pin = call.api.read(&call.caller).await?;
-    let (store, through) = (call.path.find(&pin)?.info(), pin.position());
+    let store = call.path.find(&pin)?.info();
+    let through = pin.position();
     drop(pin);
     let search = move |trail: &Reader| Ok(Search { trail, store, query, through }.page());
     call.api.consult(through, search).await?.map(Json)
@@ -55,8 +56,10 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn page(&self) -> Result<Changes, Failure> {
-        let (began, kind) = (Instant::now(), self.query.kind.as_deref().unwrap_or_default());
-        let (mut cursor, mut changes) = (self.start(kind)?, Vec::new());
+        let began = Instant::now();
+        let kind = self.query.kind.as_deref().unwrap_or_default();
+        let mut cursor = self.start(kind)?;
+        let mut changes = Vec::new();
         let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
         while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
         {
@@ -88,7 +91,8 @@ impl Search<'_> {
 
     fn after(&self, position: Position) -> AuditQuery {
         let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
-        let (after, limit) = (Some(position), PageSize::default());
+        let after = Some(position);
+        let limit = PageSize::default();
         // What ends with them, such as another store's tuples, could make their entry too large to list.
         let only_tuples_of = Some(self.store.id.to_string());
         AuditQuery {
@@ -112,7 +116,8 @@ impl Search<'_> {
             let why = format!("position {} changed too much to list", entry.position);
             return Err(Code::ExceededEntityLimit.because(why));
         }
-        let (room, before) = (self.query.page_size.get() - page.len(), page.len());
+        let room = self.query.page_size.get() - page.len();
+        let before = page.len();
         let mut rest = self.changes(entry).skip(cursor.listed);
         page.extend(rest.by_ref().take(room));
         *cursor = match rest.next() {
@@ -137,8 +142,9 @@ impl Search<'_> {
         let conditions = HashMap::<_, _>::from_iter(conditions);
         entry.effects.iter().flatten().filter_map(move |effect| {
             let Tuple { user, relation, object } = self.tuple(effect)?;
-            let (user, relation, object) =
-                (user.to_string(), relation.to_owned(), object.to_string());
+            let user = user.to_string();
+            let relation = relation.to_owned();
+            let object = object.to_string();
             let condition = conditions.get(&[&*user, &relation, &object]).filter(|_| effect.added);
             let condition = condition.and_then(|&it| it.clone());
             Some(TupleChange {
@@ -151,12 +157,8 @@ impl Search<'_> {
 
     /// The tuple of an effect, if it is in the store and has the type that was asked for.
     fn tuple<'a>(&self, effect: &'a Effect) -> Option<Tuple<'a>> {
-        let (FactKind::Tuple, [user, label, object]) = (effect.fact, &effect.names[..]) else {
-            return None;
-        };
-        let label = label.strip_prefix(&*self.store.id)?.strip_prefix(':')?;
-        let is_wanted =
-            |it: &Tuple| self.query.kind.as_deref().is_none_or(|kind| kind == it.object.kind);
-        Tuple::of_label(label, user, object).filter(is_wanted)
+        let (store, tuple) = effect.tuple().filter(|_| effect.fact == FactKind::Tuple)?;
+        let is_wanted = self.query.kind.as_deref().is_none_or(|kind| kind == tuple.object.kind);
+        (is_wanted && *store == *self.store.id).then_some(tuple)
     }
 }

@@ -32,7 +32,8 @@ pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
     let batch = call.question::<BatchCheck>().await?;
     let store = call.path.store.clone();
     let ask = move |pin: &Pin| {
-        let (mut reply, began) = (BatchReply::default(), Instant::now());
+        let mut reply = BatchReply::default();
+        let began = Instant::now();
         for (id, check) in batch.into_checks()? {
             let answer = (began.elapsed() < LIST_TIME).then(|| allows(pin, &store, check));
             reply.add(id, answer.unwrap_or_else(|| Err(Unanswerable::TooComplex.into())))?;

@@ -36,7 +36,8 @@ pub(super) async fn read(call: Call) -> Reply<Tuples> {
 
 fn selection(Pattern { user, relation, object }: &Pattern) -> Result<Selection<'_>, Failure> {
     let user = user.as_deref().map(User::parse).transpose().map_err(Unanswerable::from)?;
-    let (relation, object) = (relation.as_deref(), object.as_deref());
+    let relation = relation.as_deref();
+    let object = object.as_deref();
     match (user, object, object.and_then(|object| object.strip_suffix(':'))) {
         (None, None, _) if relation.is_none() => Ok(Selection::All),
         (Some(user), _, Some(kind)) => Ok(Selection::Of { user, relation, kind }),

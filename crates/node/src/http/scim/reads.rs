@@ -31,7 +31,8 @@ pub(super) async fn list_resources(
     scim: Scim,
     query: Result<inforce_http::Query<Query>, Problem>,
 ) -> Reply {
-    let (kind, inforce_http::Query(query)) = (scim.target.kind()?, query?);
+    let kind = scim.target.kind()?;
+    let inforce_http::Query(query) = query?;
     read(&api, scim, move |directory, view| query.run(directory, &[kind], view)).await
 }
 

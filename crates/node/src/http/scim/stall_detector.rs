@@ -88,7 +88,8 @@ mod tests {
 
     #[test]
     fn a_request_that_is_read_soon_after_a_pause_may_have_arrived_before_it() {
-        let (detector, start) = (StallDetector::default(), Instant::now());
+        let detector = StallDetector::default();
+        let start = Instant::now();
         let tick = |nth: u32| Tick { at: start + TICK * nth, applied: Position(nth.into()) };
         (0..20).for_each(|nth| detector.note(tick(nth)));
         assert_eq!(detector.earliest_arrival(tick(20)), tick(20));

@@ -84,7 +84,8 @@ async fn submit(
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
     let arrived = scim.arrival.position(api.node.log()).await;
-    let (writer, actor) = (api.node.writer.clone(), scim.caller.0.clone());
+    let writer = api.node.writer.clone();
+    let actor = scim.caller.0.clone();
     let encode =
         move |body| Ok(read(body).map(|it| Proposal::provision(&writer, &actor, &it, arrived)));
     let proposal = api.documents.json_into(body, encode).await?;

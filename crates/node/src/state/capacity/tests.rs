@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::state::Consequences;
-use crate::state::command::{Command, Provision};
+use crate::state::command::{self, Command};
 use crate::state::provision::Answer;
+use crate::state::{At, Consequences};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -32,7 +32,8 @@ impl Node {
     fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
         let position = self.state.ledger.position().next();
         let entry = entry.to_vec().into();
-        let reply = self.state.execute(position, self.now_ms, &entry, &mut Consequences::default());
+        let at = At { position, unix_ms: self.now_ms };
+        let reply = self.state.execute(at, &entry, &mut Consequences::default());
         if self.state.ledger.position() < position {
             self.state.ledger.pass(position);
         }
@@ -58,9 +59,7 @@ impl Node {
     fn write(&mut self, actor: &Actor, changes: impl IntoIterator<Item = Value>) -> Reply {
         let changes = changes.into_iter().map(|it| serde_json::from_value(it).unwrap());
         let request = WriteRequest::new(changes.collect());
-        let command =
-            Command::Write { credential: actor.credential, in_force: InForceStamp::default() };
-        self.run(&command.encode_with(&(Request::new(&request, &actor.name), &request.refuse)))
+        self.run(&command::write(actor, &request, InForceStamp::default()))
     }
 
     fn given(&mut self, change: Value) {
@@ -68,15 +67,8 @@ impl Node {
     }
 
     fn provision(&mut self, operation: &Operation) -> Answer {
-        let provision = Provision {
-            actor: Actor::root(),
-            id: inforce_api::RequestId::random(),
-            in_force: InForceStamp::default(),
-            arrived: self.state.ledger.position(),
-        };
-        self.run(
-            &[Command::Provision(provision.into()).encode(), operation.encode().into()].concat(),
-        )
+        let arrived = self.state.ledger.position();
+        self.run(&command::provision(&Actor::root(), operation, arrived, InForceStamp::default()))
     }
 
     fn break_glass(&mut self, actor: &Actor, reason: &str) -> Reply {
@@ -272,4 +264,27 @@ fn an_operator_and_those_whom_he_gave_tokens_cannot_use_up_the_revocations() {
     assert!(has_no_room(&revoke(&fred)));
     revoke(&olga).unwrap();
     revoke(&Actor::root()).unwrap();
+}
+
+/// Imports a thousandth of the hospital, with long names, and multiplies.
+#[test]
+fn the_defaults_admit_an_import_of_60_million_grants_by_root_and_by_an_administrator() {
+    const SCALE: u64 = 1_000;
+    let mut node = Node::with_ceiling(Ceiling::default().0);
+    let importer = node.appoint("importer", json!({"change": true}));
+    // 3 million accounts with 20 grants each, on 20 million charts.
+    let grant = |row: u64| {
+        let subject = format!("employee.{:07}@larkspur.example", row / 20);
+        let resource = format!("chart/{:08x}-0000-4000-8000-000000000000", row % 20_000);
+        json!({"op": "grant", "subject": subject, "action": "read", "resource": resource})
+    };
+    for first in (0..60_000_000 / SCALE).step_by(20_000) {
+        assert_eq!(node.write(&importer, (first..first + 20_000).map(grant)), Ok(Outcome::Applied));
+    }
+    let allowance = Allowance::for_log(node.state.administrators.rights("importer").unwrap());
+    let logged = node.state.accounts.of("importer").logged.at(node.now_ms, allowance) * SCALE;
+    let size = node.state.ledger.size() * SCALE;
+    assert!((60_000_000..allowance.bytes).contains(&logged), "{logged}");
+    assert!((60_000_000..Ceiling::default().0).contains(&size), "{size}");
+    assert!(node.state.administrators.rights(&Actor::root().name).is_none(), "root is charged");
 }

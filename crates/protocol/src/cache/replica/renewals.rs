@@ -1,7 +1,7 @@
 //! When a cache asks for leases, and by which way.
 //!
 //! An adaptive cache answers each delivery of grants with a request through its feeder. If the
-//! deadline comes near all the same, it asks a majority directly, which is called a rescue. If the
+//! deadline comes near all the same, it asks the nodes directly, which is called a rescue. If the
 //! feed stays quiet, it renews directly with one node after another, as a fixed lease always does.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use super::{Length, Replica};
 use crate::cache::{Effect, Leases};
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Condition, Grant, Head, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal,
+    Grant, Head, Health, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal,
     RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
@@ -21,11 +21,11 @@ impl Replica {
     /// When [`Self::tick`] is next due. Every event may move it. While leases ride on the feed it
     /// keeps moving away, so that no timer wakes the cache.
     pub fn next_tick(&self) -> Moment {
-        let turn = self.turns.next_turn().max(self.riding_until());
-        self.rescue_at().map_or(turn, |rescue| rescue.min(turn))
+        let slot = self.rota.next_slot.max(self.riding_until());
+        self.rescue_at().map_or(slot, |rescue| rescue.min(slot))
     }
 
-    /// Renews the leases that the feed has not, and once a round reconsiders the feeder.
+    /// Renews the leases that the feed has not, and once a period reconsiders the feeder.
     pub fn tick(&mut self, now: Moment) {
         if self.left {
             return;
@@ -33,8 +33,8 @@ impl Replica {
         if self.rescue_at().is_some_and(|at| at <= now) {
             self.rescue(now);
         }
-        if now >= self.turns.next_turn() {
-            self.take_turn(now);
+        if now >= self.rota.next_slot {
+            self.use_slot(now);
         }
         self.ask_for_leases(now);
     }
@@ -58,10 +58,11 @@ impl Replica {
 
     /// Answers a delivery with a request. If a majority's `grants` came, the feed is trusted for more.
     pub(super) fn ride(&mut self, now: Moment, grants: &[Grant]) {
-        let Length::Adaptive(length) = &mut self.length else { return };
+        let Length::Adaptive(length, rescues) = &mut self.length else { return };
         let granted = |node: &_| grants.iter().any(|it| it.node == *node && it.reply.floor.is_ok());
         if self.head.membership.roster.reached_by_majority(granted) {
-            length.ride(now);
+            rescues.ride(now, length);
+            self.feeders.active = true;
         }
         self.heard_at = now;
         self.pauses.present(now);
@@ -73,59 +74,61 @@ impl Replica {
 
     /// Fits the lease length, and the thresholds that stretch with it, to the latest renewal.
     pub(super) fn adapt(&mut self, now: Moment) {
-        let length = match &mut self.length {
-            Length::Adaptive(length) => length,
+        let (length, rescues) = match &mut self.length {
+            Length::Adaptive(length, rescues) => (length, rescues),
             &mut Length::Fixed(fixed) => return self.follow_grants(now, fixed),
         };
         let sent = |node: &NodeName| self.nodes.get(node).map_or(Moment::ZERO, Leases::answered);
         let granted = |node: &NodeName| self.nodes.get(node)?.last_length();
         let roster = &self.head.membership.roster;
-        length.renewed(now, roster.reached_by_majority(sent), roster.reached_by_majority(granted));
-        self.turns.rescale(length.scale());
-        self.pauses.rescale(length.scale());
+        let sent = roster.reached_by_majority(sent);
+        rescues.answered(sent);
+        length.renewed(sent, roster.reached_by_majority(granted));
+        self.rota.rescale(length.scale());
+        self.pauses.scale = length.scale();
     }
 
     /// A server that has used up its credit gets less than the `fixed` length, and must renew sooner.
     fn follow_grants(&mut self, now: Moment, fixed: LeaseLength) {
         let shortest = self.nodes.values().filter_map(Leases::last_length).min().unwrap_or(fixed);
         let length = shortest.max(LeaseLength::clamped(SHORTEST_ADAPTIVE)).min(fixed);
-        self.turns.follow(now, length, &self.head.membership.roster);
+        self.rota.follow(now, length, &self.head.membership.roster);
     }
 
     /// When most nodes are slow to answer, the fault is not the feeder's, and neither more requests
     /// nor another feeder's handshake would help. Rescues go on regardless.
     fn is_backing_off(&self, now: Moment) -> bool {
         let is_resting = |node: &_| self.nodes.get(node).is_some_and(|it| it.is_resting(now));
-        matches!(self.length, Length::Adaptive(_))
+        matches!(self.length, Length::Adaptive(..))
             && self.head.membership.roster.reached_by_majority(is_resting)
     }
 
-    fn take_turn(&mut self, now: Moment) {
+    fn use_slot(&mut self, now: Moment) {
         if self.is_backing_off(now) {
-            return self.turns.skip(now, &self.head.membership.roster);
+            return self.rota.skip(now, &self.head.membership.roster);
         }
         let riding = now < self.riding_until();
         let mut first = None;
-        if self.turns.begin(now, &self.head.membership.roster) {
+        if self.rota.begin(now, &self.head.membership.roster) {
             self.review_feeder(now, riding);
             self.pursue_the_rest(now, riding);
             // The next review judges the feeder by its reply.
-            first = self.feeders.current();
+            first = self.feeders.current;
         }
         if !riding {
-            for node in self.turns.pick(now, &self.head.membership.roster, &self.nodes, first) {
+            for node in self.rota.pick(now, &self.head.membership.roster, &self.nodes, first) {
                 self.nodes.entry(node).or_default().renew();
             }
         }
     }
 
-    /// Nodes that take no turns are asked every round: those that are silent or withholding, and
+    /// Nodes that have no slot are asked every period: those that are silent or withholding, and
     /// those that may be about to join the roster (R3). A feeder that relays asks them all anyway.
     fn pursue_the_rest(&mut self, now: Moment, riding: bool) {
         for (&node, leases) in &mut self.nodes {
-            let takes_turns =
+            let has_slot =
                 leases.renewed().is_some() && self.head.membership.roster.0.contains(&node);
-            if !(takes_turns || riding) || leases.needs_keepalive(now) {
+            if !(has_slot || riding) || leases.needs_keepalive(now) {
                 leases.renew();
             }
             if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
@@ -138,75 +141,82 @@ impl Replica {
     fn review_feeder(&mut self, now: Moment, riding: bool) {
         // A late delivery repeats what the feeder said before the last review, which would make the
         // feeder look behind. In an overloaded fleet every cache would then change feeders.
-        let feeder = self.feeders.current().and_then(|feeder| self.nodes.get(&feeder));
+        let feeder = self.feeders.current.and_then(|feeder| self.nodes.get(&feeder));
         if riding && feeder.is_some_and(|it| it.answered() < self.reviewed_at) {
             return;
         }
         self.reviewed_at = now;
         if self.applying.is_some() {
-            self.feeders.keep_busy();
+            self.feeders.busy = true;
         }
-        let (applied, nodes) = (self.head.history.position(), self.progress());
-        let warned = self.nodes.values().any(Leases::has_warned);
-        let better = (warned.then(|| self.feeders.heed_warning(now, &nodes)).flatten())
-            .or_else(|| self.feeders.review(now, self.turns.round(), applied, &nodes));
+        // One node's warning may come of its own slowness.
+        let has_warned = |node: &_| self.nodes.get(node).is_some_and(Leases::has_warned);
+        let roster = &self.head.membership.roster;
+        if roster.reached_by_majority(has_warned) {
+            self.feeders.heed_warning(now, &self.nodes);
+        }
+        let applied = self.head.history.position();
+        let better = self.feeders.review(now, self.rota.period, applied, roster, &self.nodes);
         self.follow(better);
     }
 
     /// The deadline is near, so the nodes whose leases are running out are asked at once.
     ///
-    /// Overloaded nodes bring a whole fleet here together, so a first rescue asks only a majority.
-    /// The feeder is asked at the next turn, and its reply shows whether it is at fault.
+    /// Overloaded nodes bring a whole fleet here together, so a first rescue spares the feeder. That
+    /// is asked at the next slot, and its reply shows whether it is at fault. All the others are
+    /// needed, since one may have failed too, and by then the rest may have vouched beyond the cache.
     fn rescue(&mut self, now: Moment) {
-        let Length::Adaptive(length) = &mut self.length else { return };
+        let Length::Adaptive(length, rescues) = &mut self.length else { return };
         let Head { history, membership } = &self.head;
-        let (roster, feeder) = (&membership.roster, self.feeders.current());
-        let is_first = length.rescue(now, history.position());
+        let roster = &membership.roster;
+        let feeder = self.feeders.current;
+        let is_first = rescues.begin(now, length, history.position());
         let mut needed: Vec<_> = (self.nodes.iter_mut())
-            .filter(|(_, it)| it.is_ready() && it.usable_until(history) < length.next_rescue())
+            .filter(|(_, it)| it.is_ready() && it.usable_until(history) < rescues.not_before)
             .collect();
         if is_first {
-            self.turns.restart(now, roster);
-            self.feeders.suspect();
+            self.rota.restart(now, roster);
+            self.feeders.active = false;
             needed.sort_by_key(|(node, it)| {
-                (!roster.0.contains(node), it.renewed().is_none(), Some(**node) == feeder)
+                let is_feeder = Some(**node) == feeder;
+                (!roster.0.contains(node), it.renewed().is_none(), it.is_slow(), is_feeder)
             });
-            needed.truncate(roster.majority());
+            needed.truncate(roster.majority().max(roster.0.len() - 1));
         }
         needed.into_iter().for_each(|(_, leases)| leases.renew());
     }
 
     fn rescue_at(&self) -> Option<Moment> {
-        let Length::Adaptive(length) = &self.length else { return None };
+        let Length::Adaptive(length, rescues) = &self.length else { return None };
         let is_behind = |leases: &Leases| leases.last_answer() == Some(Err(Withheld::Behind));
         let was_behind = self.nodes.values().any(is_behind);
-        Some(length.rescue_at(self.deadline, was_behind.then(|| self.head.history.position())))
+        Some(rescues.due(self.deadline, length, was_behind.then(|| self.head.history.position())))
     }
 
     fn riding_until(&self) -> Moment {
-        let Length::Adaptive(length) = &self.length else { return Moment::ZERO };
-        length.riding_until()
+        let Length::Adaptive(_, rescues) = &self.length else { return Moment::ZERO };
+        rescues.riding_until
     }
 
     /// The next request, which goes by `way` unless the length is fixed.
     fn request(&self, now: Moment, way: Renewal) -> LeaseRequest {
         let (length, renewal) = match &self.length {
             Length::Fixed(length) => (*length, Renewal::Fixed),
-            Length::Adaptive(length) if way == Renewal::Direct => (length.direct(now), way),
-            Length::Adaptive(length) => (length.relayed(now), way),
+            Length::Adaptive(length, _) => (length.ask(now), way),
         };
-        let (refusing, unheard_for) = (self.deadline <= now, now.since(self.heard_at));
+        let refusing = self.deadline <= now;
+        let unheard_for = now.since(self.heard_at);
         LeaseRequest {
             incarnation: self.incarnation,
             id: RequestId(self.last_request.0 + 1),
             length,
             applied: self.head.history.mark(),
-            condition: Condition {
+            health: Health {
                 refusing,
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,
-                ..self.pauses.condition(now)
+                ..self.pauses.health(now)
             },
         }
     }

@@ -32,8 +32,8 @@ impl Hospital {
 
     pub(crate) fn name(self, space: Space, number: u32) -> String {
         // Multiplying by an odd number is a bijection, so no two names are the same.
-        let (unique, noise) =
-            (number.wrapping_mul(SHUFFLE as u32), self.draw(number, space as u32));
+        let unique = number.wrapping_mul(SHUFFLE as u32);
+        let noise = self.draw(number, space as u32);
         match space {
             Space::Action => format!("act-{number}"),
             _ if self.uuid => format!("{unique:08x}-0000-4000-8000-{:012x}", noise >> 16),

@@ -85,7 +85,8 @@ impl World {
     /// The users of one fill on one object, sorted.
     pub(crate) fn users(&self, fill: usize, object: u32) -> Vec<u32> {
         let Fill(.., kind, spread) = self.blueprint.fills[fill];
-        let (among, draw) = (self.population(kind), |nth| self.draw(fill, object, nth));
+        let among = self.population(kind);
+        let draw = |nth| self.draw(fill, object, nth);
         let count = match spread {
             Spread::One(share) => u32::from(draw(0) < share),
             Spread::Uneven(mean) => {
@@ -94,12 +95,14 @@ impl World {
             }
             Spread::Most(share) => return (0..among).filter(|&it| draw(it) < share).collect(),
             Spread::Parent(size) => {
-                let (root, place) = (object - object % size, f64::from(object % size));
+                let root = object - object % size;
+                let place = f64::from(object % size);
                 return Vec::from_iter((place > 0.0).then(|| root + (draw(0) * place) as u32));
             }
             Spread::Children(each) => {
                 let size = 1 + each + each * each;
-                let (root, place) = (object - object % size, object % size);
+                let root = object - object % size;
+                let place = object % size;
                 let children = (1..=each).map(|nth| place * each + nth).filter(|&it| it < size);
                 return children.map(|it| root + it).filter(|&it| it < among).collect();
             }

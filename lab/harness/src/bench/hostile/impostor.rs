@@ -22,7 +22,8 @@ const BETWEEN_LIVES: Duration = Duration::from_secs(2);
 
 /// Attacks until `until`. It is an error if no incarnation got its leases.
 pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
-    let (dialer, nodes) = (steal(fleet, "impostor")?, fleet.node_addresses());
+    let dialer = steal(fleet, "impostor")?;
+    let nodes = fleet.node_addresses();
     let life = async || usize::from(live(&dialer, &nodes).await.is_ok());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let lives = runtime.block_on(repeat(until, BETWEEN_LIVES, life));
@@ -34,7 +35,8 @@ pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
 async fn live(dialer: &Dialer, nodes: &[NodeAddress]) -> Result<(), LinkError> {
     let incarnation = Incarnation(rand::random());
     let mut links = try_join_all(nodes.iter().map(|it| dialer.dial(it, Purpose::Lease))).await?;
-    let (mut applied, mut leased) = (Mark::default(), false);
+    let mut applied = Mark::default();
+    let mut leased = false;
     while !leased {
         (applied, leased) = ask_all(&mut links, incarnation, applied).await?;
     }

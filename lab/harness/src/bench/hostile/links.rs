@@ -7,7 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use inforce_link::{Authority, Credentials, Dialer, Identity, Link, LinkError, Purpose};
 use inforce_local::Fleet;
 use inforce_protocol::{
-    Condition, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Mark, NodeAddress, Position,
+    Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Mark, NodeAddress, Position,
     RequestId, ToFeeder, ToGrantor,
 };
 use tokio::net::TcpStream;
@@ -30,7 +30,8 @@ const ONE_DOWNLOAD: Duration = Duration::from_millis(100);
 
 /// Attacks every node until `until`. It is an error if an attack never reached one.
 pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
-    let (hoarder, inventor) = (&steal(fleet, "hoarder")?, &steal(fleet, "inventor")?);
+    let hoarder = &steal(fleet, "hoarder")?;
+    let inventor = &steal(fleet, "inventor")?;
     let glutton = &steal(fleet, "glutton")?;
     let nodes = fleet.node_addresses();
     let attacks = nodes.iter().map(async |node| {
@@ -61,7 +62,8 @@ pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
 }
 
 pub(super) fn steal(fleet: &Fleet, name: &str) -> Result<Dialer> {
-    let (authority, tls) = (Authority::open(&fleet.dir().join("ca"))?, fleet.dir().join(name));
+    let authority = Authority::open(&fleet.dir().join("ca"))?;
+    let tls = fleet.dir().join(name);
     authority.issue(&Identity::Cache(name.parse()?), Authority::DEFAULT_LIFETIME, &tls)?;
     Ok(Dialer::new(Credentials::load(tls)?, Vec::new()))
 }
@@ -111,7 +113,8 @@ async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Ins
 
 /// Asks for a snapshot and for the whole log, again and again.
 async fn download(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
-    let (incarnation, applied) = (Incarnation([0; 16]), Mark::default());
+    let incarnation = Incarnation([0; 16]);
+    let applied = Mark::default();
     let attempt = async || {
         let mut served = 0;
         for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, applied, relayed: false }] {
@@ -151,9 +154,10 @@ pub(super) async fn ask(
     incarnation: Incarnation,
     applied: Mark,
 ) -> Result<LeaseReply, LinkError> {
-    let (id, length) = (RequestId::default(), LeaseLength::MAX);
-    let condition = Condition { running_for: Duration::from_secs(3_600), ..Condition::default() };
-    let request = LeaseRequest { incarnation, id, length, applied, condition };
+    let id = RequestId::default();
+    let length = LeaseLength::MAX;
+    let health = Health { running_for: Duration::from_secs(3_600), ..Health::default() };
+    let request = LeaseRequest { incarnation, id, length, applied, health };
     link.send(&ToGrantor::Request(request)).await?;
     link.receive().await
 }

@@ -75,7 +75,8 @@ impl Admin {
 
     /// Like `send`, but returns how often the request was turned away.
     pub(super) async fn insist(&self, draft: Draft) -> Result<u64> {
-        let (flight, began) = (self.flights.lock().depart(), Instant::now());
+        let flight = self.flights.lock().depart();
+        let began = Instant::now();
         let mut turned_away = 0;
         while began.elapsed() < TIMEOUT {
             match self.client.write_once(rand::random::<u16>().into(), &draft.request).await {
@@ -128,7 +129,8 @@ mod tests {
     #[test]
     fn nothing_is_settled_that_a_slower_request_could_precede() {
         let mut flights = Flights::default();
-        let (slow, quick) = (flights.depart(), flights.depart());
+        let slow = flights.depart();
+        let quick = flights.depart();
         assert_eq!(flights.land(quick, Position(2)), Position::ZERO);
         let later = flights.depart();
         assert_eq!(flights.land(slow, Position(1)), Position(2));

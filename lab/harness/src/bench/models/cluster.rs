@@ -37,18 +37,20 @@ pub(super) struct Cluster {
 impl Cluster {
     /// The servers start last, and so load a snapshot, as after a restart.
     pub(super) async fn fill(data: Box<dyn Dataset>, args: &Args) -> Result<Self> {
-        let (_disk, model) = (Scratch::new(&args.machine.scratch)?, data.model());
+        let _disk = Scratch::new(&args.machine.scratch)?;
+        let model = data.model();
         let config = Config::new(args.machine.build()?.inforce, _disk.path());
         let fleet = Fleet::start(Config { nodes: args.nodes, timeout: TIMEOUT, ..config }).await?;
-        let (store, client) =
-            (model.is_some().then_some(STORE), fleet.client().with_timeout(TIMEOUT));
+        let store = model.is_some().then_some(STORE);
+        let client = fleet.client().with_timeout(TIMEOUT);
         let mut cluster = Self { data, tuples: 0, openfga: None, store, client, fleet, _disk };
         if let Some(definition) = model {
             if let Some(url) = &args.openfga {
                 let model = serde_json::from_str(&definition)?;
                 cluster.openfga = Some(Store::create(url, model).await?);
             }
-            let (name, store) = (STORE.parse()?, STORE.parse()?);
+            let name = STORE.parse()?;
+            let store = STORE.parse()?;
             cluster
                 .write(vec![Change::CreateStore { name, id: None, allow_same_name: false }])
                 .await?;
@@ -60,7 +62,8 @@ impl Cluster {
     }
 
     async fn import(&self) -> Result<u64> {
-        let (mut tuples, mut count) = (self.data.tuples(), 0);
+        let mut tuples = self.data.tuples();
+        let mut count = 0;
         let batches = std::iter::from_fn(|| {
             let batch = self.changes(tuples.by_ref().take(IMPORT_BATCH), true);
             count += batch.len() as u64;
@@ -99,7 +102,8 @@ impl Cluster {
         &self,
         changes: Vec<Change>,
     ) -> impl Future<Output = Result<Duration>> + use<> {
-        let (client, request) = (self.client.clone(), WriteRequest::new(changes));
+        let client = self.client.clone();
+        let request = WriteRequest::new(changes);
         async move {
             let sent = Instant::now();
             client.write(&request).await?;
@@ -119,7 +123,8 @@ impl Cluster {
 
     /// Times the whole of a worker's call, which finds the store and its model by name each time.
     pub(super) fn ask(&self, worker: &Cache, cases: &[Case]) -> Result<Times> {
-        let (scope, mut times) = (self.store.map(Scope::new), Times::default());
+        let scope = self.store.map(Scope::new);
+        let mut times = Times::default();
         for case @ Case { names: [subject, action, resource], .. } in cases {
             let question = Question { scope, ..Question::new(subject, action, resource) };
             let began = Instant::now();

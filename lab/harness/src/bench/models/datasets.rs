@@ -56,7 +56,8 @@ pub(super) trait Dataset: Send + Sync {
 
 impl Kind {
     pub(super) fn dataset(self, seed: u64, tuples: u64) -> Box<dyn Dataset> {
-        let (subjects, resources) = ((tuples / 20) as u32, (tuples / 60) as u32);
+        let subjects = (tuples / 20) as u32;
+        let resources = (tuples / 60) as u32;
         let hospital = Hospital { seed, subjects, resources, uuid: false };
         match self {
             Self::Grants => Box::new(Flat { hospital, as_tuples: false }),
@@ -147,7 +148,9 @@ impl Dataset for World {
 
     fn burst(&self, random: &mut SmallRng) -> Burst {
         let fill = &self.blueprint.fills[0];
-        let (kind, relation, among) = (fill.0, fill.1, self.population(fill.0));
+        let kind = fill.0;
+        let relation = fill.1;
+        let among = self.population(fill.0);
         let first = random.random_range(0..among);
         let objects = (first..first + among).map(|nth| scattered(nth, among));
         let victims = objects.filter_map(|it| Some((0, it, *self.users(0, it).choose(random)?)));

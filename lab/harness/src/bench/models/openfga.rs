@@ -46,7 +46,8 @@ impl Store {
     }
 
     async fn write_once(&self, changes: &[Change]) -> Result<()> {
-        let (mut writes, mut deletes) = (Vec::new(), Vec::new());
+        let mut writes = Vec::new();
+        let mut deletes = Vec::new();
         for change in changes {
             match change {
                 Change::WriteTuple { user, relation, object, .. } => {

@@ -1,30 +1,30 @@
 //! `inforce-lab bench load`: sends the changes, and tells the machines of servers what is in force.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
 use parking_lot::Mutex;
 
-use super::{Hello, Part, Results, Run, receive, send};
+use super::machines::{Machine, Machines};
+use super::{LoadResults, Part, Results, Run, send};
 use crate::bench::Plan;
 use crate::bench::load::{Load, Writes};
 use crate::bench::news::{Audience, News};
+use crate::bench::report::Cause;
 use crate::bench::traffic::Traffic;
 
 /// News goes out this often. A packet to every machine for every change would be more traffic
 /// than the fleet's own.
 const BETWEEN_BULLETINS: Duration = Duration::from_millis(10);
-
-/// How long a machine may take to start its servers, or to get over a scenario.
-const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -42,6 +42,9 @@ pub(crate) struct Args {
     /// The authority that signed the API's certificates
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// Go on without a machine that is silent for this long, or this late after the one before it
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    patience: Duration,
     /// Where to write this part's results
     #[arg(long, value_name = "FILE")]
     results: PathBuf,
@@ -77,25 +80,41 @@ impl Bulletin {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let (run, runtime) = (Run::new(&args.plan)?, crate::bench::runtime()?);
+    let run = Run::new(&args.plan)?;
+    let runtime = crate::bench::runtime()?;
     inforce_files::raise_open_file_limit()?;
     let bulletin = Arc::new(Bulletin::default());
-    let (connect, handle) = (|| client(args), runtime.handle().clone());
+    let connect = || client(args);
+    let handle = runtime.handle().clone();
     let load = Load::new(&run.size, handle, connect, bulletin.clone(), Traffic::default())?;
     load.import()?;
     eprintln!("the grants are in force; waiting for {} servers", run.size.servers);
-    let machines = gather(args.listen, &run)?;
+    // Only now does it listen, so machines can start their servers as soon as they connect.
+    let Machines { present, absent } = Machines::gather(args.listen, &run, args.patience)?;
+    let mut losses: Vec<_> = absent.iter().map(|it| it.loss(&run.size, Cause::NeverCame)).collect();
+    losses.iter().for_each(|loss| eprintln!("{loss}"));
 
+    let began = Instant::now();
     let writes = thread::scope(|scope| {
-        for machine in &machines {
-            // A machine that misses news never says that it is ready, which ends the run.
-            scope.spawn(|| bulletin.deliver(machine));
+        let mut watchers = Vec::new();
+        let mut readiness = Vec::new();
+        for machine in &present {
+            let (ready, is_ready) = mpsc::channel();
+            let run = &run;
+            // A machine that misses news is lost, which its watcher notices.
+            scope.spawn(|| bulletin.deliver(&machine.stream));
+            watchers.push(scope.spawn(move || machine.watch(run, began, &ready)));
+            readiness.push(is_ready);
         }
-        let writes = play(&load, &run, &machines);
+        let writes = play(&load, &run, &readiness);
         bulletin.is_complete.store(true, Ordering::Release);
+        // If the load has failed, this ends the machines' waits and their watchers.
+        present.iter().filter(|_| writes.is_err()).for_each(Machine::cut_off);
+        losses.extend(watchers.into_iter().filter_map(|it| it.join().expect("it does not panic")));
         writes
     })?;
-    Results { run, part: Part::Load(writes) }.write(&args.results)
+    let present = present.iter().map(|machine| machine.share).collect();
+    Results { run, part: Part::Load(LoadResults { writes, present, losses }) }.write(&args.results)
 }
 
 fn client(args: &Args) -> Result<Client> {
@@ -105,39 +124,20 @@ fn client(args: &Args) -> Result<Client> {
     Ok(Client::with_authority(&args.url, &token, authority.as_deref())?)
 }
 
-/// Listens only now that the grants are in force, so machines start their servers on connecting.
-fn gather(listen: SocketAddr, run: &Run) -> Result<Vec<TcpStream>> {
-    let listener =
-        TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
-    let (mut machines, mut shares) = (Vec::new(), Vec::new());
-    while shares.iter().map(ExactSizeIterator::len).sum::<usize>() < run.size.servers {
-        let (machine, _) = listener.accept()?;
-        machine.set_nodelay(true)?;
-        machine.set_read_timeout(Some(TIMEOUT))?;
-        machine.set_write_timeout(Some(TIMEOUT))?;
-        let hello: Hello = receive(&machine)?;
-        run.ensure_same(&hello.run)?;
-        machines.push(machine);
-        shares.push(hello.servers);
-    }
-    run.ensure_whole(shares.into_iter())?;
-    Ok(machines)
-}
-
-fn play(load: &Load, run: &Run, machines: &[TcpStream]) -> Result<Vec<Writes>> {
+fn play(load: &Load, run: &Run, readiness: &[Receiver<()>]) -> Result<Vec<Writes>> {
     let mut writes = Vec::new();
     for &scenario in &run.scenarios {
-        await_ready(machines)?;
+        await_ready(readiness)?;
         eprintln!("playing {scenario}");
         writes.push(load.play(scenario)?);
     }
-    await_ready(machines)?;
+    await_ready(readiness)?;
     Ok(writes)
 }
 
-fn await_ready(machines: &[TcpStream]) -> Result<()> {
-    machines.iter().try_for_each(|mut machine| {
-        let address = machine.peer_addr()?;
-        machine.read_exact(&mut [0]).with_context(|| format!("lost the servers at {address}"))
-    })
+/// Returns once each machine is ready or lost.
+fn await_ready(readiness: &[Receiver<()>]) -> Result<()> {
+    let left = readiness.iter().filter(|machine| machine.recv().is_ok()).count();
+    ensure!(left > 0, "every machine is lost");
+    Ok(())
 }

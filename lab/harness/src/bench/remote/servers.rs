@@ -3,6 +3,7 @@
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
@@ -10,25 +11,23 @@ use anyhow::{Context, Result, ensure};
 use inforce_link::NodeAddress;
 use inforce_local::Scratch;
 
-use super::{Hello, Part, READY, Results, Run, receive, send};
+use super::{ALIVE, FAILED, Hello, Part, READY, Results, Run, Share, receive, send};
 use crate::bench::clock::poll;
-use crate::bench::news::Audience;
+use crate::bench::news::{Audience, Cue};
 use crate::bench::servers::{Servers, Site};
 use crate::bench::{Machine, Plan};
 
 /// The load listens only after its import, which may be of 60 million grants.
 const TIMEOUT: Duration = Duration::from_secs(1_800);
 
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     plan: Plan,
-    /// How many machines share the servers
-    #[arg(long)]
-    machines: usize,
-    /// Which of them this is, from 0
-    #[arg(long = "machine", value_name = "NUMBER")]
-    number: usize,
+    #[command(flatten)]
+    share: Share,
     /// Where `inforce-lab bench load` listens
     #[arg(long, value_name = "HOST:PORT")]
     load: String,
@@ -47,16 +46,19 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<()> {
     let run = Run::new(&args.plan)?;
-    let edge = |machine| run.size.servers * machine / args.machines.max(1);
-    let share = edge(args.number)..edge(args.number + 1);
-    ensure!(args.number < args.machines && !share.is_empty(), "this machine has no servers");
-    let (disk, memory) =
-        (Scratch::new(&args.machine.scratch)?, Scratch::new(Path::new("/dev/shm"))?);
+    let own = args.share.servers(&run.size);
+    ensure!(
+        args.share.machine < args.share.machines && !own.is_empty(),
+        "this machine has no servers"
+    );
+    let disk = Scratch::new(&args.machine.scratch)?;
+    let memory = Scratch::new(Path::new("/dev/shm"))?;
     let site = Site {
-        servers: share.clone(),
+        servers: own,
         build: args.machine.build()?,
         authority: args.authority.clone(),
         nodes: args.node.clone(),
+        route: None,
         disk: disk.path().to_owned(),
         memory: memory.path().to_owned(),
         logs: args.results.with_extension("logs"),
@@ -65,24 +67,42 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let (noticeboard, cues) = servers.noticeboard();
 
     let mut load = connect(&args.load)?;
-    send(&load, &Hello { run: run.clone(), servers: share.clone() })?;
+    send(&load, &Hello { run: run.clone(), share: args.share })?;
     let mut news = BufReader::new(load.try_clone()?);
     // When the news stops the cues do too, and a scenario that is under way fails.
     thread::spawn(
         move || while receive(&mut news).and_then(|news| noticeboard.tell(news)).is_ok() {},
     );
+    let mut heart = load.try_clone()?;
+    thread::spawn(move || {
+        while heart.write_all(&[ALIVE]).is_ok() {
+            thread::sleep(HEARTBEAT);
+        }
+    });
 
+    play(args, &run, &servers, &cues, &load).inspect_err(|_| drop(load.write_all(&[FAILED])))?;
+    // Other machines may still be recovering, and should not see this one vanish meanwhile.
+    while cues.recv().is_ok() {}
+    Ok(())
+}
+
+/// Writes the results after each scenario, so that they count even if this part is lost later.
+fn play(
+    args: &Args,
+    run: &Run,
+    servers: &Servers,
+    cues: &Receiver<Cue>,
+    mut load: &TcpStream,
+) -> Result<()> {
     servers.start()?;
     let mut checks = Vec::new();
     for &scenario in &run.scenarios {
         load.write_all(&[READY])?;
-        checks.push(servers.play(scenario, &cues, &[])?);
+        checks.push(servers.play(scenario, cues, &[], |_| Ok(()))?);
+        let part = Part::Servers(args.share, checks.clone());
+        Results { run: run.clone(), part }.write(&args.results)?;
     }
-    Results { run, part: Part::Servers(share, checks) }.write(&args.results)?;
-    load.write_all(&[READY])?;
-    // Other machines may still be recovering, and should not see this one vanish meanwhile.
-    while cues.recv().is_ok() {}
-    Ok(())
+    Ok(load.write_all(&[READY])?)
 }
 
 fn connect(load: &str) -> Result<TcpStream> {

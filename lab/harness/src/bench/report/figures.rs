@@ -19,6 +19,9 @@ const SLOW_WRITE: Duration = Duration::from_millis(100);
 #[derive(Debug, Serialize)]
 pub(super) struct Figures {
     pub scenario: Scenario,
+    /// Those whose checks count here, which leaves out the machines that were lost.
+    pub servers: usize,
+    pub caches: usize,
     pub writes: usize,
     pub wait_ms: Spread,
     pub wait_in_onset_ms: Option<Spread>,
@@ -74,9 +77,12 @@ impl Figures {
         let in_onset = writes.waits.partition_point(|wait| wait.due < scenario.onset());
         let onset = (in_onset > 0).then(|| Spread::of_samples(waits.drain(..in_onset).collect()));
         let slow = waits.iter().filter(|&&wait| wait > SLOW_WRITE).count();
-        let (counts, seconds) = (checks.counts, checks.length.as_secs_f64());
+        let counts = checks.counts;
+        let seconds = checks.length.as_secs_f64();
         Self {
             scenario,
+            servers: checks.servers,
+            caches: size.caches() / size.servers * checks.servers,
             writes: waits.len(),
             percent_over_100_ms: 100.0 * slow as f64 / waits.len().max(1) as f64,
             wait_ms: Spread::of_samples(waits),

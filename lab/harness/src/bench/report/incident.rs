@@ -40,7 +40,9 @@ impl Incident {
             Spread::of_samples(waits[from..to].iter().map(|wait| wait.took).collect())
         };
         let slot = |time: Duration| (time.div_duration_f64(SLOT) as usize).min(timeline.len());
-        let (usual, relief, last) = (spread(Duration::ZERO..at), at + lasts, waits.last()?.due);
+        let usual = spread(Duration::ZERO..at);
+        let relief = at + lasts;
+        let last = waits.last()?.due;
         let is_usual = |after: &Duration| {
             let now = spread(relief + *after..relief + *after + WINDOW);
             now.p50 <= usual.p50 * NEAR_P50 && now.p99 <= usual.p99 * NEAR_P99
@@ -69,13 +71,16 @@ mod tests {
 
     #[test]
     fn the_first_refusals_are_told_from_later_ones_and_a_backlog_delays_the_return() {
-        let (at, lasts) = (SLOT * 20, SLOT * 50);
+        let at = SLOT * 20;
+        let lasts = SLOT * 50;
         let fault = Fault { at, lasts, harm: FaultKind::ThrottleCpu, victim: Victim::AllNodes };
         let took = |slot| if (20..100).contains(&slot) { SLOT * 5 } else { SLOT };
         let waits: Vec<_> =
             (0..140).map(|slot| Wait { due: SLOT * slot, took: took(slot) }).collect();
         let mut timeline = vec![Counts { healthy: 1_000, ..Counts::default() }; 140];
-        (timeline[19].refused, timeline[39].refused, timeline[40].refused) = (500, 20, 3);
+        timeline[19].refused = 500;
+        timeline[39].refused = 20;
+        timeline[40].refused = 3;
 
         let incident = Incident::of(&[fault], &waits, &timeline).unwrap();
         assert_eq!(incident.refused_per_100_000_in_first_2_s.round() as u32, 100);

@@ -64,6 +64,7 @@ fn marks(faults: &[Fault], writes: &Writes) -> Vec<Mark> {
             FaultKind::Kill => ("killed", RGBColor(213, 94, 0)),
             FaultKind::CutOff => ("cut off", RGBColor(204, 121, 167)),
             FaultKind::ThrottleCpu | FaultKind::ThrottleLinks => ("starved", RGBColor(90, 90, 90)),
+            FaultKind::Delay => ("delayed", RGBColor(90, 90, 90)),
             FaultKind::Stop | FaultKind::StopAndEmptyDisk => ("restarted", RGBColor(230, 159, 0)),
         };
         Mark { name, colour, at: fault.at, lasts: fault.lasts }
@@ -114,7 +115,8 @@ fn panel(area: &Area<'_>, unit: &str, curves: &[Curve; 2], marks: &[Mark]) -> Re
     mesh.max_light_lines(0).label_style((FONT, 15)).x_desc("seconds").y_desc(unit).draw()?;
 
     for (mark, row) in marks.iter().zip((0..ROWS).cycle()) {
-        let (left, bottom) = (mark.at.as_secs_f64(), highest * (1.08 + 0.035 * row as f64));
+        let left = mark.at.as_secs_f64();
+        let bottom = highest * (1.08 + 0.035 * row as f64);
         let right = left + mark.lasts.as_secs_f64().max(end / 400.0);
         let corners = [(left, bottom), (right, bottom + highest * 0.025)];
         chart.draw_series([Rectangle::new(corners, mark.colour.filled())])?;

@@ -23,7 +23,8 @@ impl Display for Table<'_> {
             writeln!(f, "  leases   {shortest_ms} to {longest_ms} ms, median {median_ms}")?;
         }
         for (role, usage) in &self.0.usage {
-            let (role, megabytes) = (format!("{role:?}").to_lowercase(), usage.memory_bytes >> 20);
+            let role = format!("{role:?}").to_lowercase();
+            let megabytes = usage.memory_bytes >> 20;
             writeln!(f, "  {role:<9}{:.2} cores, {megabytes} MiB", usage.cores)?;
         }
         if let Some(bytes) = self.0.bytes_sent_per_second {
@@ -69,7 +70,8 @@ impl Table<'_> {
             )?;
         }
         for burst in bursts {
-            let (revocations, took) = (burst.revocations, Short(burst.in_force_ms));
+            let revocations = burst.revocations;
+            let took = Short(burst.in_force_ms);
             write!(f, "  burst    {revocations} revocations in force in {took} ms")?;
             if let Some(bytes) = burst.bytes_per_revocation_per_cache {
                 write!(f, ", {} bytes each to each cache", Short(bytes))?;
@@ -110,7 +112,8 @@ impl Display for Line<'_> {
         if let Some(OverloadFigures { changes_per_second, turned_away }) = figures.overload {
             write!(f, " took {changes_per_second}/s, turned away {turned_away};")?;
         }
-        let (mut call, mut from_due) = (figures.check_call_ms, figures.check_from_due_ms);
+        let mut call = figures.check_call_ms;
+        let mut from_due = figures.check_from_due_ms;
         if let Some(burst) = figures.slowest_burst() {
             write!(f, " burst {}", Short(burst.in_force_ms))?;
             if let Some(bytes) = burst.bytes_per_revocation_per_cache {

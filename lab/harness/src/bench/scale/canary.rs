@@ -44,7 +44,8 @@ impl Canary {
         let (outcome, mut waits, refused_checks) =
             tokio::try_join!(work, self.write(&done), self.check(&done))?;
         waits.sort_unstable();
-        let (write_p50_ms, longest_write_ms) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        let write_p50_ms = waits[waits.len() / 2];
+        let longest_write_ms = waits[waits.len() - 1];
         Ok((outcome, Stalls { write_p50_ms, longest_write_ms, refused_checks }))
     }
 

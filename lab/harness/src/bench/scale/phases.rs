@@ -59,7 +59,8 @@ impl<'a> Phases<'a> {
     }
 
     pub(super) fn importer(&self) -> Process {
-        let (dir, binary) = (self.fleet.dir(), &self.fleet.config().binary);
+        let dir = self.fleet.dir();
+        let binary = &self.fleet.config().binary;
         let [binary, file, cluster] = [binary, &self.file, dir].map(|it| it.display().to_string());
         let argv = vec![binary, "import".into(), file, "--cluster".into(), cluster];
         Process::new(argv, dir.join("import.log"))
@@ -91,7 +92,8 @@ impl<'a> Phases<'a> {
     /// On subjects all over the index.
     pub(super) async fn largest_request(&self) -> Result<()> {
         for change in [Grant::revoke, Grant::grant] {
-            let (data, client) = (self.data, self.client.clone());
+            let data = self.data;
+            let client = self.client.clone();
             let write = async move {
                 let keys = (0..MAX_CHANGES as u64).map(|row| row * SHUFFLE % data.grants());
                 let changes = keys.map(|key| change(grant(data, Key(key)))).collect();
@@ -116,7 +118,8 @@ impl<'a> Phases<'a> {
     /// Grants that come and go, each under an id of its own.
     pub(super) async fn singles(&self, requests: u64) -> Result<()> {
         let come_and_go = |pair| {
-            let (visit, client) = (self.visit(pair), self.client.clone());
+            let visit = self.visit(pair);
+            let client = self.client.clone();
             spawn(async move {
                 for change in [visit.clone().grant(), visit.revoke()] {
                     client.write(&WriteRequest::new(vec![change])).await?;
@@ -142,14 +145,16 @@ impl<'a> Phases<'a> {
     }
 
     pub(super) async fn expiry(&self) -> Result<()> {
-        let (worker, last) = (Cache::open(&self.fleet.server(0).cache), self.visit(EXPIRING - 1));
+        let worker = Cache::open(&self.fleet.server(0).cache);
+        let last = self.visit(EXPIRING - 1);
         let check = || worker.check(&last.subject, &last.action, &last.resource);
         until(|| check().is_ok_and(|decision| !decision.allowed)).await
     }
 
     pub(super) async fn restart_agent(&self) -> Result<()> {
         let server = self.fleet.server(1);
-        let (before, worker) = (fs::read(server.log())?.len(), Cache::open(&server.cache));
+        let before = fs::read(server.log())?.len();
+        let worker = Cache::open(&server.cache);
         let restarting = server.clone();
         spawn_blocking(move || restarting.restart()).await??;
         // The dead agent's region may answer for a moment yet, but not from a later position.
@@ -197,7 +202,8 @@ impl<'a> Phases<'a> {
 
     /// Not the leader, nor the node that the canary talks to.
     pub(super) async fn restart_node(&self, wiped: bool) -> Result<()> {
-        let (leader, nodes) = (self.fleet.leader().await?, self.fleet.nodes());
+        let leader = self.fleet.leader().await?;
+        let nodes = self.fleet.nodes();
         let index =
             nodes.iter().rposition(|node| node.name != leader.name).context("no follower")?;
         let node = nodes[index].clone();

@@ -126,7 +126,8 @@ async fn cut(fleet: &Fleet, outage: Duration, log: &'static str) -> Result<Row> 
     for change in [revoked.clone().grant(), revoked.clone().revoke()] {
         fleet.client().write(&WriteRequest::new(vec![change])).await?;
     }
-    let (servers, downloads_before) = (fleet.servers(), downloads(fleet)?);
+    let servers = fleet.servers();
+    let downloads_before = downloads(fleet)?;
     let nodes = fleet.nodes().iter().map(|node| -> &Process { node });
     let processes: Vec<_> = nodes.chain(servers.iter().map(|it| -> &Process { it })).collect();
     processes.iter().for_each(|process| process.signal(rustix::process::Signal::KILL));
@@ -144,9 +145,12 @@ async fn cut(fleet: &Fleet, outage: Duration, log: &'static str) -> Result<Row> 
 
 /// Writes in an open loop until the waits are usual again. Returns when the last long one ended.
 async fn last_long_wait(client: Client) -> Result<Instant> {
-    let (mut due, mut writes, mut last) = (interval(WRITE_INTERVAL), JoinSet::new(), None);
+    let mut due = interval(WRITE_INTERVAL);
+    let mut writes = JoinSet::new();
+    let mut last = None;
     for number in 0.. {
-        let (due, client) = (due.tick().await.into_std(), client.clone());
+        let due = due.tick().await.into_std();
+        let client = client.clone();
         let grant = Grant::new(&format!("visitor-{}", number / 2), "visit", "cage")?;
         let change = if number % 2 == 0 { grant.grant() } else { grant.revoke() };
         writes.spawn(async move {
@@ -166,7 +170,8 @@ async fn last_long_wait(client: Client) -> Result<Instant> {
 
 async fn await_denial(server: &Server, revoked: &Grant) -> Result<()> {
     let url = format!("{}/v1/check", server.url.as_deref().unwrap_or_default());
-    let (http, began) = (trusting(&[], None)?.build()?, Instant::now());
+    let http = trusting(&[], None)?.build()?;
+    let began = Instant::now();
     loop {
         let reply = http.post(&url).json(&CheckRequest::from(revoked.clone())).send().await;
         if let Ok(reply) = reply.and_then(reqwest::Response::error_for_status) {

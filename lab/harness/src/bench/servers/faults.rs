@@ -20,7 +20,7 @@ use crate::bench::scenario::{Fault, FaultKind, Victim};
 const GRACE: Duration = Duration::from_secs(5);
 
 /// No check that began during a fault waits for longer than this.
-const LAST_WAIT: Duration = Duration::from_millis(300);
+const LAST_WAIT: Duration = inforce_protocol::GRACE_PERIOD;
 
 /// A fault whose victim is on this machine.
 pub(super) struct LocalFault<'a> {
@@ -50,7 +50,7 @@ impl Servers {
                 let processes = slice::from_ref(&server.workers[number % workers]);
                 LocalFault { fault, server: None, processes, excused_tallies: tally..tally + 1 }
             }),
-            Victim::AllNodes => None,
+            Victim::AllNodes | Victim::SlowNode => None,
             Victim::Leader | Victim::Follower => {
                 let node =
                     if fault.victim == Victim::Leader { nodes.first() } else { nodes.last() };
@@ -131,7 +131,10 @@ impl LocalFault<'_> {
 
     fn process_fault(&self) -> Option<ProcessFault> {
         match self.fault.harm {
-            FaultKind::CutOff | FaultKind::ThrottleCpu | FaultKind::ThrottleLinks => None,
+            FaultKind::CutOff
+            | FaultKind::Delay
+            | FaultKind::ThrottleCpu
+            | FaultKind::ThrottleLinks => None,
             FaultKind::Freeze => Some(ProcessFault::Freeze),
             FaultKind::Kill => Some(ProcessFault::Kill),
             FaultKind::Stop | FaultKind::StopAndEmptyDisk => Some(ProcessFault::Stop),

@@ -16,8 +16,10 @@ use crate::bench::usage::{Role, Usage};
 pub(crate) const SLOT: Duration = Duration::from_millis(100);
 
 /// What the servers of one machine, or of all, saw of one scenario.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Checks {
+    /// How many servers these are the checks of.
+    pub servers: usize,
     pub length: Duration,
     pub counts: Counts,
     pub violations: Violations,
@@ -46,7 +48,7 @@ pub(crate) struct Violations {
     pub unverified: u64,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Latencies {
     pub call: Histogram,
     pub from_due: Histogram,
@@ -57,6 +59,7 @@ pub(crate) struct Latencies {
 impl Checks {
     /// Adds what another machine saw.
     pub(crate) fn add(&mut self, other: &Self) {
+        self.servers += other.servers;
         self.length = self.length.max(other.length);
         self.counts.add(other.counts);
         self.violations.stale += other.violations.stale;
@@ -119,7 +122,8 @@ impl Violations {
 
 impl Latencies {
     fn read(tallies: &Tallies) -> Self {
-        let (call, from_due) = (Latency::Call, Latency::FromDue);
+        let call = Latency::Call;
+        let from_due = Latency::FromDue;
         Self {
             call: tallies.histogram(call),
             from_due: tallies.histogram(from_due),
@@ -145,8 +149,10 @@ impl Latencies {
 /// Records from `begin` until the cue to end.
 pub(super) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
     let mut checks = Checks::default();
-    let (first, at_begin) = (Counts::read(tallies), Latencies::read(tallies));
-    let (mut previous, mut before_burst) = (first, Latencies::default());
+    let first = Counts::read(tallies);
+    let at_begin = Latencies::read(tallies);
+    let mut previous = first;
+    let mut before_burst = Latencies::default();
     loop {
         let slot_ends = begin + SLOT * (checks.timeline.len() as u32 + 1);
         match cues.recv_timeout(slot_ends.saturating_duration_since(Instant::now())) {

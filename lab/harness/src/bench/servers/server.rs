@@ -1,7 +1,7 @@
 //! One server: its workers, its agent unless their caches are private, and their command lines.
 
 use std::fs;
-use std::net::ToSocketAddrs;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -23,6 +23,8 @@ pub(super) struct Server {
     pub data: PathBuf,
     /// One for each node, and only on a server that will be cut off.
     proxies: Vec<Proxy>,
+    /// Where its agent shares a download, if it does.
+    _share: Option<Port>,
 }
 
 impl Server {
@@ -36,11 +38,14 @@ impl Server {
         ports: &[Port],
     ) -> Result<Self> {
         let name = format!("server-{}", number + 1);
-        let (tls, data) = (site.disk.join("tls").join(&name), site.disk.join("data").join(&name));
+        let tls = site.disk.join("tls").join(&name);
+        let data = site.disk.join("data").join(&name);
         authority.issue(&Identity::Cache(name.parse()?), Authority::DEFAULT_LIFETIME, &tls)?;
         fs::create_dir_all(&data)?;
-        let proxies =
-            site.nodes.iter().filter(|_| proxied).map(proxy).collect::<Result<Vec<_>>>()?;
+        let dialled = site.nodes.iter().map(|node| {
+            site.route.as_ref().filter(|route| route.name == node.name).unwrap_or(node)
+        });
+        let proxies = dialled.filter(|_| proxied).map(proxy).collect::<Result<Vec<_>>>()?;
 
         let mut leasing = vec![format!("--tls={}", tls.display())];
         let lease = size.lease.or(site.build.default_lease());
@@ -49,6 +54,13 @@ impl Server {
         let routes = site.nodes.iter().zip(&proxies);
         leasing
             .extend(routes.map(|(node, via)| format!("--route={}={}", node.name, via.address())));
+        leasing.extend(site.route.iter().filter(|_| !proxied).map(|it| format!("--route={it}")));
+
+        let share = size.share.then(Port::any).transpose()?;
+        if let Some(port) = &share {
+            let address = SocketAddr::new(own_address(&site.nodes[0])?, port.address().port());
+            leasing.push(format!("--share={address}"));
+        }
 
         let here = number - site.servers.start;
         let (agent, cache) = if size.shape == Shape::Private {
@@ -66,7 +78,7 @@ impl Server {
         let tallies = first_tally..first_tally + size.workers;
         let flags = |tally| [cache.clone(), neighbours(ports, here, tally)].concat();
         let workers = tallies.map(|tally| worker(site, size, tally, &flags(tally))).collect();
-        Ok(Self { agent, workers, first_tally, data, proxies })
+        Ok(Self { agent, workers, first_tally, data, proxies, _share: share })
     }
 
     pub(super) fn processes(&self) -> impl Iterator<Item = &Process> {
@@ -110,6 +122,19 @@ fn worker(site: &Site, size: &Size, tally: usize, cache: &[String]) -> Process {
 }
 
 fn proxy(node: &NodeAddress) -> Result<Proxy> {
-    let target = node.address.to_socket_addrs().ok().and_then(|mut found| found.next());
-    Ok(Proxy::start(target.with_context(|| format!("cannot resolve {node}"))?)?)
+    Ok(Proxy::start(resolve(node)?)?)
+}
+
+/// The address from which this machine reaches `node`. Other servers can reach it there too.
+fn own_address(node: &NodeAddress) -> Result<IpAddr> {
+    let node = resolve(node)?;
+    let socket = UdpSocket::bind(if node.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    // This only chooses a route, and sends nothing.
+    socket.connect(node)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+fn resolve(node: &NodeAddress) -> Result<SocketAddr> {
+    let found = node.address.to_socket_addrs().ok().and_then(|mut found| found.next());
+    found.with_context(|| format!("cannot resolve {node}"))
 }

@@ -19,7 +19,8 @@ impl Administrator {
         while let Some(chunk) = download.chunk().await? {
             csv.extend(chunk);
         }
-        let (position, event_log) = (download.position.0, self.event_log.clone());
+        let position = download.position.0;
+        let event_log = self.event_log.clone();
         let record = move || {
             read_export(told, position, &csv).map(|export| event_log.record(&Event::Export(export)))
         };
@@ -30,10 +31,14 @@ impl Administrator {
 
     /// Asks one of the three questions about the change that was acknowledged last.
     pub(super) async fn inquire(&self) -> Result<()> {
-        let (notice, node) = (self.publisher.latest(), self.any_node());
-        let (told, (ward, aim)) = (notice.told(), notice.acknowledged);
+        let notice = self.publisher.latest();
+        let node = self.any_node();
+        let told = notice.told();
+        let (ward, aim) = notice.acknowledged;
         let check = names::grant(ward, aim);
-        let (action, after, limit) = (None, None, PageSize::MAX);
+        let action = None;
+        let after = None;
+        let limit = PageSize::MAX;
         let sharing = |part: fn(Triple) -> u8| {
             (0..TRIPLES).map(Triple).filter(|&it| part(it) == part(aim)).collect()
         };
@@ -67,7 +72,8 @@ impl Administrator {
             }
         };
         let in_ward = |row| names::recognise(row).filter(|it| it.0 == ward).map(|it| it.1);
-        let (position, allowed) = (position.0, rows.iter().map(in_ward).collect());
+        let position = position.0;
+        let allowed = rows.iter().map(in_ward).collect();
         self.event_log.record(&Event::Inquiry(Inquiry { told, position, ward, asked, allowed }));
         Ok(())
     }

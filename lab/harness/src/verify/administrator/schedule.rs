@@ -35,8 +35,10 @@ impl Administrator {
         timed: bool,
         mut stopped: oneshot::Receiver<()>,
     ) -> JoinSet<()> {
-        let (mut workload, mut tasks) = (Workload::new(seed, load.wards), JoinSet::new());
-        let (began, mut offer) = (Instant::now(), Offer::default());
+        let mut workload = Workload::new(seed, load.wards);
+        let mut tasks = JoinSet::new();
+        let began = Instant::now();
+        let mut offer = Offer::default();
         let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
         let [mut writes, mut bursts, mut exports] = periods.map(interval);
         loop {

@@ -33,7 +33,8 @@ static NEXT_ID: AtomicU64 = AtomicU64::new(1 << 40);
 impl Administrator {
     /// Sends tuples by the clock until the run closes, and sees them through.
     pub(super) async fn keep_tuples(self: Arc<Self>, load: Load, seed: u64) {
-        let (mut tuples, mut tasks) = (Tuples::new(seed, load.stores), JoinSet::new());
+        let mut tuples = Tuples::new(seed, load.stores);
+        let mut tasks = JoinSet::new();
         let mut due = interval(SHARE * Duration::from_secs(1) / load.writes);
         while !self.is_closing.load(Ordering::Relaxed) {
             tokio::select! {

@@ -36,8 +36,8 @@ impl Administrator {
 
     /// Gives the watch time to reach the last write, and the nodes time to fetch what they lost.
     pub(super) async fn close_trail(&self) {
-        let (end, deadline) =
-            (Position(self.publisher.latest().told()), Instant::now() + CLOSING_TIME);
+        let end = Position(self.publisher.latest().told());
+        let deadline = Instant::now() + CLOSING_TIME;
         while self.last_watched() < end && Instant::now() < deadline {
             sleep(RETRY_BACKOFF).await;
         }

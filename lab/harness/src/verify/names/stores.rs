@@ -59,7 +59,8 @@ fn name(text: String) -> Name {
 }
 
 fn tuple(store: u8, Tuple(kind, from, to): Tuple) -> [String; 3] {
-    let (user, team) = (format!("user:{}", person(store, from)), format!("team:{from}#member"));
+    let user = format!("user:{}", person(store, from));
+    let team = format!("team:{from}#member");
     let (user, relation, object) = match kind {
         Kind::Member => (user, "member", "team"),
         Kind::Nested => (team, "member", "team"),

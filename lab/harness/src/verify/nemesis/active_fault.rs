@@ -28,7 +28,8 @@ impl<'a> ActiveFault<'a> {
     pub(super) async fn hold<T>(&mut self, fired: bool, meanwhile: impl Future<Output = T>) -> T {
         let from = self.testbed.clock.now();
         let outcome = meanwhile.await;
-        (self.fault.fired, self.fault.held) = (fired, self.testbed.clock.until_now(from));
+        self.fault.fired = fired;
+        self.fault.held = self.testbed.clock.until_now(from);
         outcome
     }
 

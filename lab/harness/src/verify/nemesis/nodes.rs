@@ -115,7 +115,8 @@ const ABSENCES: &[Card<(Targets, FaultKind)>] = &[
 pub(super) async fn lane(lane: Lane<'_>, absences: bool) -> Result<()> {
     let fleet = &lane.testbed.fleet;
     let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
-    let (mut this, mut hand) = (NodeLane { lane, roster }, Vec::new());
+    let mut this = NodeLane { lane, roster };
+    let mut hand = Vec::new();
     this.lane.testbed.administrator.turn_to(this.client()?);
     let relay_card = this.lane.testbed.lease.is_none().then_some(RELAY_CARD);
     let deck: Vec<_> = DECK.iter().copied().chain(relay_card).collect();
@@ -148,7 +149,8 @@ impl<'a> NodeLane<'a> {
     }
 
     async fn harm(&mut self, kind: &str, targets: Targets, harm: FaultKind) -> Result<()> {
-        let (testbed, all) = (self.lane.testbed, self.roster.len());
+        let testbed = self.lane.testbed;
+        let all = self.roster.len();
         let (reach, count) = match (targets, harm) {
             (Everyone, FaultKind::Link(..)) => (Reach::Leaderless, all),
             (Everyone, _) => (Reach::Outage, all),
@@ -165,7 +167,8 @@ impl<'a> NodeLane<'a> {
             FaultKind::Without(absence) => self.go_on_without_one(kind, absence).await?,
             FaultKind::Roster(operation) => self.operate(kind, operation).await?,
             FaultKind::Process(process_fault, damage) => {
-                let (mut fault, unlucky) = (begin(), &victims[..count.min(all / 2)]);
+                let mut fault = begin();
+                let unlucky = &victims[..count.min(all / 2)];
                 self.prepare(damage, unlucky).await?;
                 let fired = process_fault.inject(&processes(&victims)).await
                     && self.damage(damage, unlucky)?;
@@ -174,7 +177,9 @@ impl<'a> NodeLane<'a> {
                 fault
             }
             FaultKind::Link(fault, beyond) => {
-                let (mut fault, partition) = (begin(), self.partition(&victims, fault, beyond));
+                let begun = begin();
+                let partition = self.partition(&victims, fault, beyond);
+                let mut fault = begun;
                 self.lane.links.raise(&partition);
                 fault.hold(true, meanwhile).await;
                 self.lane.links.lift(&partition);
@@ -233,9 +238,11 @@ impl<'a> NodeLane<'a> {
     async fn recovery(&self) -> Result<()> {
         let testbed = self.lane.testbed;
         a_while(testbed, Duration::ZERO, true).await;
-        let (client, told) = (self.client()?, testbed.administrator.publisher.latest().told());
+        let client = self.client()?;
+        let told = testbed.administrator.publisher.latest().told();
         for (index, node) in self.roster.iter().enumerate() {
-            let (client, mut last_status) = (client.only(index), None);
+            let client = client.only(index);
+            let mut last_status = None;
             let recovered = async {
                 while !last_status.insert(client.status().await).as_ref().is_ok_and(|status| {
                     status.state == NodeState::Serving && status.in_force.0 >= told

@@ -99,7 +99,8 @@ pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
 
 /// Only for shared caches: a worker with a private one is a cache, and the other lane's to harm.
 pub(super) async fn worker_lane(mut lane: Lane<'_>) -> Result<()> {
-    let (testbed, mut hand) = (lane.testbed, Vec::new());
+    let testbed = lane.testbed;
+    let mut hand = Vec::new();
     while testbed.layout == Layout::Shared
         && let Some((kind, process_fault)) = lane.deal(WORKER_DECK, &mut hand)
     {
@@ -118,7 +119,8 @@ impl Lane<'_> {
     async fn harm_server(&mut self, kind: &str, harm: FaultKind) -> Result<()> {
         let testbed = self.testbed;
         let hosts = self.choose_hosts(harm);
-        let (host, server) = (hosts[0], &testbed.hosts[hosts[0]].server);
+        let host = hosts[0];
+        let server = &testbed.hosts[hosts[0]].server;
         let caches: Vec<_> = hosts.iter().flat_map(|&host| testbed.caches(host)).collect();
         let victims = match hosts.len() {
             1 => server.name.clone(),

@@ -53,7 +53,8 @@ impl Tuples {
 }
 
 fn tuple(random: &mut StdRng, user: u8) -> Tuple {
-    let (group, patient) = (random.random_range(0..GROUPS), random.random_range(0..RESOURCES));
+    let group = random.random_range(0..GROUPS);
+    let patient = random.random_range(0..RESOURCES);
     match random.random_range(0..100) {
         0..14 => Tuple(Kind::Member, user, group),
         14..18 => Tuple(Kind::Nested, group, (group + random.random_range(1..GROUPS)) % GROUPS),

@@ -96,7 +96,8 @@ impl Source {
 
     /// Without a `time`, at the first change of all.
     pub(super) fn start_changes_at(&mut self, time: Option<Timestamp>) {
-        (self.changes.continuation_token, self.changes.start_time) = (None, time);
+        self.changes.continuation_token = None;
+        self.changes.start_time = time;
     }
 
     /// None, once all so far have been read.
@@ -104,8 +105,8 @@ impl Source {
         let request = self.request(Method::GET, "/changes").query(&self.changes);
         let Changes { changes, continuation_token } = send(request).await?.json().await?;
         if !changes.is_empty() {
-            (self.changes.continuation_token, self.changes.start_time) =
-                (Some(continuation_token), None);
+            self.changes.continuation_token = Some(continuation_token);
+            self.changes.start_time = None;
         }
         Ok(changes)
     }

@@ -30,7 +30,8 @@ impl<'a> NodeLane<'a> {
         kind: &str,
         absence: Absence,
     ) -> Result<ActiveFault<'a>> {
-        let (testbed, roster) = (self.lane.testbed, self.roster.clone());
+        let testbed = self.lane.testbed;
+        let roster = self.roster.clone();
         let (absent, others) = roster.split_at(1);
         let rebooted = if others.len() > 2 { others } else { &[] };
         let old = &rebooted[..rebooted.len().min(1)];

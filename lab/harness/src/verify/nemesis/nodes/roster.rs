@@ -26,7 +26,8 @@ impl<'a> NodeLane<'a> {
         kind: &str,
         operation: Operation,
     ) -> Result<ActiveFault<'a>> {
-        let (testbed, old) = (self.lane.testbed, self.roster[0].clone());
+        let testbed = self.lane.testbed;
+        let old = self.roster[0].clone();
         let on_roster = |node: &Node| self.roster.iter().any(|it| it.name == node.name);
         let spare =
             testbed.fleet.nodes().iter().find(|node| !on_roster(node)).context("no spare")?;
@@ -43,8 +44,8 @@ impl<'a> NodeLane<'a> {
                 self.change(None, Some(&old)).await?;
             }
             Operation::Drain => {
-                let (client, drain) =
-                    (self.client()?, Drain { node: old.address.name, force: false });
+                let client = self.client()?;
+                let drain = Drain { node: old.address.name, force: false };
                 complete(async || client.drain(&drain).await).await?;
                 ProcessFault::Stop.inject(&[&old]).await;
             }

@@ -54,7 +54,8 @@ impl<'a> NodeLane<'a> {
     /// bare majority, and is then cut off just as one of that majority restarts and forgets its
     /// lease. With the nodes that never had one, it could put a write in force too early.
     pub(super) async fn tempt_to_vouch(&mut self, kind: &str) -> Result<ActiveFault<'a>> {
-        let (testbed, links) = (self.lane.testbed, self.lane.links);
+        let testbed = self.lane.testbed;
+        let links = self.lane.links;
         let (relied_on, spurned) = self.roster.split_at(self.roster.len() / 2 + 1);
         let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
         let server = &testbed.hosts[host].server.name;
@@ -89,10 +90,12 @@ impl<'a> NodeLane<'a> {
     /// relay all its leases. That node is then left with a minority, while the majority goes on
     /// writing. The server still hears its feeder, and must refuse all the same.
     pub(super) async fn tempt_to_relay(&mut self, kind: &str) -> ActiveFault<'a> {
-        let (testbed, links) = (self.lane.testbed, self.lane.links);
+        let testbed = self.lane.testbed;
+        let links = self.lane.links;
         let (minority, majority) = self.roster.split_at(self.roster.len() / 2);
         let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
-        let (server, feeder) = (&testbed.hosts[host].server.name, &minority[0].name);
+        let server = &testbed.hosts[host].server.name;
+        let feeder = &minority[0].name;
         let mut others = names(testbed.fleet.nodes());
         others.retain(|node| node != feeder);
         let [first_cut, second_cut] =

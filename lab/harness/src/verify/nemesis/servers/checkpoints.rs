@@ -33,7 +33,8 @@ impl<'a> Lane<'a> {
         host: usize,
         damage: DiskFault,
     ) -> Result<()> {
-        let (testbed, server) = (self.testbed, &self.testbed.hosts[host].server);
+        let testbed = self.testbed;
+        let server = &self.testbed.hosts[host].server;
         for tries_left in (0..TRIES).rev() {
             let mut observation = Observation::awaited(server, &server.data).await?;
             let mut fault =
@@ -67,7 +68,8 @@ impl<'a> Lane<'a> {
     /// An agent seldom writes a checkpoint unless it has none, and then it may be handed the very
     /// snapshot that it had before.
     async fn renew_checkpoint(&mut self, host: usize, old: &[u8]) -> Result<Observation<'a>> {
-        let (fleet, server) = (&self.testbed.fleet, &self.testbed.hosts[host].server);
+        let fleet = &self.testbed.fleet;
+        let server = &self.testbed.hosts[host].server;
         for _ in 0..FETCHES {
             server.kill();
             server.wipe()?;

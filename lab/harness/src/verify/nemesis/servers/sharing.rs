@@ -67,7 +67,8 @@ impl Lane<'_> {
         hosts: &[usize],
         source_fault: SourceFault,
     ) -> Result<()> {
-        let (testbed, nodes) = (self.testbed, self.testbed.fleet.nodes());
+        let testbed = self.testbed;
+        let nodes = self.testbed.fleet.nodes();
         let caches: Vec<_> = hosts.iter().flat_map(|&host| testbed.caches(host)).collect();
         let mut wave = Wave {
             servers: hosts.iter().map(|&host| &*testbed.hosts[host].server).collect(),
@@ -111,7 +112,8 @@ impl<'a> Wave<'a> {
         let until = Instant::now() + TRYING;
         while Instant::now() < until {
             self.obstruct(self.servers.len(), 1..self.nodes.len(), LinkFault::Refused);
-            let (began, mut is_done) = (self.testbed.clock.now(), false);
+            let began = self.testbed.clock.now();
+            let mut is_done = false;
             if let Some(loaders) = self.line_up().await?
                 && self.strike(source_fault).await
             {
@@ -119,10 +121,12 @@ impl<'a> Wave<'a> {
                     |run: &AgentRun| run.has_said(&[FINISHED]) || run.has_said(&[GAVE_UP]);
                 within(RECOVERY_TIME, || loaders.iter().all(is_over)).await;
                 let count = |words| loaders.iter().filter(|it| it.has_said(&[words])).count();
-                (outcome.whole, outcome.part) = (count(FINISHED) as u64, count(GAVE_UP) as u64);
+                outcome.whole = count(FINISHED) as u64;
+                outcome.part = count(GAVE_UP) as u64;
                 is_done = outcome.disturbed || outcome.whole > 0;
             }
-            let (node, held) = (self.nodes[0].name.clone(), self.testbed.clock.until_now(began));
+            let node = self.nodes[0].name.clone();
+            let held = self.testbed.clock.until_now(began);
             self.testbed.event_log.record(&Event::OneNodeLeft(self.hosts.to_vec(), node, held));
             if is_done {
                 break;

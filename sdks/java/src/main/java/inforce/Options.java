@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The settings of a {@link Cache}. Null stands for a default.
  *
- * @param grace how long after a lapse checks still wait for the renewal, by default 300 ms
+ * @param grace how long after a lapse checks still wait for the renewal, by default 1 s
  * @param fallback agents to ask at once when the cache refuses: https, except on loopback
  * @param token their bearer token
  * @param caFile the authorities to trust, instead of the system's

@@ -1,0 +1,152 @@
+//! What a release wrote gives the same answers under today's build, as `upgrades/record.sh` recorded them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use inforce_api::Grant;
+use inforce_local::Config;
+use jiff::Timestamp;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::backups::restore;
+use crate::expiry::build_false_clock;
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{BINARY, Cluster, eventually, reply};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrades");
+
+/// Within the hour for which a fixture's idempotency keys are kept.
+const SOON_AFTER: &str = "2026-01-02T12:10:00Z";
+
+#[tokio::test]
+async fn the_disks_backup_and_archive_of_0_1_0_give_the_answers_that_it_gave() {
+    answers_as_before("0.1.0").await;
+}
+
+async fn answers_as_before(release: &str) {
+    let cluster = Cluster::start_with(|config| resume(config, release)).await;
+    assert_answers(&cluster).await;
+
+    cluster.lose_every_disk();
+    let renew = cluster.inforce("cert renew tls/operator --ca ca");
+    for command in [renew, restore(&cluster, 0..3, "backup --replay --old-nodes-are-stopped")] {
+        let command = command.env("LD_PRELOAD", cluster.dir().join("clock.so"));
+        command.env("AHEAD", cluster.dir().join("ahead")).run().await.succeeded();
+    }
+    cluster.inforce("release").run().await.succeeded();
+    for node in 0..3 {
+        cluster.wait_for_node(node).await.unwrap();
+    }
+    assert_answers(&cluster).await;
+
+    set_clock(cluster.dir(), "2026-02-01T00:00:01Z");
+    for export in ["export", "export --store store-1", "export --store store-2"] {
+        let is_gone = async || !cluster.inforce(export).run().await.succeeded().contains("locum");
+        eventually("the old expiries have come", is_gone).await;
+    }
+}
+
+fn set_clock(dir: &Path, time: &str) {
+    let ahead = time.parse::<Timestamp>().unwrap().as_second() - Timestamp::now().as_second();
+    inforce_files::write(&dir.join("ahead"), ahead.to_string()).unwrap();
+}
+
+/// Makes the fleet resume a fixture, at the fixture's time and with certificates of that time.
+fn resume(config: &mut Config, release: &str) {
+    let dir = config.dir.clone();
+    let fixture = format!("{FIXTURES}/{release}.tar.xz");
+    assert!(Command::new("tar").args(["xf", &fixture, "-C"]).arg(&dir).status().unwrap().success());
+    let regions = Path::new("/dev/shm").join(dir.file_name().unwrap());
+    let memory = json!({"nodes": 3, "created": true, "regions": regions, "ports": {}});
+    fs::write(dir.join("fleet.json"), memory.to_string()).unwrap();
+
+    set_clock(&dir, SOON_AFTER);
+    let clock = build_false_clock(&dir);
+    let home = dir.display();
+    let script = format!(
+        "#!/bin/sh\nexport LD_PRELOAD={clock:?} AHEAD={home}/ahead\n\
+         {BINARY} cert renew \"$3\" --ca {home}/ca && exec {BINARY} \"$@\"\n"
+    );
+    config.binary = dir.join("inforce-then");
+    fs::write(&config.binary, script).unwrap();
+    fs::set_permissions(&config.binary, fs::Permissions::from_mode(0o700)).unwrap();
+
+    config.servers = 1;
+    // Routes take the place of the ports that the fixture's log names.
+    config.proxied_nodes = true;
+    config.server.proxied = true;
+}
+
+async fn assert_answers(cluster: &Cluster) {
+    assert_recorded_answers(cluster).await;
+    cluster.inforce("audit verify").run().await.succeeded();
+    for day in [1, 2] {
+        assert_checks(cluster, day).await;
+        let as_maria = |line| cluster.inforce(&format!("{line} --token-file maria-{day}.token"));
+        as_maria(format!("revoke nobody read chart/{day} --dry-run")).run().await.succeeded();
+        as_maria("grant nobody read ward/9".into()).run().await.ended(1, "not within");
+    }
+    cluster.inforce("grant nobody read ward/2 --id key-2").run().await.ended(1, "used before");
+}
+
+async fn assert_recorded_answers(cluster: &Cluster) {
+    let recorded = |name| fs::read_to_string(cluster.dir().join("answers").join(name)).unwrap();
+    for (file, export) in [
+        ("grants.csv", "export"),
+        ("store-1.jsonl", "export --store store-1"),
+        ("store-2.jsonl", "export --store store-2"),
+    ] {
+        let exported = cluster.inforce(export).run().await.succeeded();
+        assert_eq!(sorted_lines(&exported), sorted_lines(&recorded(file)));
+    }
+    for line in recorded("replies.txt").lines() {
+        let (path, old) = line.split_once(' ').unwrap();
+        let old = serde_json::from_str(old).unwrap();
+        for node in 0..3 {
+            assert_kept(&old, &reply(cluster.http(node, Method::GET, path)).await.1);
+        }
+    }
+}
+
+fn sorted_lines(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    lines
+}
+
+/// A release may add fields, and the cluster may have added entries. URLs have new ports.
+fn assert_kept(old: &Value, new: &Value) {
+    match old {
+        Value::Object(fields) => fields.iter().for_each(|(key, it)| assert_kept(it, &new[key])),
+        Value::Array(items) => {
+            items.iter().enumerate().for_each(|(n, it)| assert_kept(it, &new[n]))
+        }
+        Value::String(text) if text.starts_with("http://") => {}
+        _ => assert_eq!(new, old),
+    }
+}
+
+async fn assert_checks(cluster: &Cluster, day: u32) {
+    let mut worker = cluster.worker(0);
+    for (person, answer) in [("ana", Allow), ("bo", Deny), ("cy", Deny), ("locum", Allow)] {
+        let check = Grant::new(&format!("{person}-{day}"), "read", &format!("chart/{day}"));
+        assert_eq!(worker.check_waiting(&check.unwrap()).await, answer, "{person}-{day}");
+    }
+    for (question, is_allowed) in [
+        (format!("user:di-{day} reader patient:1"), true),
+        (format!("user:di-{day} reader patient:2"), true),
+        (format!("user:gus-{day} reader patient:2"), false),
+        (r#"user:flo reader patient:1 --context {"ip":"10.1.2.3"}"#.into(), true),
+        (r#"user:flo reader patient:1 --context {"ip":"11.1.2.3"}"#.into(), false),
+        ("user:hal reader patient:1".into(), false),
+        // Hal was blocked only in the first store.
+        ("user:hal reader patient:2".into(), day != 1),
+    ] {
+        let check = format!("check {question} --store store-{day} --wait 30s --cache");
+        let ran = cluster.inforce(&check).arg(&cluster.server(0).cache).run().await;
+        assert_eq!(ran.code, Some(i32::from(!is_allowed)), "{question}: {ran:?}");
+    }
+}

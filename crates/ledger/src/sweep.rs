@@ -1,0 +1,119 @@
+//! The sweep: work that is too long for one log entry, a bounded piece to each.
+//!
+//! It reclaims the edges that have ended, removes a deleted store's tuples, copies to their objects those
+//! that a new model starts to follow, fills and empties bound relations, and erases retired models.
+
+use inforce_index::{Delta, Id, View};
+use inforce_model::Plan;
+use inforce_protocol::Position;
+
+use crate::batch::Batch;
+use crate::stores::{Binding, Mirror, Stores};
+use crate::{Error, Ledger, Op};
+
+/// An entry erases no further plan once it has erased this many edges.
+const ERASED: usize = 10_000;
+
+impl Ledger {
+    /// Whether [`sweep`](Self::sweep) has work to do.
+    pub fn needs_sweep(&self) -> bool {
+        self.stores.remains.are_left(self.index.view()) || self.needs_sweep_of_stores()
+    }
+
+    /// Whether it has any besides reclaiming what has ended.
+    pub fn needs_sweep_of_stores(&self) -> bool {
+        let Stores { passes, bindings, .. } = &self.stores;
+        passes.has_labels()
+            || !passes.retired.is_empty()
+            || bindings.values().any(Binding::needs_sweep)
+    }
+
+    /// Does the next piece of that work. Only that for a binding changes an answer.
+    pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
+        self.pass(position);
+        let view = self.index.view();
+        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
+        // A pass does not see a tuple that has ended, and so must not finish while one is stored.
+        // Passes come next, since a model may be waiting for one.
+        if batch.stores.remains.are_left(view) {
+            batch.reclaim(&self.expiries, || self.reverse.pin());
+        } else if batch.stores.passes.has_labels() {
+            batch.sweep_tuples(view);
+        } else if !batch.sweep_binding(view) {
+            batch.erase_retired();
+        }
+        let finished = batch.finish(&mut self.expiries);
+        self.publish(finished)
+    }
+
+    /// Starts the copy that a model has been told to wait for.
+    pub(crate) fn start_copying(&mut self, changes: &[Op<'_>]) {
+        let [Op::WriteModel { store, definition, .. }] = *changes else { return };
+        let (Some(store), Ok(plan)) = (self.stores.find(store), Plan::compile(definition)) else {
+            return;
+        };
+        for Id(id) in self.unmirrored(store, &plan) {
+            let label = &mut self.stores.labels[&id];
+            if label.mirror == Mirror::None {
+                label.mirror = Mirror::Partial;
+                self.stores.passes.waiting.insert(id);
+            }
+        }
+    }
+}
+
+impl Batch<'_> {
+    fn sweep_tuples(&mut self, view: View<'_>) {
+        let (tuples, is_over) = self.stores.passes.advance(view);
+        for tuple in tuples {
+            if self.stores.labels[&tuple.to.0].is_dead {
+                self.remove(tuple);
+            } else if let Some(mirror) = self.stores.mirror(tuple) {
+                self.add_beside(tuple, mirror);
+            }
+        }
+        if is_over {
+            self.end_pass();
+        }
+    }
+
+    /// Copies or removes the next tuples of a binding, and says whether one needed that.
+    fn sweep_binding(&mut self, view: View<'_>) -> bool {
+        let unsettled = self.stores.bindings.iter().find(|it| it.1.needs_sweep());
+        let Some(store) = unsettled.map(|it| it.0.clone()) else { return false };
+        let binding = &mut self.stores.bindings[&store];
+        let step = if binding.is_ending() { Self::remove } else { Self::add };
+        let tuples = binding.advance(view);
+        if binding.is_over() {
+            self.stores.bindings.remove(&store);
+        }
+        tuples.into_iter().for_each(|tuple| step(self, tuple));
+        true
+    }
+
+    fn erase_retired(&mut self) {
+        let mut erased = 0;
+        while erased < ERASED
+            && let Some(definitions) = self.stores.passes.retired.pop_front()
+        {
+            erased += definitions.into_iter().map(|id| self.erase(Id(id))).sum::<usize>();
+        }
+    }
+
+    fn end_pass(&mut self) {
+        for id in std::mem::take(&mut self.stores.passes.current) {
+            let label = &mut self.stores.labels[&id];
+            let passes = &mut self.stores.passes;
+            if !label.is_dead {
+                label.mirror = Mirror::Complete;
+            // A label that died during the pass waits for a whole one.
+            } else if !passes.waiting.contains(&id) {
+                passes.dying[&label.store] -= 1;
+                if passes.dying[&label.store] == 0 {
+                    passes.dying.remove(&label.store);
+                }
+                self.drop_label(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Random requests to stores that follow the directory, and a provider's changes to names with tuples.
+
+use inforce_api::{Change, WriteRequest};
+use inforce_ledger::MAX_BOUND_STORES;
+use inforce_scim::{Kind, Operation};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::requests::{Family, patch};
+use crate::runner::Runner;
+
+const USERS: Family = Family { kind: Kind::User, length: 1 };
+
+/// Sends `requests` requests of `scale` changes each, and the sweeps that they call for.
+pub(crate) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let stores = Vec::from_iter((0..MAX_BOUND_STORES).map(|n| format!("bound-{n}")));
+    stores.iter().for_each(|store| create(runner, store));
+    for nth in 0..requests {
+        let store = stores.choose(&mut random).unwrap();
+        match random.random_range(0..6) {
+            0 => send(
+                runner,
+                "a binding",
+                [json!({"op": "bind_groups", "store": store, "relation": "member"})],
+            ),
+            1 => offboard(runner, store, 1_000_000 + 2 * nth, scale / 2),
+            _ => change_memberships(runner, &mut random, scale),
+        }
+        while runner.node.ledger().needs_sweep() && random.random_ratio(3, 4) {
+            runner.sweep();
+        }
+    }
+}
+
+fn create(runner: &mut Runner, store: &str) {
+    let kinds = json!({"directly_related_user_types": [{"type": "user"}, {"type": "group", "relation": "member"}]});
+    let group = json!({"type": "group", "relations": {"member": {"this": {}}, "lead": {"this": {}}}, "metadata": {"relations": {"member": kinds, "lead": kinds}}});
+    let definition =
+        json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
+    send(runner, "a store", [json!({"op": "create_store", "name": store})]);
+    send(
+        runner,
+        "a model",
+        [json!({"op": "write_model", "store": store, "definition": definition})],
+    );
+    send(runner, "a binding", [json!({"op": "bind_groups", "store": store, "relation": "member"})]);
+}
+
+/// A hub, a square, or a name for each membership.
+fn change_memberships(runner: &mut Runner, random: &mut StdRng, scale: usize) {
+    let op = *["join", "join", "leave", "revoke_all"].choose(random).unwrap();
+    let kind = *["member-", "group/member-"].choose(random).unwrap();
+    let [members, groups] = [(); 2].map(|()| *[1, scale.isqrt(), scale].choose(random).unwrap());
+    let change = |n: usize| {
+        let subject = format!("{kind}{}", n % members);
+        let group = format!("group/bound-{}", n / (scale / groups) % groups);
+        match op {
+            "revoke_all" => json!({"op": op, "subject": subject}),
+            _ => json!({"op": op, "subject": subject, "group": group}),
+        }
+    };
+    send(runner, &format!("{scale} {op} of {members} {kind} in {groups}"), (0..scale).map(change));
+}
+
+/// Renames a user who has `tuples` tuples, and then deletes them.
+fn offboard(runner: &mut Runner, store: &str, nth: usize, tuples: usize) {
+    assert!(runner.provision("a new user", &USERS.create(nth)));
+    let user = format!("user:{}", USERS.name(nth));
+    let write = |n| json!({"op": "write_tuple", "store": store, "user": user, "relation": "lead", "object": format!("group:{n}")});
+    send(runner, "one user's tuples", (0..tuples).map(write));
+    let rename = json!({"op": "replace", "path": "userName", "value": USERS.scim_name(nth + 1)});
+    assert!(runner.rename("a rename with tuples", &patch(USERS.id(nth), &[rename]).unwrap()));
+    assert!(runner.provision("a deletion with tuples", &Operation::Delete(USERS.id(nth))));
+}
+
+fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value>) {
+    let changes = changes.into_iter().map(|it| serde_json::from_value::<Change>(it).unwrap());
+    assert!(runner.write_patiently(what, &WriteRequest::new(changes.collect())), "{what}");
+}

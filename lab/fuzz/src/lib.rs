@@ -1,0 +1,58 @@
+//! A fuzz test: hostile requests against the real state machine, with a budget as the oracle.
+//!
+//! A seed fixes a run. CONTRIBUTING.md has the command for a long one.
+#![cfg(test)]
+
+mod bindings;
+mod cases;
+mod conditions;
+mod requests;
+mod runner;
+mod stores;
+
+use std::env;
+use std::ops::Range;
+
+use inforce_api::MAX_CHANGES;
+// The counting allocator calls `malloc`, which this replaces. The system's charges a small request
+// tens of milliseconds for tidying what the generator has freed.
+#[cfg(feature = "mimalloc")]
+use mimalloc as _;
+
+use self::requests::Generator;
+use self::runner::Runner;
+
+const REQUESTS_PER_SEED: usize = 40;
+
+/// Runs each seed on a new state, with up to `scale` items in a request.
+fn fuzz(seeds: Range<u64>, scale: usize) {
+    for seed in seeds {
+        println!("seed {seed}");
+        let mut runner = Runner::new();
+        let mut generator = Generator::new(seed, scale);
+        (0..REQUESTS_PER_SEED).for_each(|_| generator.send_one(&mut runner));
+        println!("{}", runner.summary());
+        let mut runner = Runner::new();
+        stores::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
+        println!("stores: {}", runner.summary());
+        let mut runner = Runner::new();
+        conditions::fuzz(&mut runner, seed, REQUESTS_PER_SEED, scale);
+        println!("conditions: {}", runner.summary());
+        let mut runner = Runner::new();
+        bindings::fuzz(&mut runner, seed, REQUESTS_PER_SEED / 2, scale);
+        println!("bindings: {}", runner.summary());
+    }
+}
+
+#[test]
+fn requests_of_any_shape_stay_within_their_budget() {
+    fuzz(0..6, 4_000);
+}
+
+#[test]
+#[ignore = "takes a minute for each seed; CONTRIBUTING.md says how to run it"]
+fn requests_up_to_the_limits_stay_within_their_budget() {
+    let seeds = env::var("SEEDS").unwrap_or_else(|_| "0..10".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
+    fuzz(first.parse().unwrap()..end.parse().unwrap(), MAX_CHANGES);
+}

@@ -1,0 +1,158 @@
+//! What a node's handlers and its leader do around the state machine, one request at a time.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::{io, mem};
+
+use bytes::Bytes;
+use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteRequest};
+use inforce_audit::{Reader, SegmentStore, Trail};
+use inforce_index::Delta;
+use inforce_ledger::{Outcome, Pin, Request};
+use inforce_node::standalone::{Answer, Applied, Entry, Progress, Standalone};
+use inforce_protocol::Position;
+use inforce_rights::{Act, Actor, Refusal};
+use inforce_scim::{Operation, Resource};
+use serde::de::DeserializeOwned;
+
+/// The state and the audit trail of a cluster of one.
+pub(crate) struct Node {
+    pub(crate) machine: Standalone,
+    trail: Trail,
+    segments: SegmentStore,
+    /// What the caches have yet to be sent.
+    delta: Delta,
+}
+
+/// A write that has applied, or that would.
+pub(crate) struct Written {
+    pub(crate) receipt: Receipt,
+    /// The id of the store or the model that it created.
+    pub(crate) created: Option<Ulid>,
+}
+
+impl Node {
+    pub(crate) fn new(now_ms: u64) -> Self {
+        Self {
+            machine: Standalone::new(now_ms),
+            trail: Trail::default(),
+            // A history is too short to fill a segment of the trail, so none is ever written.
+            segments: SegmentStore::at(Path::new("/dev/null")),
+            delta: Delta::default(),
+        }
+    }
+
+    /// `POST /v1/changes`, with or without `dry_run`.
+    pub(crate) fn write(
+        &mut self,
+        actor: &Actor,
+        write: &WriteRequest,
+    ) -> Result<Written, Problem> {
+        inforce_ledger::type_check(&write.changes)?;
+        let request = Request::new(write, &actor.name);
+        loop {
+            let baseline = self.machine.baseline(&request.changes);
+            let outcome = if write.dry_run {
+                self.machine.dry_run(actor, write)?
+            } else {
+                self.commit::<Result<Outcome, Refusal>>(Entry::Write(actor, write))?
+            };
+            if outcome.must_wait() && !write.dry_run {
+                self.reclaim(usize::MAX);
+                continue;
+            }
+            outcome.accept(&request.changes)?;
+            let receipt = baseline.receipt(&request.changes, self.machine.now_ms);
+            return Ok(Written { receipt, created: request.created(self.position()) });
+        }
+    }
+
+    /// A request about the service itself, such as an appointment or breaking the glass.
+    pub(crate) fn act(&mut self, actor: Actor, action: Administration) -> Result<(), Problem> {
+        let act = Act::new(actor, action, "as a test".parse().ok());
+        let act = Box::new(Act { id: Some(RequestId::random()), ..act });
+        self.commit::<Result<Outcome, Refusal>>(Entry::Act(act))?.accept(&[])
+    }
+
+    /// An identity provider's request.
+    pub(crate) fn provision(
+        &mut self,
+        actor: Actor,
+        operation: &Operation,
+    ) -> Result<Result<Option<Resource>, inforce_scim::Error>, Refusal> {
+        let entry = Entry::Provision(&actor, operation, self.position()).encode();
+        loop {
+            match decode::<Answer>(&self.append(&entry))? {
+                Ok(Progress::Partial) => {}
+                Ok(Progress::Done(resource)) => return Ok(Ok(resource)),
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+    }
+
+    /// Makes small removals go [the way of large ones](inforce_ledger::Ledger::limit_removals).
+    pub(crate) fn limit_removals(&mut self, limit: NonZeroUsize) {
+        self.machine.ledger_mut().limit_removals(limit);
+    }
+
+    /// Reclaims what has ended in at most so many `sweeps`, and says whether any is left.
+    pub(crate) fn reclaim(&mut self, sweeps: usize) -> bool {
+        for _ in 0..sweeps {
+            if !self.machine.ledger().needs_sweep() {
+                break;
+            }
+            self.append(&Entry::Sweep.encode());
+        }
+        self.machine.ledger().needs_sweep()
+    }
+
+    /// Appends what a leader would by itself: expiries, and the sweeps that stores wait for.
+    pub(crate) fn keep_house(&mut self) {
+        while self.machine.ledger().next_expiry().is_some_and(|it| it <= self.machine.now_ms) {
+            self.append(&Entry::Expire.encode());
+        }
+        while self.machine.ledger().needs_sweep_of_stores() {
+            self.append(&Entry::Sweep.encode());
+        }
+    }
+
+    /// Replaces the state and the trail by what a snapshot of them restores.
+    pub(crate) fn restart(&mut self) -> io::Result<()> {
+        self.machine.restart(&mut self.trail)
+    }
+
+    /// The position of the last entry.
+    pub(crate) fn position(&self) -> Position {
+        self.machine.ledger().position()
+    }
+
+    /// What the caches would have been sent since the last call.
+    pub(crate) fn take_delta(&mut self) -> Delta {
+        mem::take(&mut self.delta)
+    }
+
+    /// The state that answers an administrator's questions.
+    pub(crate) fn pin(&self) -> Pin {
+        self.machine.ledger().pin()
+    }
+
+    pub(crate) fn trail(&self) -> Reader {
+        Reader::new(self.trail.clone(), self.segments.clone())
+    }
+
+    fn commit<Reply: DeserializeOwned>(&mut self, entry: Entry<'_>) -> Reply {
+        decode(&self.append(&entry.encode()))
+    }
+
+    fn append(&mut self, entry: &Bytes) -> Bytes {
+        let Applied { reply, delta, news } = self.machine.apply(entry);
+        self.delta.merge(delta);
+        let recorded = self.trail.advance(news, self.position(), &self.segments);
+        recorded.expect("the trail can be written");
+        reply
+    }
+}
+
+fn decode<Reply: DeserializeOwned>(reply: &[u8]) -> Reply {
+    postcard::from_bytes(reply).expect("the state machine has encoded it")
+}

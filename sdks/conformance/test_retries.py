@@ -1,0 +1,102 @@
+"""Every client sends a write again by the same rules, which docs/sdks.md states."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import eventually
+from drivers import DRIVERS, RUST, driving
+from stand_ins import FOREVER, StandIn, serving
+
+WINDOW = 1024
+MAX_TOKENS = 2 * WINDOW
+TOKENS_PER_SECOND = 100
+
+
+@pytest.fixture
+def client(argv):
+    with driving(RUST if argv == DRIVERS.get("c99") else argv, "fake") as driver:
+        yield driver
+
+
+def test_500_writes_leave_a_silent_node_together_after_a_few_probes(client):
+    silent, other = StandIn(write_seconds=FOREVER, probe_seconds=FOREVER), StandIn()
+    with serving(silent, other) as urls:
+        assert client.burst(urls, "token", "ana", 500).in_force == 500
+    assert other.first_write_at - silent.first_write_at < 2.9, "it waited for the attempt's timeout"
+    assert other.writes == 500 and silent.probes < 30
+
+
+def test_a_write_passes_over_two_silent_nodes_in_a_row(client):
+    first, second = (StandIn(write_seconds=FOREVER, probe_seconds=FOREVER) for _ in range(2))
+    with serving(first, second, other := StandIn()) as urls:
+        assert client.burst(urls, "token", "ana", 1).in_force == 1
+    assert other.first_write_at - first.first_write_at < 2.9, "it waited for the attempt's timeout"
+
+
+def test_a_node_that_answers_some_writes_is_alive_though_it_answers_no_probe(client):
+    busy, other = StandIn(backlog_seconds=0.02, probe_seconds=FOREVER), StandIn()
+    with serving(busy, other) as urls:
+        assert client.burst(urls, "token", "ana", 50).in_force == 50
+    assert (busy.writes, other.writes) == (50, 0)
+
+
+def test_an_attempt_outlasts_its_timeout_while_the_node_answers_other_writes(client):
+    with serving(busy := StandIn(write_seconds=0.5, backlog_seconds=0.1)) as urls:
+        burst = client.burst(urls, "token", "ana", 60)
+    assert (burst.in_force, busy.writes) == (60, 60)
+    assert burst.milliseconds > 3000, "no attempt reached its timeout, so nothing was tested"
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"write_seconds": FOREVER},
+        {"trickles": True},
+        # A backlog builds only if the first write is still there when the next arrives.
+        {"write_seconds": 0.5, "backlog_seconds": 0.1},
+    ],
+    ids=["silent", "trickling", "busy"],
+)
+def test_no_write_outlasts_the_timeout_that_its_caller_gave(client, fault):
+    with serving(StandIn(**fault)) as urls:
+        burst = client.burst(urls, "token", "ana", 60, timeout_ms=1000)
+    assert burst.in_force < 60 and 900 < burst.milliseconds < 2900
+
+
+def test_a_node_that_answers_probes_is_alive_though_it_answers_no_write(client):
+    slow, other = StandIn(write_seconds=1), StandIn()
+    with serving(slow, other) as urls:
+        assert client.burst(urls, "token", "ana", 20).in_force == 20
+    assert (slow.writes, other.writes) == (20, 0) and 0 < slow.probes < 20
+
+
+def test_later_writes_go_to_the_next_node_once_one_says_that_it_is_slow(client):
+    slow, other = StandIn(says_it_is_slow=True), StandIn()
+    with serving(slow, other) as urls:
+        assert client.burst(urls, "token", "ana", 10, at_once=1).in_force == 10
+    assert (slow.writes, other.writes) == (1, 9)
+
+
+def test_a_burst_waits_in_the_client_for_a_place_in_its_window(client):
+    node = StandIn(write_seconds=1.5)
+    with serving(node) as urls:
+        assert client.burst(urls, "token", "ana", 1500).in_force == 1500
+    assert node.most_in_flight <= WINDOW
+
+
+def test_retries_stay_within_the_budget_and_all_succeed_once_the_overload_is_over(client):
+    nodes = [StandIn(is_overloaded=True) for _ in range(3)]
+
+    def retries():
+        return sum(node.writes for node in nodes) - 500
+
+    with ThreadPoolExecutor() as pool, serving(*nodes) as urls:
+        began = time.monotonic()
+        burst = pool.submit(client.burst, urls, "token", "ana", 500)
+        eventually(lambda: retries() >= MAX_TOKENS)
+        time.sleep(3)
+        assert retries() <= MAX_TOKENS + TOKENS_PER_SECOND * (time.monotonic() - began)
+        for node in nodes:
+            node.is_overloaded = False
+        assert burst.result().in_force == 500

@@ -1,0 +1,142 @@
+package inforce;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Tells a silent node from a busy one, for all of a client's writes at once.
+ *
+ * <p>A node is silent if it answers neither a write nor a probe, while another node answers a
+ * probe. If no node does, then the fault is more likely the client's or its network's.
+ */
+final class Liveness {
+  static final Duration PROBE_AFTER = Duration.ofMillis(100);
+
+  /**
+   * A probe gets about 150 ms. They are counted in ticks, so that a stall of the client's own,
+   * which holds up the probe too, uses only one.
+   */
+  private static final int PROBE_TICKS = 10;
+
+  private static final int EXTRA_TICKS = 2;
+  private static final long TICK_MS = 14;
+
+  /**
+   * An attempt is given this many times its timeout while its node answers other writes. No longer,
+   * because its own connection may have broken.
+   */
+  private static final int PATIENCE = 4;
+
+  private final HttpClient probes;
+  private final URI node;
+  private final List<URI> others;
+
+  // By System.nanoTime.
+  private final long createdAt = System.nanoTime();
+  private volatile long heardAt = createdAt;
+  private volatile long takenAt = createdAt;
+  private volatile long probedAt = createdAt;
+  private volatile long silentAt = createdAt;
+
+  private CompletableFuture<Void> checking = completedFuture(null);
+
+  /** {@code probes} has connections of its own, on which no probe queues behind writes. */
+  Liveness(HttpClient probes, URI node, List<URI> others) {
+    this.probes = probes;
+    this.node = node;
+    this.others = others;
+  }
+
+  /** Notes a reply of any kind. */
+  void heard() {
+    heardAt = System.nanoTime();
+  }
+
+  /** Notes that a connection to the node has taken a write. */
+  void taken() {
+    takenAt = System.nanoTime();
+  }
+
+  /** Whether the node has been found silent since a request was sent to it. */
+  boolean isSilent(long sentAt) {
+    return silentAt > Math.max(sentAt, heardAt);
+  }
+
+  /**
+   * How much longer to wait for a reply. The timeout starts again at every other reply, and while
+   * the HTTP client is still sending a burst, for its one thread may not get to the replies.
+   */
+  long nanosLeft(long sentAt, long timeoutNanos) {
+    long busyAt = Math.max(sentAt, Math.max(heardAt, takenAt));
+    long due = Math.min(busyAt + timeoutNanos, sentAt + PATIENCE * timeoutNanos);
+    return due - System.nanoTime();
+  }
+
+  /** Starts a check unless one is under way. The future is done when that ends. */
+  synchronized CompletableFuture<Void> check() {
+    if (checking.isDone()) {
+      checking = CompletableFuture.runAsync(this::probeUnlessHeard, Liveness::inBackground);
+    }
+    return checking;
+  }
+
+  private void probeUnlessHeard() {
+    long since = heardAt;
+    LockSupport.parkNanos(Math.max(since, probedAt) + PROBE_AFTER.toNanos() - System.nanoTime());
+    if (heardAt == since) {
+      boolean isSilent = onlyOthersAnswer();
+      probedAt = System.nanoTime();
+      silentAt = isSilent && heardAt == since ? probedAt : createdAt;
+    }
+  }
+
+  /**
+   * The node's probe stays open until a little after another has answered. A JVM's first request
+   * loads classes, so it can be late where its second is not, or end together with the second.
+   */
+  private boolean onlyOthersAnswer() {
+    var reply = probe(node);
+    boolean isSilent =
+        !arrives(reply, PROBE_TICKS)
+            && others.stream().anyMatch(this::answers)
+            && !arrives(reply, EXTRA_TICKS);
+    reply.cancel(true);
+    return isSilent;
+  }
+
+  private boolean answers(URI url) {
+    var reply = probe(url);
+    boolean hasArrived = arrives(reply, PROBE_TICKS);
+    reply.cancel(true);
+    return hasArrived;
+  }
+
+  private CompletableFuture<?> probe(URI url) {
+    var probe = HttpRequest.newBuilder(url.resolve("/healthz"));
+    probe.method("HEAD", HttpRequest.BodyPublishers.noBody());
+    return probes.sendAsync(probe.build(), HttpResponse.BodyHandlers.discarding());
+  }
+
+  private static boolean arrives(CompletableFuture<?> reply, int ticks) {
+    var answered = reply.handle((response, error) -> error == null);
+    for (int tick = 0; tick < ticks && !answered.isDone(); tick++) {
+      answered.copy().completeOnTimeout(false, TICK_MS, MILLISECONDS).join();
+    }
+    return answered.getNow(false);
+  }
+
+  private static void inBackground(Runnable work) {
+    var thread = new Thread(work, "inforce-probe");
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
