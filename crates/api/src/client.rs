@@ -5,6 +5,7 @@
 //! share a second, and leave a frozen node within 1 s because it answers no HTTP/2 ping.
 //! The [`budget`] bounds what the client sends. Every SDK follows the same rules.
 
+mod age;
 mod audit;
 mod budget;
 mod calls;
@@ -16,7 +17,7 @@ mod transport;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use inforce_protocol::Backoff;
@@ -27,6 +28,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::age::FirstSent;
 pub use self::audit::Watch;
 use self::budget::{RetryBudget, WINDOW};
 pub use self::error::{BadConfig, Error};
@@ -34,7 +36,9 @@ use self::liveness::Liveness;
 pub use self::reads::Export;
 use self::transport::{SILENCE, SILENCE_BEHIND_WRITES, to_nodes};
 pub use self::transport::{secure_url, trusting};
-use crate::{ChangesReply, Outcome, Problem, ProblemKind, SLOW_HEADER, WriteReply, WriteRequest};
+use crate::{
+    AGE_HEADER, ChangesReply, Outcome, Problem, ProblemKind, SLOW_HEADER, WriteReply, WriteRequest,
+};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -60,6 +64,8 @@ pub struct Client {
     window: Arc<Semaphore>,
     budget: Arc<RetryBudget>,
     timeout: Duration,
+    /// See [`first_sent_at`](Self::first_sent_at).
+    first_sent_at: Option<SystemTime>,
 }
 
 /// One call, through all its attempts.
@@ -104,6 +110,7 @@ impl Client {
             window: Arc::new(Semaphore::new(WINDOW)),
             budget: Arc::new(RetryBudget::full()),
             timeout: DEFAULT_TIMEOUT,
+            first_sent_at: None,
         })
     }
 
@@ -111,6 +118,13 @@ impl Client {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// A client for repeating requests that were first sent at `time`, as by an earlier run of the
+    /// program. Once they are [`MAX_AGE`](crate::MAX_AGE) old they fail, and their outcome is unknown.
+    #[must_use]
+    pub fn first_sent_at(&self, time: SystemTime) -> Self {
+        Self { first_sent_at: Some(time), ..self.clone() }
     }
 
     /// The nodes, in the order that they were given.
@@ -150,7 +164,8 @@ impl Client {
         request: &WriteRequest,
     ) -> Result<WriteReply, Error> {
         let deadline = Instant::now() + self.timeout;
-        within(deadline, self.post_to(&self.http, node, "/v1/changes", json(request))).await
+        let sent = FirstSent::new(self.first_sent_at);
+        within(deadline, self.post_to(&self.http, node, "/v1/changes", json(request), sent)).await
     }
 
     async fn post_changes<T: DeserializeOwned>(&self, request: &WriteRequest) -> Result<T, Error> {
@@ -163,7 +178,9 @@ impl Client {
         let is_small = body.len() <= MAX_HEDGED_BYTES;
         let http = if is_small { &self.hedged_http } else { &self.http };
         let call = Call { deadline, hedges: is_small && self.nodes.len() > 1 };
-        self.carry_out(call, |node| self.post_to(http, node, "/v1/changes", body.clone())).await
+        let sent = FirstSent::new(self.first_sent_at);
+        self.carry_out(call, |node| self.post_to(http, node, "/v1/changes", body.clone(), sent))
+            .await
     }
 
     async fn post<T: DeserializeOwned>(
@@ -172,7 +189,8 @@ impl Client {
         request: &impl Serialize,
     ) -> Result<T, Error> {
         let body = json(request);
-        self.retry(|node| self.post_to(&self.http, node, path, body.clone())).await
+        let sent = FirstSent::new(self.first_sent_at);
+        self.retry(|node| self.post_to(&self.http, node, path, body.clone(), sent)).await
     }
 
     async fn post_to<T: DeserializeOwned>(
@@ -181,9 +199,11 @@ impl Client {
         node: usize,
         path: &str,
         body: Bytes,
+        sent: FirstSent,
     ) -> Result<T, Error> {
-        let request = http.post(self.url(node, path));
-        let response = send(request.header(CONTENT_TYPE, "application/json").body(body)).await?;
+        let request = http.post(self.url(node, path)).header(AGE_HEADER, sent.age().as_secs());
+        let request = request.header(CONTENT_TYPE, "application/json").body(body);
+        let response = sent.while_young(send(request)).await?;
         if response.headers().contains_key(SLOW_HEADER) && node == self.preferred() {
             self.pass_over(node);
         }

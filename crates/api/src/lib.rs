@@ -3,6 +3,7 @@
 //! A value of one of these types has been validated: nothing behind the API checks a name again.
 //! They are shaped for JSON. Those in `stored.rs` are also the disk format.
 
+mod age;
 mod archive;
 mod audit;
 pub mod authzen;
@@ -32,6 +33,7 @@ mod time;
 mod typed;
 mod write;
 
+pub use age::{AGE_HEADER, MAX_AGE, check_age};
 pub use archive::{LogQuery, SealRequest};
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,

@@ -43,7 +43,7 @@ pub enum ProblemKind {
     LiftsLockout,
     /// A change would give members to an identity provider's user.
     NotAGroup,
-    /// What was asked for is no longer kept.
+    /// What was asked for is no longer kept, or the request is older than its idempotency key lasts.
     Gone,
     /// A precondition did not hold.
     PreconditionFailed,

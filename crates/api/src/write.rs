@@ -27,7 +27,7 @@ pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WriteRequest {
-    /// The idempotency key. A repeat within 1 hour returns the first position and applies nothing.
+    /// The idempotency key. A repeat by the same sender within 1 hour returns the first position and applies nothing.
     pub id: RequestId,
     /// Kept in the audit trail.
     #[serde(default, skip_serializing_if = "Option::is_none")]

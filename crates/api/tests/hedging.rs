@@ -3,12 +3,13 @@
 use std::future::{IntoFuture, pending};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router, http::StatusCode};
 use inforce_api::client::Client;
-use inforce_api::{Grant, Outcome, Problem, ProblemKind, WriteRequest};
+use inforce_api::{AGE_HEADER, Grant, MAX_AGE, Outcome, Problem, ProblemKind, WriteRequest};
 use tokio::net::TcpListener;
 
 /// Long enough for a probe and a hedge.
@@ -50,4 +51,27 @@ async fn a_slow_node_a_silent_network_and_a_large_write_are_no_reason_to_send_tw
     for (probes, changes) in [([true, true], 1), ([false, false], 1), ([false, true], 5_000)] {
         assert_eq!(write(probes, SLOW, changes).await, (Outcome::NotApplied, 0));
     }
+}
+
+#[tokio::test]
+async fn a_write_states_its_age_and_is_not_sent_once_that_is_an_hour() {
+    let tell_age = async |headers: HeaderMap, _: String| {
+        let age = headers[AGE_HEADER].to_str().unwrap();
+        (StatusCode::FORBIDDEN, Json(Problem::new(ProblemKind::Forbidden, age)))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client =
+        Client::new([format!("http://{}", listener.local_addr().unwrap())], "token").unwrap();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(tell_age)).into_future());
+    let write = async |age| {
+        let client = client.first_sent_at(SystemTime::now() - age);
+        match client.write(&WriteRequest::new(Vec::new())).await {
+            Err(inforce_api::client::Error::Problem(problem)) => problem,
+            other => panic!("{other:?}"),
+        }
+    };
+    let stated: u64 = write(Duration::from_secs(600)).await.detail.parse().unwrap();
+    assert!((600..660).contains(&stated), "{stated}");
+    let late = write(MAX_AGE).await;
+    assert_eq!((late.kind, late.outcome), (ProblemKind::Gone, Outcome::Unknown));
 }

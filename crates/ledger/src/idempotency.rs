@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hazard, Objection, Outcome};
 
-/// 1 hour, and 5 minutes to spare: each step of a leader's clock can cost 1 s.
-pub(crate) const KEPT_SECONDS: u32 = 65 * 60;
+/// How long a key is kept, by [the log's clock](crate::Ledger::log_seconds). It is 1 hour, and 5
+/// minutes to spare: each step of a leader's clock can cost 1 s.
+pub const KEPT_SECONDS: u32 = 65 * 60;
 
 /// Eviction is amortized over requests, so that none pays for a whole burst of an hour ago.
 const FORGOTTEN_PER_REQUEST: usize = 8;
@@ -21,13 +22,17 @@ const FORGOTTEN_PER_REQUEST: usize = 8;
 /// One table of millions would stall the log whenever it grew.
 const SHARDS: usize = 1_024;
 
-/// The hash of an idempotency key. A collision would drop a change, so the hash is cryptographic.
+/// The hash of an idempotency key and its sender's name, so that nobody can use up another's key.
+/// A collision would drop a change, so the hash is cryptographic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Key([u8; 16]);
 
 impl Key {
-    pub(crate) fn of(id: &str) -> Self {
-        let hash = blake3::hash(id.as_bytes());
+    pub(crate) fn of(sender: &str, id: &str) -> Self {
+        let length = (sender.len() as u64).to_le_bytes();
+        let mut hasher = blake3::Hasher::new();
+        let hash =
+            hasher.update(&length).update(sender.as_bytes()).update(id.as_bytes()).finalize();
         Self(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 }
@@ -164,7 +169,7 @@ mod tests {
     fn numbers_wrap_around_while_old_attempts_are_forgotten() {
         let mut idempotency =
             IdempotencyTable { oldest: u32::MAX - 5_000, ..IdempotencyTable::new() };
-        let key = |second: u32| Key::of(&second.to_string());
+        let key = |second: u32| Key::of("root", &second.to_string());
         for log_seconds in 0..10_000 {
             idempotency.forget_old(log_seconds);
             idempotency.remember(Attempt {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::Batch;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
-use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
+use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable};
 use crate::names::Names;
 use crate::parents::Parents;
 use crate::reads::edge_of;
@@ -147,6 +147,16 @@ impl Ledger {
         self.effects = Effects::default();
     }
 
+    /// The log's clock, which ages idempotency keys. It never goes back, and runs slow in a quiet log.
+    pub fn log_seconds(&self) -> u32 {
+        self.clock.seconds()
+    }
+
+    /// Moves the log's clock on to an entry that the leader appended at `unix_ms`.
+    pub fn observe(&mut self, unix_ms: u64) {
+        self.clock.observe(unix_ms);
+    }
+
     /// Applies a request that the leader appended when its wall clock read `unix_ms`.
     ///
     /// # Panics
@@ -211,7 +221,7 @@ impl Ledger {
         objection: Objection,
     ) -> Outcome {
         self.pass(position);
-        if objection.hazard.is_passing() && self.idempotency.find(Key::of(request.id)).is_none() {
+        if objection.hazard.is_passing() && self.idempotency.find(request.key()).is_none() {
             if objection.hazard == Hazard::Copying {
                 self.start_copying(&request.changes);
             }
@@ -222,7 +232,7 @@ impl Ledger {
 
     /// The outcome that the request would have at the next position. Nothing is remembered.
     pub fn dry_run(&self, request: &Request<'_>, objection: Option<Objection>) -> Outcome {
-        if let Some(first) = self.idempotency.find(Key::of(request.id)) {
+        if let Some(first) = self.idempotency.find(request.key()) {
             return first.repeated(request.fingerprint());
         }
         let objection = objection.filter(|it| it.hazard != Hazard::Copying);
@@ -232,7 +242,7 @@ impl Ledger {
 
     /// Where this very request was applied, if its id is still remembered.
     pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
-        let first = self.idempotency.find(Key::of(request.id))?;
+        let first = self.idempotency.find(request.key())?;
         (first.outcome == FirstOutcome::Applied && first.fingerprint == request.fingerprint())
             .then_some(first.position)
     }
@@ -293,7 +303,7 @@ impl Ledger {
         self.clock.observe(unix_ms);
         let log_seconds = self.clock.seconds();
         self.idempotency.forget_old(log_seconds);
-        let key = Key::of(request.id);
+        let key = request.key();
         let fingerprint = request.fingerprint();
         if let Some(first) = self.idempotency.find(key) {
             return first.repeated(fingerprint);

@@ -43,6 +43,7 @@ pub use crowding::Crowded;
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;
+pub use idempotency::KEPT_SECONDS;
 pub use ledger::{Error, Ledger, Outcome};
 pub use objection::{Hazard, Objection};
 pub use pin::Pin;

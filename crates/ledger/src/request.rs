@@ -7,6 +7,8 @@ use inforce_index::Space;
 use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
 use serde::{Deserialize, Serialize};
 
+use crate::idempotency::Key;
+
 /// Changes that apply in order, all at one position or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
@@ -190,10 +192,16 @@ impl<'a> Request<'a> {
         Ok(postcard::from_bytes(bytes)?)
     }
 
-    /// Tells a retry from another request under the same id. The actor and the reason are left
-    /// out, since they do not alter what the request does.
+    pub(crate) fn key(&self) -> Key {
+        Key::of(self.actor, self.id)
+    }
+
+    /// Tells a retry from another request under the same key. The reason is left out, since it does
+    /// not alter what the request does. The hash is cryptographic, or whoever can choose a name in
+    /// one request could have another taken for its retry.
     pub(crate) fn fingerprint(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&encode(&(&self.preconditions, &self.changes)))
+        let hash = blake3::hash(&encode(&(&self.preconditions, &self.changes)));
+        u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 }
 

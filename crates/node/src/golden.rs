@@ -67,6 +67,10 @@ fn samples() {
 fn write(id: u64, changes: Value) -> bytes::Bytes {
     let request = json!({"id": id.to_string(), "reason": "a sample", "changes": changes});
     let request: WriteRequest = serde_json::from_value(request).unwrap();
-    Command::Write { credential: Credential::Root, in_force: InForceStamp::default() }
-        .encode_with(&(Request::new(&request, "root"), &request.refuse))
+    Command::Write {
+        credential: Credential::Root,
+        in_force: InForceStamp::default(),
+        first_sent: None,
+    }
+    .encode_with(&(Request::new(&request, "root"), &request.refuse))
 }

@@ -1,5 +1,6 @@
 //! The administrators' HTTP API. Its OpenAPI document is made from the routes listed here.
 
+mod age;
 mod archive;
 mod audit;
 mod auth;
@@ -42,6 +43,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::age::Arrivals;
 pub use self::auth::Access;
 use self::auth::RateLimiter;
 use self::metrics::Metrics;
@@ -82,6 +84,7 @@ struct Api {
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
     stalls: Arc<StallDetector>,
+    arrivals: Arc<Arrivals>,
 }
 
 type Shared = State<Arc<Api>>;
@@ -100,6 +103,7 @@ struct Document;
 pub async fn serve(listener: Listener, node: Node, access: Access, console: Router) -> Infallible {
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
+        arrivals: Arrivals::new(node.reader.rights.clone()).into(),
         node,
         request_log: access.decision_log.as_deref().map(RequestLog::new),
         access,
@@ -116,6 +120,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         stalls: Arc::default(),
     });
     tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));
+    tokio::spawn(api.arrivals.clone().run());
     let finish = middleware::map_response_with_state(api.clone(), finish_reply);
     let mut router = inforce_http::finish(routes());
     if api.request_log.is_some() {

@@ -49,7 +49,8 @@ impl Registrar {
             Actor { name: Name::new(holder.to_string()).map_err(refused)?, ..Actor::root() };
         let action = self.action(proof, request);
         let act = Act::new(actor, action, None);
-        let written = self.writer.write(Proposal::limited_act(&self.writer, act), |_| ()).await;
+        let written =
+            self.writer.write(Proposal::limited_act(&self.writer, act, None), |_| ()).await;
         written.map_err(unavailable)?.0.map(|_| chain).map_err(refused)
     }
 

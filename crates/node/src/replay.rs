@@ -78,7 +78,7 @@ impl Replay {
     pub fn finish(mut self, held: bool, path: &Path) -> io::Result<Backup> {
         let action = Administration::Restore { held };
         let act = Act::new(Actor::root(), action, None);
-        let command = Some(Command::Act(Box::new(act), InForceStamp::default()).encode());
+        let command = Some(Command::Act(Box::new(act), InForceStamp::default(), None).encode());
         let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms() };
         let position = self.history().position().next();
         let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };

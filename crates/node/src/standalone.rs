@@ -47,7 +47,7 @@ impl Entry<'_> {
         let in_force = InForceStamp::default();
         match self {
             Self::Write(actor, request) => command::write(actor, request, in_force),
-            Self::Act(act) => Command::Act(act, in_force).encode(),
+            Self::Act(act) => Command::Act(act, in_force, None).encode(),
             Self::Provision(actor, it, arrived) => command::provision(actor, it, arrived, in_force),
             Self::Expire => Command::Expire(in_force).encode(),
             Self::Sweep => Command::Sweep(in_force).encode(),

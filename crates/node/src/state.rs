@@ -13,6 +13,8 @@ pub(crate) mod provision;
 mod shared_rights;
 mod skip;
 pub(crate) mod snapshot;
+#[cfg(test)]
+mod trust_tests;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -148,6 +150,7 @@ impl State {
     pub(crate) fn applied_rights(&self) -> AppliedRights {
         AppliedRights {
             applied: self.ledger.position(),
+            log_seconds: self.ledger.log_seconds(),
             administrators: self.administrators.clone(),
             suspensions: self.ledger.suspensions(),
             accounts: self.accounts.clone(),

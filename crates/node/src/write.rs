@@ -25,7 +25,7 @@ use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
-use crate::state::command::{self, Command, Write};
+use crate::state::command::{self, Command, FirstSent, Write};
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
@@ -53,10 +53,11 @@ impl Proposal {
         writer: &Writer,
         (actor, rights): (&Actor, &Rights),
         request: &WriteRequest,
+        first_sent: FirstSent,
     ) -> Self {
         let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
-        let command = command::write(actor, request, writer.stamp());
+        let command = command::write_sent(actor, request, writer.stamp(), Some(first_sent));
         let changes = || request.changes.iter();
         let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
         let purpose = if !changes().all(Change::is_protective) {
@@ -96,22 +97,22 @@ impl Proposal {
         (self.demand.changes == 1).then(|| self.request().created(position))?
     }
 
-    /// Encodes a request about the service itself.
-    pub(crate) fn act(writer: &Writer, act: Act) -> Self {
+    /// Encodes a request about the service itself. One with an idempotency key needs `first_sent`.
+    pub(crate) fn act(writer: &Writer, act: Act, first_sent: Option<FirstSent>) -> Self {
         let since = act.action.since();
         let purpose =
             if act.action.is_protective() { Purpose::Emergency } else { Purpose::Ordinary };
-        let command =
-            Command::Act(Box::new(act), writer.stamp()).encode_with(&writer.min_retention);
+        let command = Command::Act(Box::new(act), writer.stamp(), first_sent)
+            .encode_with(&writer.min_retention);
         let bytes = command.len();
         let demand = Demand { purpose, changes: 0, bytes, limited: None, is_open_ended: false };
         Self { command, demand, may_restrict: false, repeatable: false, since }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights.
-    pub(crate) fn limited_act(writer: &Writer, act: Act) -> Self {
+    pub(crate) fn limited_act(writer: &Writer, act: Act, first_sent: Option<FirstSent>) -> Self {
         let limited = Some(payer(&act.actor));
-        let act = Self::act(writer, act);
+        let act = Self::act(writer, act, first_sent);
         Self { demand: Demand { limited, ..act.demand }, repeatable: true, ..act }
     }
 
@@ -292,7 +293,7 @@ impl Writer {
         actor: Actor,
         action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
-        let proposal = Proposal::act(self, Act::new(actor, action, None));
+        let proposal = Proposal::act(self, Act::new(actor, action, None), None);
         self.check_account(&proposal)?;
         let decided = self.log.propose(proposal.command).await?;
         let (_, outcome) = decode::<Result<Outcome, _>>(decided)?;

@@ -113,6 +113,9 @@ pub enum Refusal {
     /// The state or the list of revoked certificates is full, or their share of it is used up.
     #[error("{0}")]
     NoRoom(String),
+    /// It may repeat an attempt that applied, and nothing can tell any more.
+    #[error("this attempt was held up for so long that its id may have been forgotten")]
+    HeldUp,
 }
 
 impl Refusal {
@@ -131,7 +134,7 @@ impl Refusal {
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::NoRoom(_) => ProblemKind::NoRoom,
-            Self::Sealed => ProblemKind::Unavailable,
+            Self::Sealed | Self::HeldUp => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,
             Self::Invalid(_) => ProblemKind::BadRequest,
@@ -141,6 +144,9 @@ impl Refusal {
 
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
-        Self::new(refusal.kind(), refusal)
+        match refusal {
+            Refusal::HeldUp => Self::unknown(refusal.kind(), refusal),
+            _ => Self::new(refusal.kind(), refusal),
+        }
     }
 }

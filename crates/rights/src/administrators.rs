@@ -1,7 +1,7 @@
 //! The administrators, their rights and their tokens at one position. This is replicated state, so
 //! the code reads no clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,8 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Actor, Credential, EXPIRY_ACTOR, Need, Presented, ROOT_ACTOR, Refusal, ReviewList, scope,
+    Actor, Attempts, Credential, EXPIRY_ACTOR, Need, Presented, ROOT_ACTOR, Refusal, ReviewList,
+    scope,
 };
 
 const MAX_ADMINISTRATORS: usize = 10_000;
@@ -22,9 +23,6 @@ const MAX_TOKENS: usize = 10_000;
 const MAX_TOKEN_DAYS: u64 = 366;
 const MAX_ISSUERS: usize = 8;
 const DAY_MS: u64 = 86_400_000;
-
-/// Rights change rarely, so this many idempotency keys reach back much further than any retry.
-const IDS_KEPT: usize = 10_000;
 
 static EVERY_RIGHT: Rights =
     Rights { read: true, change: true, change_under: Vec::new(), operate: true, provision: true };
@@ -35,7 +33,8 @@ pub struct Administrators {
     /// Every act clones the administrators, and one administrator's scopes can take 100 kB.
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
-    attempts: VecDeque<Attempt>,
+    /// The idempotency keys of recent acts.
+    pub attempts: Attempts,
     /// Who has broken the glass.
     pub review_list: ReviewList,
 }
@@ -68,13 +67,6 @@ pub struct HeldToken<'a> {
     pub holder: &'a Name,
     /// The administrator's rights.
     pub rights: &'a Rights,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Attempt {
-    id: [u8; 32],
-    action: [u8; 32],
-    result: Result<Position, Refusal>,
 }
 
 /// A request that is about the service itself, as the log holds it. It needs `operate`, unless
@@ -235,21 +227,12 @@ impl Administrators {
         if let Administration::Trim { before } = act.action {
             check_retention(before, min_retention, context.now_ms)?;
         }
-        let Some(id) = &act.id else {
-            return self.perform(position, context, act).map(|()| Done::Now);
-        };
-        let id = digest(id);
-        let action = digest(&act.action);
-        match self.attempts.iter().find(|attempt| attempt.id == id) {
-            Some(first) if first.action != action => return Err(Refusal::IdReused),
-            Some(first) => return first.result.clone().map(Done::Before),
-            None => {}
+        if let Some(first) = self.attempts.recall(act) {
+            return first;
         }
+        self.attempts.make_room(act)?;
         let result = self.perform(position, context, act).map(|()| position);
-        if self.attempts.len() == IDS_KEPT {
-            self.attempts.pop_front();
-        }
-        self.attempts.push_back(Attempt { id, action, result: result.clone() });
+        self.attempts.remember(act, result.clone());
         result.map(|_| Done::Now)
     }
 
@@ -358,10 +341,6 @@ fn check_retention(before: Timestamp, minimum: Duration, now_ms: u64) -> Result<
         )));
     }
     Ok(())
-}
-
-fn digest(value: &impl Serialize) -> [u8; 32] {
-    blake3::hash(&postcard::to_stdvec(value).expect("an act is plain data")).into()
 }
 
 fn invalid(why: impl Into<String>) -> Refusal {

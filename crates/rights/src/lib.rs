@@ -6,11 +6,13 @@
 
 mod actor;
 mod administrators;
+mod attempts;
 mod review_list;
 mod scope;
 mod token;
 
 pub use actor::{Actor, Credential, EXPIRY_ACTOR, Need, ROOT_ACTOR, Refusal};
 pub use administrators::{Act, Administrators, Context, Done, HeldToken};
+pub use attempts::Attempts;
 pub use review_list::ReviewList;
 pub use token::{ApiSecret, Presented};

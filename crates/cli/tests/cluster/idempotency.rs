@@ -1,10 +1,12 @@
 //! Idempotency keys: a request that is sent again applies once.
 
 use futures_util::future::join_all;
-use inforce_api::{ProblemKind, WriteRequest};
+use inforce_api::{AGE_HEADER, ProblemKind, WriteRequest};
+use reqwest::Method;
+use serde_json::json;
 
 use crate::harness::Answer::{Deny, Refused};
-use crate::harness::{Cluster, reader};
+use crate::harness::{Cluster, reader, reply};
 
 #[tokio::test]
 async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
@@ -78,4 +80,26 @@ async fn the_command_line_retries_under_a_given_id() {
     assert_eq!(grant().await["position"], first["position"]);
     cluster.inforce("grant bo read ward/4 --id one").run().await.ended(1, "nothing was changed");
     assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
+async fn every_route_with_a_key_refuses_a_request_that_is_an_hour_old() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let write = json!(WriteRequest::new(vec![reader("ana").grant()]));
+    let post = async |path, age| {
+        reply(cluster.http(0, Method::POST, path).header(AGE_HEADER, age).json(&write)).await
+    };
+    for path in [
+        "/v1/changes",
+        "/v1/changes/follow",
+        "/v1/administrators",
+        "/v1/ceiling",
+        "/v1/break-glass",
+    ] {
+        let (status, problem) = post(path, 3_600).await;
+        assert_eq!((status, &problem["outcome"]), (410, &json!("unknown")), "{path}");
+    }
+    assert_eq!(post("/stores/any/write", 3_600).await.1["code"], "outcome_unknown");
+    assert!(cluster.export().await.is_empty());
+    assert_eq!(post("/v1/changes", 3_599).await.0, 200);
 }

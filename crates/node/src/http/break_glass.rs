@@ -14,6 +14,7 @@ use inforce_rights::{Act, Need};
 
 use super::auth::Caller;
 use super::{Api, Shared};
+use crate::state::command::FirstSent;
 use crate::write::{Proposal, WriteError};
 
 /// Break the glass: give yourself a short access in an emergency
@@ -30,6 +31,7 @@ use crate::write::{Proposal, WriteError};
 pub(super) async fn break_glass(
     State(api): Shared,
     caller: Caller,
+    first_sent: FirstSent,
     body: Body,
 ) -> Result<Json<BreakGlassReply>, Problem> {
     api.admit(&caller, Need::Nothing).await?;
@@ -40,7 +42,8 @@ pub(super) async fn break_glass(
     let actor = caller.0;
     let id = Some(id);
     let reason = Some(reason);
-    let write = api.limited_act(Act { actor, id, reason, action, secret_hash: None }).await?;
+    let act = Act { actor, id, reason, action, secret_hash: None };
+    let write = api.limited_act(act, Some(first_sent)).await?;
     api.node.reader.apply_through(write.position).await?;
     let administrators = api.node.reader.administrators();
     let access = administrators.review_list.get(write.position);
@@ -84,11 +87,16 @@ pub(super) async fn review(
     let ReviewRequest { position, unjustified, note } = api.bodies.json(body).await?;
     let action = Administration::Review { position, unjustified };
     let act = Act::new(caller.0, action, note);
-    api.limited_act(act).await.map(Json)
+    api.limited_act(act, None).await.map(Json)
 }
 
 impl Api {
-    async fn limited_act(&self, act: Act) -> Result<WriteReply, Problem> {
-        self.commit(Proposal::limited_act(&self.node.writer, act), Instant::now(), |_| ()).await
+    async fn limited_act(
+        &self,
+        act: Act,
+        first_sent: Option<FirstSent>,
+    ) -> Result<WriteReply, Problem> {
+        let proposal = Proposal::limited_act(&self.node.writer, act, first_sent);
+        self.commit(proposal, Instant::now(), |_| ()).await
     }
 }

@@ -9,6 +9,7 @@ use inforce_rights::Act;
 
 use super::Shared;
 use super::auth::Operator;
+use crate::state::command::FirstSent;
 
 /// A lower ceiling is a slip, such as megabytes given for bytes, and would stop every grant.
 const MIN_CEILING_BYTES: u64 = 1_000_000;
@@ -26,6 +27,7 @@ const MIN_CEILING_BYTES: u64 = 1_000_000;
 pub(super) async fn set_ceiling(
     State(api): Shared,
     Operator(actor): Operator,
+    first_sent: FirstSent,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let CeilingRequest { id, bytes, reason } = api.bodies.json(body).await?;
@@ -34,5 +36,6 @@ pub(super) async fn set_ceiling(
         return Err(Problem::bad_request(detail));
     }
     let action = Administration::SetCeiling { bytes };
-    api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
+    let act = Act { actor, id: Some(id), reason, action, secret_hash: None };
+    api.keyed_act(act, first_sent).await.map(Json)
 }

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::auth::Caller;
 use super::problems::unavailable;
 use super::{Api, Shared};
+use crate::state::command::FirstSent;
 use crate::write::Proposal;
 use crate::write::dry_run::Trial;
 
@@ -29,7 +30,8 @@ const COPY_PAUSES_MS: [u64; 6] = [75, 150, 300, 600, 1_000, 1_000];
 /// Make changes, all at one position or not at all
 ///
 /// The reply comes once they are in force: from then on, every check on every server reflects them
-/// or is refused. After a failure whose `outcome` is `unknown`, send the same request again.
+/// or is refused. After a failure whose `outcome` is `unknown`, send the same request again,
+/// within 1 hour and with the seconds since its first attempt in the header `Inforce-Age`.
 /// The reply is a receipt that says what the changes did, and its `verdict` says whether they took
 /// away all that they were meant to. `dry_run` gives the receipt alone. Both need the right `read`.
 #[utoipa::path(
@@ -41,10 +43,11 @@ const COPY_PAUSES_MS: [u64; 6] = [75, 150, 300, 600, 1_000, 1_000];
 pub(super) async fn write(
     State(api): Shared,
     caller: Caller,
+    first_sent: FirstSent,
     body: Body,
 ) -> Result<Json<ChangesReply>, Problem> {
     let arrived = Instant::now();
-    let (proposal, is_dry_run) = api.receive(&caller, body).await?;
+    let (proposal, is_dry_run) = api.receive(&caller, first_sent, body).await?;
     if is_dry_run {
         return api.dry_run(&caller, proposal, arrived).await.map(Json);
     }
@@ -56,9 +59,10 @@ impl Api {
     pub(super) async fn receive(
         &self,
         caller: &Caller,
+        first_sent: FirstSent,
         body: Body,
     ) -> Result<(Proposal, bool), Problem> {
-        let encode = self.encoder(caller).await?;
+        let encode = self.encoder(caller, first_sent).await?;
         let encode = move |request: WriteRequest| {
             Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
         };
@@ -70,6 +74,7 @@ impl Api {
     pub(super) async fn encoder(
         &self,
         caller: &Caller,
+        first_sent: FirstSent,
     ) -> Result<impl FnOnce(&WriteRequest) -> Result<Proposal, Problem> + use<>, Problem> {
         let rights = self.admit(caller, Need::Change).await?;
         let writer = self.node.writer.clone();
@@ -80,7 +85,7 @@ impl Api {
                 return Err(unavailable("stores need every node and server to be upgraded first"));
             }
             inforce_ledger::type_check(&request.changes)?;
-            Ok(Proposal::write(&writer, (&actor, &rights), request))
+            Ok(Proposal::write(&writer, (&actor, &rights), request, first_sent))
         })
     }
 

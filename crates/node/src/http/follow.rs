@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::auth::Caller;
 use super::{Api, Shared};
+use crate::state::command::FirstSent;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
@@ -45,10 +46,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(30);
 pub(super) async fn follow(
     State(api): Shared,
     caller: Caller,
+    first_sent: FirstSent,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let arrived = Instant::now();
-    let (proposal, is_dry_run) = api.receive(&caller, body).await?;
+    let (proposal, is_dry_run) = api.receive(&caller, first_sent, body).await?;
     if is_dry_run {
         let detail = "a dry run has no progress to follow; send it to /v1/changes";
         return Err(Problem::bad_request(detail));

@@ -27,6 +27,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use super::auth::Caller;
 use super::{Api, request_log};
+use crate::state::command::FirstSent;
 use crate::write::Proposal;
 
 /// OpenFGA has no such header. With it, a write that is sent twice applies once.
@@ -59,6 +60,7 @@ struct Call<P = InStore> {
     path: P,
     uri: Uri,
     id: Option<RequestId>,
+    first_sent: FirstSent,
     arrived: Instant,
     /// A body is not `Sync`, and a call is borrowed across waits.
     body: Mutex<Body>,
@@ -86,7 +88,17 @@ impl<P: DeserializeOwned + Send> FromRequest<Arc<Api>> for Call<P> {
         let Path(path) = Path::from_request_parts(&mut head, api).await?;
         let key = head.headers.get(IDEMPOTENCY_KEY);
         let id = key.map(|key| String::from_utf8_lossy(key.as_bytes()).parse()).transpose()?;
-        Ok(Self { api: api.clone(), caller, path, uri: head.uri, id, arrived, body: body.into() })
+        let first_sent = FirstSent::from_request_parts(&mut head, api).await?;
+        Ok(Self {
+            api: api.clone(),
+            caller,
+            path,
+            uri: head.uri,
+            id,
+            first_sent,
+            arrived,
+            body: body.into(),
+        })
     }
 }
 
@@ -137,7 +149,7 @@ impl<P: Clone + Send + 'static> Call<P> {
     async fn encoder(
         &self,
     ) -> Result<impl FnOnce(Vec<Change>) -> Result<Proposal, Failure> + use<P>, Failure> {
-        let encode = self.api.encoder(&self.caller).await?;
+        let encode = self.api.encoder(&self.caller, self.first_sent).await?;
         let id = self.id.clone().unwrap_or_else(RequestId::random);
         Ok(move |changes| Ok(encode(&WriteRequest { id, ..WriteRequest::new(changes) })?))
     }

@@ -17,6 +17,7 @@ use inforce_rights::{Act, ApiSecret, Need};
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
+use crate::state::command::FirstSent;
 use crate::write::Proposal;
 
 /// See whom your token stands for, and what you may do
@@ -61,11 +62,13 @@ pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Adminis
 pub(super) async fn change_rights(
     State(api): Shared,
     Operator(actor): Operator,
+    first_sent: FirstSent,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let RightsRequest { id, reason, change } = api.bodies.json(body).await?;
     let action = Administration::Rights(change);
-    api.act(Act { actor, id: Some(id), reason, action, secret_hash: None }).await.map(Json)
+    let act = Act { actor, id: Some(id), reason, action, secret_hash: None };
+    api.keyed_act(act, first_sent).await.map(Json)
 }
 
 /// Issue an API token
@@ -92,6 +95,16 @@ pub(super) async fn issue_token(
 
 impl Api {
     pub(super) async fn act(&self, act: Act) -> Result<WriteReply, Problem> {
-        self.commit(Proposal::act(&self.node.writer, act), Instant::now(), |_| ()).await
+        self.commit(Proposal::act(&self.node.writer, act, None), Instant::now(), |_| ()).await
+    }
+
+    /// The same, for an act that has an idempotency key.
+    pub(super) async fn keyed_act(
+        &self,
+        act: Act,
+        first_sent: FirstSent,
+    ) -> Result<WriteReply, Problem> {
+        let proposal = Proposal::act(&self.node.writer, act, Some(first_sent));
+        self.commit(proposal, Instant::now(), |_| ()).await
     }
 }

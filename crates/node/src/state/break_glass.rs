@@ -58,10 +58,15 @@ impl State {
         if let Some(first) = self.administrators.review_list.first_attempt(&access)? {
             return Ok(Entered::Before(first));
         }
+        // A full list can have dropped the access within its hour.
+        if let Some(Done::Before(first)) = self.administrators.attempts.recall(act).transpose()? {
+            return Ok(Entered::Before(first));
+        }
         self.admit(act, Need::Nothing, now_ms)?;
         let Opening { store, change } = self.ledger.opening(&access).map_err(refusal)?;
-        let review_list = &mut Arc::make_mut(&mut self.administrators).review_list;
-        review_list.add(EmergencyAccess { store, ..access })?;
+        let administrators = Arc::make_mut(&mut self.administrators);
+        administrators.review_list.add(EmergencyAccess { store, ..access })?;
+        administrators.attempts.remember(act, Ok(position));
         Ok(Entered::Now(change.map(Box::new)))
     }
 

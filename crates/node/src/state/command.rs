@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
-use inforce_ledger::Request;
+use inforce_ledger::{KEPT_SECONDS, Request};
 use inforce_protocol::{Position, Version};
-use inforce_rights::{Act, Actor, Credential};
+use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
 
@@ -26,13 +26,14 @@ pub(crate) enum Command {
         credential: Credential,
         /// For the audit trail.
         in_force: InForceStamp,
+        first_sent: Option<FirstSent>,
     },
     /// Revokes the grants that have expired by the leader's clock.
     Expire(InForceStamp),
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
     /// A request about the service itself. The minimum retention of the node that took it may follow.
-    Act(Box<Act>, InForceStamp),
+    Act(Box<Act>, InForceStamp, Option<FirstSent>),
     /// An identity provider's request, which follows this as an [`inforce_scim::Operation`].
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
@@ -41,6 +42,18 @@ pub(crate) enum Command {
     Upgrade(Version),
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
     Sweep(InForceStamp),
+}
+
+/// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FirstSent(pub(crate) u32);
+
+impl FirstSent {
+    /// Refuses the request if an earlier attempt can have been forgotten by `log_seconds`. This is
+    /// judged at the request's position, so it does not matter where on the way it was held up.
+    pub(crate) fn admit(self, log_seconds: u32) -> Result<(), Refusal> {
+        (log_seconds.saturating_sub(self.0) <= KEPT_SECONDS).then_some(()).ok_or(Refusal::HeldUp)
+    }
 }
 
 /// An administrator's changes, as the log holds them.
@@ -74,7 +87,7 @@ impl Command {
     pub(crate) fn credential(&self) -> Option<Credential> {
         match self {
             Self::Write { credential, .. } => Some(*credential),
-            Self::Act(act, _) => Some(act.actor.credential),
+            Self::Act(act, ..) => Some(act.actor.credential),
             _ => None,
         }
     }
@@ -84,7 +97,7 @@ impl Command {
         match self {
             Self::Write { credential: Credential::Root, .. } => None,
             Self::Write { .. } => Name::new(Request::actor_of(rest).ok()?).ok(),
-            Self::Act(act, _) => Some(act.actor.name.clone()),
+            Self::Act(act, ..) => Some(act.actor.name.clone()),
             Self::Provision(provision) => Some(provision.actor.name.clone()),
             Self::Expire(_)
             | Self::Settle(_)
@@ -111,9 +124,19 @@ impl Command {
     }
 }
 
-/// The entry for `actor`'s changes.
+/// The entry for `actor`'s changes, which nothing can have held up.
 pub(crate) fn write(actor: &Actor, request: &WriteRequest, in_force: InForceStamp) -> Bytes {
-    let command = Command::Write { credential: actor.credential, in_force };
+    write_sent(actor, request, in_force, None)
+}
+
+/// The same, for changes that a client has sent.
+pub(crate) fn write_sent(
+    actor: &Actor,
+    request: &WriteRequest,
+    in_force: InForceStamp,
+    first_sent: Option<FirstSent>,
+) -> Bytes {
+    let command = Command::Write { credential: actor.credential, in_force, first_sent };
     command.encode_with(&Write::new(actor, request))
 }
 

@@ -11,7 +11,7 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
-use super::command::{Command, Write};
+use super::command::{Command, FirstSent, Write};
 use super::{At, Consequences, State};
 
 impl State {
@@ -47,13 +47,17 @@ impl State {
         // Before the command, which may end the very token.
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
-            Command::Write { credential, in_force } => {
-                let outcome = self.write(at, credential, &rest, consequences)?;
+            Command::Write { credential, in_force, first_sent } => {
+                let timely = self.admit_age(first_sent, unix_ms);
+                let outcome = self.write(at, credential, timely, &rest, consequences)?;
                 let kind = EventKind::Write(rest, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
-            Command::Act(act, in_force) => {
-                let (done, kind) = self.act(at, act, &rest, consequences)?;
+            Command::Act(act, in_force, first_sent) => {
+                let (done, kind) = match self.admit_age(first_sent, unix_ms) {
+                    Ok(()) => self.act(at, act, &rest, consequences)?,
+                    Err(refusal) => (Err(refusal), EventKind::Act(act)),
+                };
                 (done.map(outcome_of), kind, in_force)
             }
             Command::Expire(in_force) | Command::Sweep(in_force) => {
@@ -94,6 +98,12 @@ impl State {
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
+    /// Moves the log's clock on first, since the keys that are forgotten here go by that.
+    fn admit_age(&mut self, first_sent: Option<FirstSent>, unix_ms: u64) -> Result<(), Refusal> {
+        self.ledger.observe(unix_ms);
+        first_sent.map_or(Ok(()), |it| it.admit(self.ledger.log_seconds()))
+    }
+
     fn act(
         &mut self,
         at @ At { position, unix_ms: now_ms }: At,
@@ -101,6 +111,9 @@ impl State {
         rest: &[u8],
         consequences: &mut Consequences,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
+        if act.id.is_some() {
+            Arc::make_mut(&mut self.administrators).attempts.forget_old(self.ledger.log_seconds());
+        }
         let done = match act.action {
             Administration::BreakGlass { .. } => {
                 return self.break_glass(at, act, &mut consequences.delta);
@@ -137,13 +150,14 @@ impl State {
         &mut self,
         At { position, unix_ms }: At,
         credential: Credential,
+        timely: Result<(), Refusal>,
         encoded: &Bytes,
         Consequences { delta, receipts, .. }: &mut Consequences,
     ) -> io::Result<Result<Outcome, Refusal>> {
         let write =
             &postcard::from_bytes::<Write>(encoded).map_err(|it| unreadable(position, it))?;
         let request = &write.request;
-        match self.screen(unix_ms, credential, write) {
+        match timely.and_then(|()| self.screen(unix_ms, credential, write)) {
             Err(refusal) => {
                 self.ledger.pass(position);
                 return Ok(self.unless_applied(request, refusal));

@@ -15,6 +15,7 @@ use super::accounts::Accounts;
 #[derive(Clone)]
 pub(crate) struct AppliedRights {
     pub(crate) applied: Position,
+    pub(crate) log_seconds: u32,
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) suspensions: Suspensions,
     pub(crate) accounts: Accounts,
@@ -33,6 +34,11 @@ impl SharedRights {
 
     pub(crate) fn get(&self) -> AppliedRights {
         self.0.borrow().clone()
+    }
+
+    /// The log's clock, as far as this node has applied the log.
+    pub(crate) fn log_seconds(&self) -> u32 {
+        self.0.borrow().log_seconds
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut AppliedRights)) {

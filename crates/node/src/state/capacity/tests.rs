@@ -45,7 +45,7 @@ impl Node {
     }
 
     fn send(&mut self, act: Act) -> Reply {
-        self.run(&Command::Act(act.into(), InForceStamp::default()).encode())
+        self.run(&Command::Act(act.into(), InForceStamp::default(), None).encode())
     }
 
     fn appoint(&mut self, name: &str, rights: Value) -> Actor {

@@ -1,0 +1,178 @@
+//! Tests that no sender's request, however late or cunning, undoes or swallows another's.
+
+use inforce_api::{Administration, Name, RightsChange, WriteRequest};
+use inforce_audit::InForceStamp;
+use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
+use inforce_log::{Body, Committed, Stamp};
+use inforce_rights::{Act, Actor, Credential, Refusal};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::command::{self, Command, FirstSent};
+use super::{Consequences, State};
+
+type Reply = Result<Outcome, Refusal>;
+
+const APPLIED: Reply = Ok(Outcome::Applied);
+
+struct Node {
+    state: State,
+    now_ms: u64,
+    /// What the next entries say of their first attempts.
+    first_sent: Option<FirstSent>,
+}
+
+impl Node {
+    fn new() -> Self {
+        Self { state: State::empty().unwrap(), now_ms: 1_800_000_000_000, first_sent: None }
+    }
+
+    fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
+        let position = self.state.ledger.position().next();
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms };
+        let body = Body::Proposed { stamp, command: Some(entry.to_vec().into()) };
+        let reply =
+            self.state.apply(&Committed { position, term: 1, body }, &mut Consequences::default());
+        postcard::from_bytes(&reply.unwrap()).unwrap()
+    }
+
+    fn act(&mut self, actor: &Actor, id: &str, action: Administration) -> Reply {
+        let act = Act::new(actor.clone(), action, "a test".parse().ok());
+        let act = Act { id: id.parse().ok(), secret_hash: Some([0; 32]), ..act };
+        self.run(&Command::Act(act.into(), InForceStamp::default(), self.first_sent).encode())
+    }
+
+    fn write(&mut self, actor: &Actor, id: &str, changes: Value) -> Reply {
+        let request: WriteRequest =
+            serde_json::from_value(json!({"id": id, "changes": changes})).unwrap();
+        self.run(&command::write_sent(actor, &request, InForceStamp::default(), self.first_sent))
+    }
+
+    fn appoint(&mut self, who: &str, rights: Value) -> Actor {
+        assert_eq!(self.act(&Actor::root(), "", appointment(who, rights)), APPLIED);
+        Actor { name: name(who), credential: Credential::Provider { expires_unix_ms: u64::MAX } }
+    }
+
+    fn allows(&self, subject: &str) -> bool {
+        self.state.ledger.allows(Triple { subject, action: "read", resource: "ward" })
+    }
+
+    /// Has the log's clock run on, with a write and an act in each second.
+    fn run_for(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.now_ms += 1_000;
+            let id = self.now_ms.to_string();
+            assert_eq!(self.write(&Actor::root(), &id, json!([])), APPLIED);
+            assert_eq!(self.act(&Actor::root(), &id, appointment("porter", json!({}))), APPLIED);
+        }
+    }
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn appointment(who: &str, rights: Value) -> Administration {
+    let rights = serde_json::from_value(rights).unwrap();
+    Administration::Rights(RightsChange::Appoint { name: name(who), rights })
+}
+
+fn dismissal(who: &str) -> Administration {
+    Administration::Rights(RightsChange::Dismiss { name: name(who) })
+}
+
+fn on_ward(op: &str, subject: &str) -> Value {
+    json!({"op": op, "subject": subject, "action": "read", "resource": "ward"})
+}
+
+#[test]
+fn nobody_uses_up_the_key_of_anothers_write() {
+    let mut node = Node::new();
+    let mallory = node.appoint("mallory", json!({"change_under": ["ward"]}));
+    let hr = node.appoint("hr", json!({"change": true}));
+    let revoke = json!([on_ward("revoke", "mallory")]);
+    assert_eq!(node.write(&mallory, "same", revoke.clone()), APPLIED);
+    assert_eq!(node.write(&mallory, "other", json!([on_ward("grant", "mallory")])), APPLIED);
+    assert_eq!(node.write(&hr, "same", revoke), APPLIED);
+    assert!(!node.allows("mallory"));
+    assert_eq!(node.write(&hr, "other", json!([])), APPLIED);
+
+    // Nor does a name that ends as another's key begins.
+    let h = node.appoint("h", json!({"change": true}));
+    assert_eq!(node.write(&h, "rother", json!([])), APPLIED);
+}
+
+#[test]
+fn nobody_uses_up_the_key_of_anothers_act() {
+    let mut node = Node::new();
+    let eve = node.appoint("eve", json!({"operate": true}));
+    node.appoint("bo", json!({}));
+    assert_eq!(node.act(&eve, "dismiss-bo", dismissal("bo")), APPLIED);
+    node.appoint("bo", json!({}));
+    assert_eq!(node.act(&Actor::root(), "dismiss-bo", dismissal("bo")), APPLIED);
+}
+
+/// The name was found by a search, so that XXH3 gives the grant and the suspension the same hash.
+#[test]
+fn a_chosen_name_makes_no_request_pass_for_another() {
+    let mut node = Node::new();
+    let chosen = "1qEo0OZPtfQQ9EPw23mdOfKQup7txZh3WxM0AL1kW9xFRWOoiZulDQsv8bbb\
+                  PwkLKDCbTqS7ZYjEltO8lqBXyhwDBLySzNYaSXx8slCpCJbkjvzESIBla";
+    let grant = json!([{"op": "grant", "subject": chosen, "action": "r", "resource": "w/4"}]);
+    assert_eq!(node.write(&Actor::root(), "key", grant), APPLIED);
+    let suspend = json!([{"op": "suspend", "subject": "mallory"}]);
+    assert_eq!(node.write(&Actor::root(), "key", suspend), Ok(Outcome::IdConflict));
+}
+
+#[test]
+fn an_appointment_is_remembered_however_many_follow_it() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let appoint = appointment("mallory", json!({"change": true}));
+    assert_eq!(node.act(&root, "first", appoint.clone()), APPLIED);
+    assert_eq!(node.act(&root, "", dismissal("mallory")), APPLIED);
+    for id in 0..10_001 {
+        assert_eq!(node.act(&root, &id.to_string(), appointment("porter", json!({}))), APPLIED);
+    }
+    assert!(matches!(node.act(&root, "first", appoint), Ok(Outcome::Repeated { .. })));
+}
+
+#[test]
+fn an_emergency_access_is_remembered_when_the_review_list_has_dropped_it() {
+    let mut node = Node::new();
+    let ana = node.appoint("ana", json!({}));
+    let right =
+        json!({"op": "grant", "subject": "ana", "action": "break-glass:read", "resource": "ward"});
+    assert_eq!(node.write(&Actor::root(), "right", json!([right])), APPLIED);
+    let open = json!({"break_glass": {"action": "read", "resource": "ward", "seconds": 60}});
+    let open: Administration = serde_json::from_value(open).unwrap();
+    assert_eq!(node.act(&ana, "open", open.clone()), APPLIED);
+    assert_eq!(node.write(&Actor::root(), "end", json!([on_ward("revoke", "ana")])), APPLIED);
+    std::sync::Arc::make_mut(&mut node.state.administrators).review_list = Default::default();
+    assert!(matches!(node.act(&ana, "open", open), Ok(Outcome::Repeated { .. })));
+    assert!(!node.allows("ana"));
+}
+
+#[test]
+fn an_attempt_that_was_held_up_is_a_repeat_until_it_is_refused_and_never_applies_again() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    node.run_for(10);
+    let first_sent = Some(FirstSent(node.state.ledger.log_seconds()));
+    let attempt = |node: &mut Node| {
+        node.first_sent = first_sent;
+        let write = node.write(&root, "grant", json!([on_ward("grant", "ana")]));
+        let act = node.act(&root, "appoint", appointment("ana", json!({"change": true})));
+        node.first_sent = None;
+        [write, act]
+    };
+    assert_eq!(attempt(&mut node), [APPLIED, APPLIED]);
+    assert_eq!(node.write(&root, "revoke", json!([on_ward("revoke", "ana")])), APPLIED);
+    assert_eq!(node.act(&root, "", dismissal("ana")), APPLIED);
+
+    node.run_for(KEPT_SECONDS);
+    assert!(attempt(&mut node).iter().all(|it| matches!(it, Ok(Outcome::Repeated { .. }))));
+    node.run_for(10);
+    assert_eq!(attempt(&mut node), [Err(Refusal::HeldUp), Err(Refusal::HeldUp)]);
+    assert!(!node.allows("ana") && !node.state.administrators.contains("ana"));
+}
