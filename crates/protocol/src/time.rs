@@ -12,6 +12,12 @@ pub const MAX_LEASE: Duration = Duration::from_secs(2);
 /// handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
+/// An expiry that a cache still lacks this long after its time is overdue (C8). The rest of promise
+/// 15's 1 s is for a cache's clock that runs slow throughout the longest lease.
+pub const OVERDUE_AFTER: Duration = Duration::from_millis(750);
+
+const NANOS_PER_MS: u64 = 1_000_000;
+
 /// Shorter leases would be spent on their own round trip.
 const MIN_LEASE: Duration = Duration::from_millis(20);
 
@@ -47,6 +53,23 @@ impl Sub<Duration> for Moment {
 
     fn sub(self, span: Duration) -> Self {
         Self(self.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+/// A wall clock, as it runs on from one reading by its holder's own clock. It is the Unix time in
+/// milliseconds that it showed at [`Moment::ZERO`], or zero if it has never been read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WallTime(pub u64);
+
+impl WallTime {
+    /// The clock that shows `unix_ms` at `moment`.
+    pub fn showing(unix_ms: u64, moment: Moment) -> Self {
+        Self(unix_ms.saturating_sub(moment.0 / NANOS_PER_MS))
+    }
+
+    /// What it shows at `moment`. One that has never been read stays at zero.
+    pub fn unix_ms(self, moment: Moment) -> u64 {
+        if self.0 == 0 { 0 } else { self.0.saturating_add(moment.0 / NANOS_PER_MS) }
     }
 }
 

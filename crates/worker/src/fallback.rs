@@ -18,7 +18,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
-use crate::{Cache, FALLBACK_HEADER, Neighbour, Reply, Unanswerable};
+use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Unanswerable};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -154,16 +154,19 @@ enum Verdict {
 }
 
 impl Neighbour for Agent {
-    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, String> {
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, NoReply> {
         let reply = self.post(questions).map_err(|error| {
+            if error.downcast_ref() == Some(&Refusal::ExpiryOverdue) {
+                return NoReply::ExpiryOverdue;
+            }
             if error.is::<ureq::Error>() {
                 // The other connections are as suspect, and so is the address.
                 self.pool.store(None);
             }
-            format!("{}: {error}", self.uri)
+            NoReply::Failed(format!("{}: {error}", self.uri))
         })?;
         allowed.iter_mut().zip(reply.decisions).for_each(|(slot, it)| *slot = it == Verdict::Allow);
-        let known = |code: String| Unanswerable::of_code(&code).ok_or(code);
+        let known = |code: String| Unanswerable::of_code(&code).ok_or(NoReply::Failed(code));
         Ok(Reply { token: reply.token, unanswerable: reply.unanswerable.map(known).transpose()? })
     }
 }
@@ -193,6 +196,9 @@ impl Agent {
         if response.status() != 200 {
             let problem: Value = serde_json::from_slice(&body).unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("this is no agent");
+            if detail == Refusal::ExpiryOverdue.to_string() {
+                return Err(Refusal::ExpiryOverdue.into());
+            }
             return Err(format!("{}: {detail}", response.status()).into());
         }
         let reply: Answers = serde_json::from_slice(&body)?;

@@ -40,7 +40,7 @@ pub use inforce_index::relate::{Scope, Unanswerable};
 pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use inforce_protocol::{GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token};
-pub use neighbours::{Neighbour, Reply};
+pub use neighbours::{Neighbour, NoReply, Reply};
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};
 

@@ -13,8 +13,8 @@ use crate::{
 
 /// A server is healthy again this long after a fault on it has ended.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
-/// With a leader, an expiry commits within this time.
-const EXPIRY_BOUND: Duration = Duration::from_secs(1);
+/// With a leader, an expiry commits within this time. With or without, the grant then allows nothing.
+pub(crate) const EXPIRY_BOUND: Duration = Duration::from_secs(1);
 /// With the checks' grace period, adaptive leases must ride out the stalls that this fixed one does.
 const ADAPTIVE_SLACK: Duration = Duration::from_millis(500);
 /// Shorter stalls count all the same, but are too many to list.

@@ -303,4 +303,6 @@ pub enum Reply {
     NoStore,
     /// The store has no model, or not the one that the check was pinned to.
     NoModel,
+    /// A retryable refusal that blames an overdue expiry.
+    Overdue,
 }

@@ -12,10 +12,11 @@ use crate::{
 pub(crate) struct Expiry {
     pub(crate) may_be_gone: Position,
     pub(crate) is_gone: Position,
+    pub(crate) due: Option<Moment>,
 }
 
 impl Expiry {
-    const NEVER: Self = Self { may_be_gone: Position::MAX, is_gone: Position::MAX };
+    const NEVER: Self = Self { may_be_gone: Position::MAX, is_gone: Position::MAX, due: None };
 }
 
 /// A set of triples, known to lie between two others.
@@ -90,6 +91,19 @@ impl Model {
             alive.map(|(grant, _)| grant.bit()).sum()
         };
         Bounds { surely: those(|it| it.may_be_gone), possibly: those(|it| it.is_gone) }
+    }
+
+    /// For each time at which a grant that may be there `at` this position is due, in order: the
+    /// questions that only grants which are due by then allow.
+    pub(crate) fn endings(&self, at: Position) -> Vec<(Moment, u128)> {
+        let alive = || self.grants.iter().filter(|(_, expiry)| at < expiry.is_gone);
+        let allowed_after = |time: Option<Moment>| {
+            let lasting = alive().filter(|(_, it)| it.due.is_none() || it.due > time);
+            self.allowed_by(lasting.map(|(grant, _)| grant.bit()).sum())
+        };
+        let times = BTreeSet::from_iter(alive().filter_map(|(_, expiry)| expiry.due));
+        let allowed = if times.is_empty() { 0 } else { allowed_after(None) };
+        times.into_iter().map(|time| (time, allowed & !allowed_after(Some(time)))).collect()
     }
 
     /// More grants never allow less, so bounds on the grants give bounds on the answers.

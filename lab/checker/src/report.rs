@@ -18,6 +18,8 @@ pub enum Rule {
     Fresh,
     /// An answer is the one that the whole log up to its position gives.
     Prefix,
+    /// No grant allows anything for over 1 s after its time, with a leader or without.
+    Expiry,
     /// A cache without leases refuses.
     Refuse,
     /// A well-formed call fails only in the documented, retryable ways.
@@ -72,6 +74,7 @@ pub enum Count {
     Refused,
     RefusedLeaseless,
     RefusedStranded,
+    RefusedOverdue,
     RefusedStarved,
     RefusedUnderModel,
     OwedAnAnswer,
@@ -122,6 +125,7 @@ impl Count {
             Self::Refused => "checks refused",
             Self::RefusedLeaseless => "  as they had to be, for want of a lease",
             Self::RefusedStranded => "    behind a feeder that was cut from the other nodes",
+            Self::RefusedOverdue => "  since the answer depended on an expiry that was overdue",
             Self::RefusedStarved => "  on a healthy server, excused by a stall of the machine",
             Self::RefusedUnderModel => "  under a model",
             Self::OwedAnAnswer => "checks that had no excuse to refuse",

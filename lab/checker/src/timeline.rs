@@ -11,18 +11,27 @@ use crate::{
     history::{Moment, Position},
     model::{Bounds, Expiry, Model},
     requests::{Fate, Requests},
-    ward::{Op, Ward},
+    ward::{Op, Triple, Ward},
 };
 
 /// `expires_at` is wall-clock time in whole milliseconds; this covers the conversion to it.
-const CLOCK_GRAIN: Duration = Duration::from_millis(2);
+pub(crate) const CLOCK_GRAIN: Duration = Duration::from_millis(2);
 
 /// A ward from one position until its next version.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Version {
     pub(crate) since: Position,
     pub(crate) grants: Bounds,
     pub(crate) allowed: Bounds,
+    /// See [`Model::endings`].
+    endings: Vec<(Moment, u128)>,
+}
+
+impl Version {
+    /// Whether the question is allowed here, but only by grants that were due by `time`.
+    pub(crate) fn has_ended(&self, question: Triple, time: Moment) -> bool {
+        self.endings.iter().any(|&(due, ended)| due <= time && ended & question.bit() != 0)
+    }
 }
 
 /// The versions of one ward, beginning with the empty one at position zero.
@@ -73,6 +82,7 @@ impl Timeline {
             may_be_gone: requests.acknowledged_before(due.less(CLOCK_GRAIN)) + 1,
             is_gone: (conditions.expired_by(acknowledged.max(due + CLOCK_GRAIN)))
                 .map_or(Position::MAX, |moment| requests.first_sent_after(moment)),
+            due: Some(due),
         };
         let stores = (0..=u8::MAX).map(|it| steps.remove(&Ward::store(it)).unwrap_or_default());
         let stores = stores.map(StoreVersions::replay).collect();
@@ -89,7 +99,8 @@ impl Timeline {
         }
         let versions = self.wards.entry(ward).or_insert_with(|| vec![Version::default()]);
         versions.retain(|version| version.since < since);
-        versions.push(Version { since, grants: Bounds::UNKNOWN, allowed: Bounds::UNKNOWN });
+        let unknown = Bounds::UNKNOWN;
+        versions.push(Version { since, grants: unknown, allowed: unknown, endings: Vec::new() });
     }
 
     pub(crate) fn ward(&self, ward: Ward) -> Versions<'_> {
@@ -122,6 +133,7 @@ fn versions(mut steps: Vec<Step>, expiry: impl Fn(Moment, Moment) -> Expiry) -> 
             model.apply(op, |due| expiry(due, acknowledged));
         }
         let grants = model.grants(since);
-        versions.push(Version { since, grants, allowed: model.allowed(grants) });
+        let allowed = model.allowed(grants);
+        versions.push(Version { since, grants, allowed, endings: model.endings(since) });
     }
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use inforce_api::{AuditQuery, Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_faults::Flow;
 use reqwest::Method;
+use serde_json::json;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, eventually, reader};
+use crate::harness::{Cluster, Worker, eventually, reader};
 
 /// Long enough for a busy machine to get a few writes in first.
 const LIFETIME: Duration = Duration::from_secs(4);
@@ -57,15 +58,22 @@ async fn a_grant_ends_at_its_time_unless_it_was_renewed() {
 }
 
 #[tokio::test]
-async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue() {
+async fn without_a_leader_only_checks_that_an_overdue_expiry_would_change_are_refused() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 1;
         config.proxied_nodes = true;
     })
     .await;
+    let server = cluster.server(0);
     let mut worker = cluster.worker(0);
-    let locum = reader("locum");
-    cluster.write([until(Timestamp::now() + LIFETIME, locum.clone())]).await;
+    let mut remote =
+        Worker::with_fallback(&cluster.dir().join("none"), server.url.as_ref().unwrap());
+    cluster.hospital(&["user:ana treats patient:1"]).await;
+    let [locum, hired] = ["locum", "hired"].map(reader);
+    let end = Timestamp::now() + LIFETIME;
+    let block = json!({"op": "write_tuple", "store": "h", "user": "user:ana", "relation": "blocked", "object": "patient:1", "expires_at": end});
+    let block = serde_json::from_value(block).unwrap();
+    cluster.write([until(end, locum.clone()), hired.clone().grant(), block]).await;
     assert_eq!(overdue_seconds(&cluster, 0).await, 0.0);
 
     // The nodes cannot hear each other, but each still grants leases.
@@ -74,11 +82,25 @@ async fn without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue(
         let overdue = (0..3).map(|node| overdue_seconds(&cluster, node));
         futures_util::future::join_all(overdue).await.iter().any(|&it| it > seconds)
     };
-    eventually("it is overdue", async || anywhere(2.0).await).await;
-    assert_eq!(worker.check_waiting(&locum).await, Allow);
+    eventually("it is overdue", async || anywhere(1.0).await).await;
+    let blocked =
+        json!({"subject": "user:ana", "action": "reader", "resource": "patient:1", "store": "h"});
+    for worker in [&mut worker, &mut remote] {
+        for question in [json!(locum), blocked.clone()] {
+            // A busy machine may let the lease lapse, which is another refusal, but never an answer.
+            let is_overdue = async || {
+                let reply = worker.ask(&question.to_string()).await;
+                assert_eq!(reply["decision"], "refused", "{question}");
+                reply["reason"] == "expiry_overdue"
+            };
+            eventually("the refusal names the expiry", is_overdue).await;
+        }
+        assert_eq!(worker.check_waiting(&hired).await, Allow);
+    }
 
     cluster.network.heal();
     eventually("it expires", async || worker.check(&locum).await == Deny).await;
+    assert!(cluster.reads("ana", 1).await);
     eventually("nothing is overdue", async || !anywhere(0.0).await).await;
 }
 

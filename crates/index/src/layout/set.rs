@@ -100,6 +100,7 @@ impl<'a> Keys<'a> {
     fn pass_ended(&mut self, entry: Entry) -> Result<Option<Key>, Damaged> {
         let clock = self.state.clock()?;
         if entry.deadline.is_after(clock) {
+            self.state.note_deadline(entry.deadline);
             return Ok(Some(entry.key));
         }
         let Some(key) = first_live(self.state.region, self.root, entry.key, clock)? else {
@@ -109,8 +110,9 @@ impl<'a> Keys<'a> {
         };
         *self = Self::from(self.state, self.root, key)?;
         // Keys rise, so no scan can loop.
-        let is_found = self.next_stored()?.is_some_and(|it| it.key == key && key > entry.key);
-        if is_found { Ok(Some(key)) } else { Err(Damaged) }
+        let found = self.next_stored()?.filter(|it| it.key == key && key > entry.key);
+        self.state.note_deadline(found.ok_or(Damaged)?.deadline);
+        Ok(Some(key))
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use inforce_index::{Deadline, Delta, Edge, Id, Relation, Space, Writer};
-use inforce_protocol::Position;
+use inforce_index::{Deadline, Delta, Edge, Id, ReadError, Relation, Space, Writer, boottime};
+use inforce_protocol::{Position, WallTime};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -135,5 +135,33 @@ fn a_million_grants_end_without_being_written_or_read() {
         assert_eq!(check(&reader, ANA_READS_CHART), Ok(true));
         assert_eq!(writer.view().edges(Relation::Grants, Id(0)).count(), 1);
         assert_eq!(writer.view().id(Space::Subject, "ana"), Some(Id(0)));
+    }
+}
+
+#[test]
+fn a_check_is_refused_only_if_an_overdue_expiry_changes_its_answer() {
+    const HOUR: u64 = 3_600_000;
+    const NOW: u64 = 500_000 * HOUR;
+    let own = Edge::grant(Id(0), Id(0), Id(0));
+    let teams = Edge::grant(Id(1), Id(0), Id(0));
+    let [ended, overdue, later] = [NOW - 2 * HOUR, NOW - HOUR, NOW + HOUR].map(Deadline::at);
+    for (deadlines, answer) in [
+        ([Some(overdue), None], Err(ReadError::ExpiryOverdue)),
+        ([Some(overdue), Some(overdue)], Err(ReadError::ExpiryOverdue)),
+        ([Some(ended), Some(overdue)], Err(ReadError::ExpiryOverdue)),
+        ([Some(overdue), Some(later)], Ok(true)),
+        ([Some(overdue), Some(Deadline::NEVER)], Ok(true)),
+        ([Some(later), None], Ok(true)),
+        ([Some(ended), None], Ok(false)),
+    ] {
+        let mut writer = open_writer(None);
+        let mut delta = ana_reads_chart(true);
+        delta.set_name(Space::Subject, Id(1), Some("team"));
+        delta.set_edge(Edge::link(Relation::Groups, Id(0), Id(1)), true);
+        delta.merge([own, teams].into_iter().zip(deadlines).collect());
+        delta.set_clock(ended);
+        apply(&mut writer, &delta);
+        writer.gate().set_overdue(WallTime::showing(NOW, boottime()));
+        assert_eq!(check(&writer.reader(), ANA_READS_CHART), answer, "{deadlines:?}");
     }
 }

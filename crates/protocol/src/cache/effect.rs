@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Moment, NodeName, Position, Reason, ToFeeder, ToGrantor};
+use crate::{Moment, NodeName, Position, Reason, ToFeeder, ToGrantor, WallTime};
 
 /// One step for the driver. **The order is the protocol:** finish each effect before starting the
 /// next. Only [`Effect::Apply`] may go on in the background, and messages may be lost.
@@ -18,6 +18,8 @@ pub enum Effect {
     },
     /// Publish this deadline, even if it is lower than the last (R2).
     SetDeadline(Moment),
+    /// Publish the clock by which an expiry that the state still lacks is overdue (C8).
+    SetOverdue(WallTime),
     /// Publish why checks are refused once the deadline has passed.
     Explain(Reason),
     /// Zero the deadline and pass a full fence (C5). No deadline follows.

@@ -2,6 +2,7 @@
 
 mod census;
 mod congestion;
+mod expiries;
 mod feeders;
 mod garbage;
 mod hostile;

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use inforce_protocol::{MAX_LEASE, Moment, Origin};
 use inforce_worker::{
-    Cache, CheckError, Demand, Neighbour, Position, Question, Refusal, Reply, Token, Via, Wait,
+    Cache, CheckError, Demand, Neighbour, NoReply, Position, Question, Refusal, Reply, Token, Via,
+    Wait,
 };
 
 use crate::{FOREVER, agent, set_grant, temp_path};
@@ -40,11 +41,11 @@ impl Fake {
 }
 
 impl Neighbour for Fake {
-    fn ask(&self, _: &[Question], allowed: &mut [bool]) -> Result<Reply, String> {
+    fn ask(&self, _: &[Question], allowed: &mut [bool]) -> Result<Reply, NoReply> {
         self.asked.fetch_add(1, Relaxed);
         let Some((origin, position, granted)) = *self.state.lock().unwrap() else {
             thread::sleep(SLOW);
-            return Err("timed out".into());
+            return Err(NoReply::Failed("timed out".into()));
         };
         allowed.fill(granted);
         Ok(Token { origin: Origin(origin), position: Position(position) }.into())
@@ -213,4 +214,26 @@ fn an_unreachable_neighbour_is_backed_off_and_then_tried_again() {
     assert_eq!(cache.explain(Refusal::NoNeighbour), "no neighbour answered; timed out");
     dead.set(1, 5, true);
     assert_eq!(ask(&cache, Wait::Grace), Ok((true, 5, Via::Neighbour)));
+}
+
+/// Refuses whatever is asked about the locum, and allows everybody else.
+struct Overdue;
+
+impl Neighbour for Overdue {
+    fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, NoReply> {
+        if questions[0].subject == "locum" {
+            // A failure would now keep the neighbour from being asked for 4 times as long.
+            thread::sleep(SLOW);
+            return Err(NoReply::ExpiryOverdue);
+        }
+        allowed.fill(true);
+        Ok(Token { origin: Origin(1), position: Position(5) }.into())
+    }
+}
+
+#[test]
+fn a_neighbour_that_refuses_for_an_overdue_expiry_still_answers_other_checks() {
+    let cache = Cache::detached().with_neighbours(vec![Box::new(Overdue)]);
+    assert_eq!(cache.check("locum", "read", "chart"), Err(Refusal::ExpiryOverdue.into()));
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 5, Via::Neighbour)));
 }

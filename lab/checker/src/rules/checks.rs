@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use crate::{
     Checker, Count, Report, Rule,
-    conditions::Spans,
+    conditions::{EXPIRY_BOUND, Spans},
     history::{Handle, Manner, Position, Reply, Round, Span},
+    model::Bounds,
     rules::stores,
     store::Answer,
+    timeline::{CLOCK_GRAIN, Version},
     ward::{Scope, Triple, Ward},
 };
 
@@ -71,7 +73,9 @@ impl Judge<'_> {
         for (question, reply) in round.first.onwards().zip(&round.replies) {
             self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
             self.report.add(Count::LeftToNeighbours, duty == Duty::FallBack);
-            let Some((answer, position)) = self.read(round, duty, reply) else { continue };
+            let Some((answer, position)) = self.read(round, duty, question, reply) else {
+                continue;
+            };
             self.require(Rule::Refuse, duty != Duty::Refuse, round, || {
                 "answered more than a lease after it was cut off from leases".into()
             });
@@ -89,7 +93,13 @@ impl Judge<'_> {
     }
 
     /// What a reply says, and of which position. One that says nothing is judged here.
-    fn read(&mut self, round: &Round, duty: Duty, reply: &Reply) -> Option<(Answer, Position)> {
+    fn read(
+        &mut self,
+        round: &Round,
+        duty: Duty,
+        question: Triple,
+        reply: &Reply,
+    ) -> Option<(Answer, Position)> {
         let at = |lead: &i64| round.told.saturating_add_signed(*lead);
         match reply {
             Reply::Allow(lead) => return Some((Answer::Allow, at(lead))),
@@ -97,6 +107,7 @@ impl Judge<'_> {
             Reply::NoStore => return self.place(round, Answer::NoStore),
             Reply::NoModel => return self.place(round, Answer::NoModel),
             Reply::Refused(reason) => self.refusal(round, duty, reason.as_deref()),
+            Reply::Overdue => self.overdue(round, duty, question),
             Reply::Failed(error) => {
                 self.require(Rule::Retryable, false, round, || format!("failed: {error}"));
             }
@@ -207,6 +218,11 @@ impl Judge<'_> {
             let since = version.since;
             format!("{verb} {question} in ward {ward} at {position}; it last changed at {since}")
         });
+        let is_late = self.checker.conditions.stage.is_some()
+            && version.has_ended(question, round.began.less(EXPIRY_BOUND + CLOCK_GRAIN));
+        self.require(Rule::Expiry, !(allowed && is_late), round, || {
+            format!("allowed {question} in ward {} over 1 s after its expiry", round.ward.0)
+        });
         let reversed = version.since >= round.told.max(1)
             && versions.at(version.since - 1).allowed.holds(question) == Some(!allowed);
         self.report.add(Count::Answered, true);
@@ -214,6 +230,28 @@ impl Judge<'_> {
         self.report.add(Count::Undecidable, right.is_none());
         self.report.add(Count::JustChanged, reversed && version.since == round.told);
         self.report.add(Count::Racing, reversed && version.since > round.told);
+    }
+
+    /// Such a refusal is right only if a grant that was due decides one of the call's questions, at
+    /// some position that the cache can have had. Otherwise it is a refusal like any other.
+    fn overdue(&mut self, round: &Round, duty: Duty, question: Triple) {
+        let asked = match round.manner {
+            Manner::Together => round.first.onwards().take(round.replies.len()).collect(),
+            _ => vec![question],
+        };
+        let depends = |version: &Version| {
+            let has_ended = |&it: &Triple| version.has_ended(it, round.end() + CLOCK_GRAIN);
+            version.allowed == Bounds::UNKNOWN || asked.iter().any(has_ended)
+        };
+        let last = self.checker.requests.first_sent_after(round.end()) - 1;
+        if self.checker.timeline.ward(round.ward).between(round.told, last).iter().any(depends) {
+            self.report.add(Count::Refused, true);
+            self.report.add(Count::RefusedOverdue, true);
+        } else {
+            let last_reason = std::mem::take(&mut self.reason);
+            self.refusal(round, duty, Some("an overdue expiry that does not bear on it"));
+            self.reason = last_reason;
+        }
     }
 
     fn refusal(&mut self, round: &Round, duty: Duty, reason: Option<&str>) {

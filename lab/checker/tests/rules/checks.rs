@@ -182,7 +182,7 @@ fn a_grant_expires_neither_early_nor_more_than_a_second_late() {
         (121, Reply::Allow(0), &[Rule::Prefix]),
     ] {
         let mut history = expiring();
-        history.check(0, 90_000, told, reply);
+        history.check(0, 71_990, told, reply);
         history.breaks(broken);
     }
 }
@@ -191,11 +191,14 @@ fn a_grant_expires_neither_early_nor_more_than_a_second_late() {
 fn an_expiry_may_wait_for_a_leader() {
     let mut history = expiring();
     history.fault(Reach::Minority, span(70_500, 75_000));
-    history.check(0, 90_000, 155, Reply::Allow(0));
-    history.check(1, 90_000, 155, Reply::Allow(0));
+    history.check(0, 90_000, 155, Reply::Overdue);
+    history.check(1, 90_000, 155, Reply::Deny(0));
+    history.check(0, 90_500, 155, Reply::Deny(0));
     history.passes();
-    history.check(0, 91_000, 165, Reply::Allow(0));
-    history.breaks(&[Rule::Prefix]);
+    history.check(0, 91_000, 165, Reply::Overdue);
+    history.breaks(&[Rule::Available]);
+    history.check(0, 92_000, 165, Reply::Allow(0));
+    history.breaks(&[Rule::Prefix, Rule::Available]);
 }
 
 #[test]
@@ -204,4 +207,37 @@ fn a_renewed_grant_outlives_its_old_expiry() {
     history.write(50, span(66_000, 66_010), vec![grant(CHART)]);
     history.check(0, 90_000, 150, Reply::Deny(0));
     history.breaks(&[Rule::Prefix]);
+}
+
+#[test]
+fn no_grant_allows_for_over_a_second_after_its_time_even_without_a_leader() {
+    for (ms, broken) in [(71_990, &[][..]), (72_010, &[Rule::Expiry])] {
+        let mut history = expiring();
+        history.fault(Reach::Minority, span(70_500, 75_000));
+        history.check(0, ms, 104, Reply::Allow(0));
+        history.check(0, 90_000, 199, Reply::Deny(0));
+        history.check(1, 90_000, 199, Reply::Deny(0));
+        history.breaks(broken);
+    }
+}
+
+#[test]
+fn a_refusal_may_blame_only_an_expiry_that_is_due_and_decides_the_answer() {
+    let other = Triple::new(1, 0, 0);
+    for (ms, told, question, broken) in [
+        (71_800, 115, CHART, &[][..]),
+        (70_900, 108, CHART, &[Rule::Available]),
+        (71_800, 115, other, &[Rule::Available]),
+        // With a leader, the expiry must have committed by this position.
+        (72_200, 121, CHART, &[Rule::Available]),
+    ] {
+        let mut history = expiring();
+        history.check(0, ms, told, Reply::Overdue).first = question;
+        history.breaks(broken);
+    }
+    let mut history = expiring();
+    let join = Op::Join { subject: 0, group: 1 };
+    history.write(50, span(66_000, 66_010), vec![join, grant(other)]);
+    history.check(0, 71_800, 115, Reply::Overdue);
+    history.breaks(&[Rule::Available]);
 }

@@ -8,7 +8,7 @@ use inforce_checker::{
     record::Recorder,
     ward::{Triple, Ward},
 };
-use inforce_worker::Unanswerable;
+use inforce_worker::{Refusal, Unanswerable};
 use reqwest::{Client, Response, StatusCode, header::RETRY_AFTER};
 use tokio::time::sleep;
 
@@ -79,7 +79,9 @@ async fn read(response: Response, told: Position) -> reqwest::Result<Reply> {
             probe::answer(decision == Verdict::Allow, position.0, told)
         }
         StatusCode::SERVICE_UNAVAILABLE if retryable => {
-            Reply::Refused(Some(response.text().await?))
+            let text = response.text().await?;
+            let is_overdue = text.contains(&Refusal::ExpiryOverdue.to_string());
+            if is_overdue { Reply::Overdue } else { Reply::Refused(Some(text)) }
         }
         _ => {
             let text = response.text().await?;

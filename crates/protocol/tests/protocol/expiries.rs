@@ -1,0 +1,73 @@
+//! The clock by which a cache tells that an expiry is overdue (C8).
+
+use inforce_protocol::OVERDUE_AFTER;
+use inforce_protocol::cache::{Effect, Replica};
+
+use crate::stage::{ROUND, Stage, node};
+
+const NOON: u64 = 1_800_000_000_000;
+const OVERDUE_MS: u64 = OVERDUE_AFTER.as_millis() as u64;
+
+/// The nodes' wall clocks show these times.
+fn stage_at(clocks: [u64; 3]) -> Stage {
+    let mut stage = Stage::new();
+    for (grantor, unix_ms) in stage.nodes.iter_mut().zip(clocks) {
+        grantor.set_wall_clock(stage.now, unix_ms);
+    }
+    stage
+}
+
+/// The time up to which checks now take expiries to be overdue.
+fn overdue(stage: &Stage) -> u64 {
+    let clock = stage.effects.iter().rev().find_map(|effect| match effect {
+        Effect::SetOverdue(clock) => Some(*clock),
+        _ => None,
+    });
+    clock.unwrap_or_default().unix_ms(stage.now)
+}
+
+#[test]
+fn the_clock_comes_before_the_first_deadline_and_runs_on_with_no_news() {
+    let mut stage = stage_at([NOON; 3]);
+    stage.renew();
+    let first = stage
+        .effects
+        .iter()
+        .find(|it| matches!(it, Effect::SetOverdue(_) | Effect::SetDeadline(_)));
+    assert!(matches!(first, Some(Effect::SetOverdue(_))), "{first:?}");
+    assert_eq!(overdue(&stage), NOON - OVERDUE_MS);
+    stage.wait(OVERDUE_AFTER);
+    assert_eq!(overdue(&stage), NOON);
+}
+
+#[test]
+fn one_wrong_clock_is_outvoted_even_by_a_node_that_has_gone() {
+    for wrong in [NOON - 3_000, NOON + 3_000] {
+        let mut stage = stage_at([NOON, wrong, NOON]);
+        stage.renew();
+        stage.tell_cache(|cache, _| cache.disconnected(node(2)));
+        stage.wait(ROUND);
+        stage.renew();
+        assert_eq!(overdue(&stage), NOON + ROUND.as_millis() as u64 - OVERDUE_MS);
+    }
+}
+
+#[test]
+fn a_slow_request_or_reply_makes_the_clock_neither_early_nor_late() {
+    for is_request_slow in [true, false] {
+        let mut stage = stage_at([NOON; 3]);
+        stage.renew();
+        let began = stage.now;
+        stage.wait(2 * ROUND);
+        stage.tell_cache(|cache, now| {
+            (0..3).for_each(|it| Replica::connected(cache, now, node(it)))
+        });
+        let early = if is_request_slow { Vec::new() } else { stage.grant() };
+        stage.wait(2 * OVERDUE_AFTER);
+        let replies = [early, stage.grant()].concat();
+        assert_eq!(replies.len(), 3);
+        stage.deliver(replies);
+        let passed = stage.now.since(began).as_millis() as u64;
+        assert_eq!(overdue(&stage), NOON + passed - OVERDUE_MS);
+    }
+}
