@@ -23,6 +23,12 @@ pub trait Machine: Send + 'static {
     /// down to the right entry.
     fn flush(&mut self) {}
 
+    /// Whether that work is done for the entries up to `through`. It waits for none that is long.
+    fn try_flush(&mut self, _through: Position) -> bool {
+        self.flush();
+        true
+    }
+
     /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
     fn snapshot(&mut self) -> WriteSnapshot;
 

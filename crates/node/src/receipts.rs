@@ -111,6 +111,12 @@ impl Receipts {
         unfinished.iter().for_each(|slot| _ = slot.finish());
     }
 
+    /// Whether every receipt that has been begun up to `through` is finished.
+    pub(crate) fn are_finished(&self, through: Position) -> bool {
+        let slots = self.slots.lock();
+        slots.by_position.range(..=through).rev().all(|(_, slot)| slot.receipt.get().is_some())
+    }
+
     /// Counts a finished receipt, and forgets the oldest. One that is unfinished holds back the rest.
     fn make_room(&self, bytes: usize) {
         let mut slots = self.slots.lock();

@@ -4,7 +4,7 @@
 //! The file is never synced. The page cache outlives a process, and after a reboot the file is
 //! ignored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::mem::take;
@@ -61,6 +61,9 @@ pub(crate) struct Marker {
     note: Mutex<Note>,
     /// These entries are applied one at a time, to tell which of them ends the process.
     suspects: RangeInclusive<Position>,
+    /// The entries that have ended a run, if the last one crashed while it replayed. Only then is a
+    /// crash likely to recur, and worth holding up the start for the machine's other threads.
+    relapses: Option<BTreeSet<Position>>,
     run: Mutex<Run>,
 }
 
@@ -98,6 +101,8 @@ impl Marker {
             file: Mutex::new(file),
             path,
             suspects: if suspect_all { Position::ZERO..=note.reached } else { suspects },
+            relapses: (note.failed_runs > 0)
+                .then(|| note.evidence.crashes.keys().copied().collect()),
             note: Mutex::new(take(note)),
             run: Mutex::new(Run::NotBegun),
         };
@@ -141,17 +146,22 @@ impl Marker {
             self.update(|note| note.replaying = true);
             *run = Run::Replaying { through: self.note.lock().reached };
         }
-        let is_suspect = |entry: &Committed| self.suspects.contains(&entry.position);
+        let is_suspect = |Committed { position, .. }: &Committed| {
+            self.suspects.contains(position)
+                || self.relapses.as_ref().is_some_and(|it| it.contains(position))
+        };
         let mut replies = Vec::with_capacity(entries.len());
         for batch in entries.chunk_by(|one, next| !is_suspect(one) && !is_suspect(next)) {
             let last = batch[batch.len() - 1].position;
-            replies.extend(self.attempt(machine, batch, is_suspect(&batch[0]))?);
+            let isolated = self.relapses.is_some() && is_suspect(&batch[0]);
+            replies.extend(self.attempt(machine, batch, isolated)?);
             self.update(|note| {
                 note.applying = None;
                 note.evidence.replied = note.evidence.replied.max(last);
             });
-            if matches!(*run, Run::Replaying { through } if last > through) {
-                machine.flush();
+            // Until the replay's other work is done, a crash still counts against the replay.
+            if matches!(*run, Run::Replaying { through } if last > through && machine.try_flush(through))
+            {
                 self.update(|note| {
                     note.replaying = false;
                     note.failed_runs = 0;
@@ -300,6 +310,48 @@ mod tests {
             assert_eq!(evidence.crashes, [(POISON, MAX_CRASHES)].into());
             assert_eq!(evidence.replied >= POISON, late);
         }
+    }
+
+    /// Has work for an old entry that lasts as long as the test wants.
+    struct Busy(bool);
+
+    impl Machine for Busy {
+        fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+            Ok(vec![Bytes::new(); entries.len()])
+        }
+
+        fn flush(&mut self) {
+            assert!(!self.0, "the log waits for another thread");
+        }
+
+        fn try_flush(&mut self, _: Position) -> bool {
+            !self.0
+        }
+
+        fn snapshot(&mut self) -> WriteSnapshot {
+            Box::new(|_| Ok(()))
+        }
+
+        fn restore(&mut self, _: &mut dyn io::Read, _: Option<Founding>) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_start_waits_for_no_other_thread_even_after_a_kill_in_the_middle_of_an_entry() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Marker::open(dir.path(), Position::ZERO).unwrap();
+        let entry = |at| [Committed { position: Position(at), term: 1, body: Body::Blank }];
+        let killed = open();
+        let mut machine = Crashing { late: false, poisoned: false };
+        killed.apply(&mut machine, &entry(6)).unwrap();
+        catch_unwind(AssertUnwindSafe(|| killed.apply(&mut machine, &entry(7)))).unwrap_err();
+
+        let marker = open();
+        (6..10).for_each(|at| _ = marker.apply(&mut Busy(true), &entry(at)).unwrap());
+        assert!(marker.note.lock().replaying, "a crash in that work would go unnoticed");
+        marker.apply(&mut Busy(false), &entry(10)).unwrap();
+        assert!(!marker.note.lock().replaying);
     }
 
     #[test]

@@ -167,7 +167,10 @@ impl State {
             }
             Ok(None) => {}
         }
-        if let Some(receipts) = receipts {
+        // A repeat, or a request whose precondition fails, has no receipt of its own to pay for.
+        if let Some(receipts) = receipts
+            && self.ledger.dry_run(request, None) == Outcome::Applied
+        {
             let baseline = || self.baseline(&request.changes);
             receipts.begin(position, unix_ms, encoded, &request.changes, baseline);
         }
