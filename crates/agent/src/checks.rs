@@ -112,6 +112,18 @@ impl Api {
         wait: Option<Duration>,
     ) -> Result<Answered, CheckError> {
         let asked = self.ask(questions, allowed, at_least, wait).await;
+        self.record(event, questions, allowed, asked);
+        asked
+    }
+
+    /// Enters an outcome in the decision log and the metrics.
+    pub(crate) fn record(
+        &self,
+        event: &str,
+        questions: &[Question<'_>],
+        allowed: &[bool],
+        asked: Result<Answered, CheckError>,
+    ) {
         if let Some(decisions) = &self.decisions {
             decisions.record(event, questions, allowed, &asked);
         }
@@ -124,11 +136,10 @@ impl Api {
             Err(error) if error.is_retryable() => self.count("refused", questions.len()),
             Err(_) => self.count("error", questions.len()),
         }
-        asked
     }
 
     /// Waits here and not in the worker's library, whose waiting would block the only thread.
-    async fn ask(
+    pub(crate) async fn ask(
         &self,
         questions: &[Question<'_>],
         allowed: &mut [bool],
@@ -166,11 +177,11 @@ impl Api {
     }
 }
 
-fn given(check: &Check) -> Given {
+pub(crate) fn given(check: &Check) -> Given {
     Given { context: check.context.clone(), contextual_tuples: check.contextual_tuples.clone() }
 }
 
-fn question<'a>(
+pub(crate) fn question<'a>(
     (Check { subject, action, resource, store, model, .. }, given): (&'a Check, &'a Given),
 ) -> Result<Question<'a>, Problem> {
     let model = model.as_deref();

@@ -5,6 +5,7 @@
 
 mod api;
 mod authzen;
+mod batches;
 mod checks;
 mod forward_auth;
 mod health;

@@ -38,7 +38,7 @@ async fn check(
     allows(&api, &store, check).await.map(|allowed| Json(Allowed { allowed }))
 }
 
-/// The checks are made one by one, since each may fail alone.
+/// Each check may fail alone.
 async fn batch_check(
     State(api): Shared,
     caller: Result<Caller, Problem>,
@@ -48,11 +48,18 @@ async fn batch_check(
     caller?;
     let Path(store) = store?;
     let batch = api.bodies.json::<BatchCheck>(body).await?;
+    let (ids, checks): (Vec<_>, Vec<_>) =
+        batch.into_checks()?.into_iter().map(|(id, check)| (id, check.into_question())).unzip();
+    let questions = Vec::from_iter(checks.iter().map(|(key, scope)| Question {
+        subject: &key.user,
+        action: &key.relation,
+        resource: &key.object,
+        scope: Some(scope.within(&store)),
+    }));
+    let outcomes = api.ask_each(&questions).await.map_err(failure)?;
     let mut reply = BatchReply::default();
-    for (id, check) in batch.into_checks()? {
-        reply.add(id, allows(&api, &store, check).await)?;
-        // A check can be costly, and the agent serves every caller from one thread.
-        tokio::task::yield_now().await;
+    for (id, outcome) in ids.into_iter().zip(outcomes) {
+        reply.add(id, outcome.map(|(allowed, _)| allowed).map_err(failure))?;
     }
     Ok(Json(reply))
 }
@@ -63,9 +70,13 @@ async fn allows(api: &Api, store: &str, check: Check) -> Result<bool, Failure> {
     let scope = Some(scope.within(store));
     let question =
         Question { subject: &key.user, action: &key.relation, resource: &key.object, scope };
-    match api.ask_and_record(CHECK, &[question], &mut allowed, None, None).await {
-        Ok(_) => Ok(allowed[0]),
-        Err(CheckError::Unanswerable(why)) => Err(why.into()),
-        Err(error) => Err(problem(error).into()),
+    api.ask_and_record(CHECK, &[question], &mut allowed, None, None).await.map_err(failure)?;
+    Ok(allowed[0])
+}
+
+fn failure(error: CheckError) -> Failure {
+    match error {
+        CheckError::Unanswerable(why) => why.into(),
+        _ => problem(error).into(),
     }
 }

@@ -6,9 +6,9 @@ use axum::http::request::Parts;
 use inforce_api::authzen::{Context, Decision, Evaluation, Semantic};
 use inforce_api::{Check, Name, Problem, ProblemKind, StoreName, Verdict};
 use inforce_http::authzen::expect_json;
-use tokio::task::yield_now;
 
 use crate::api::Api;
+use crate::checks::{given, problem, question};
 
 /// Pins a request to one of the store's models.
 const MODEL_HEADER: &str = "openfga-authorization-model-id";
@@ -39,15 +39,7 @@ impl DecisionPoint {
         asked: &Evaluation,
         defaults: &Evaluation,
     ) -> Result<Decision, Problem> {
-        let check = match self {
-            Self::Grants => asked.check(defaults)?.into(),
-            Self::Store { store, model } => Check {
-                store: Some(store.clone()),
-                model: model.clone(),
-                ..asked.relation_check(defaults)?
-            },
-        };
-        Ok(Decision::of(&api.decide_plain(vec![check]).await?))
+        Ok(Decision::of(&api.decide_plain(vec![self.check(asked, defaults)?]).await?))
     }
 
     /// Lists a decision for each of `items`, up to the one at which `semantic` stops.
@@ -58,43 +50,55 @@ impl DecisionPoint {
         defaults: &Evaluation,
         semantic: Semantic,
     ) -> Result<Vec<Decision>, Problem> {
-        if let Self::Grants = self {
-            let mut decisions = at_one_position(api, items, defaults).await?;
-            let last = decisions.iter().position(|it| semantic.stops_at(it.decision));
-            decisions.truncate(last.map_or(decisions.len(), |last| last + 1));
-            return Ok(decisions);
-        }
-        let mut decisions = Vec::new();
-        for item in items {
-            let answer = async { self.evaluate(api, &item?, defaults).await };
-            let answer = answer.await.or_else(fail_alone)?;
-            let is_last = semantic.stops_at(answer.decision);
-            decisions.push(answer);
-            if is_last {
-                break;
-            }
-            // Conditions can be costly, and the agent serves every caller from one thread.
-            yield_now().await;
-        }
+        let checks = Vec::from_iter(items.map(|it| self.check(&it?, defaults)));
+        let mut decisions = match self {
+            Self::Grants => of_grants(api, checks).await?,
+            Self::Store { .. } => of_store(api, checks).await?,
+        };
+        let last = decisions.iter().position(|it| semantic.stops_at(it.decision));
+        decisions.truncate(last.map_or(decisions.len(), |last| last + 1));
         Ok(decisions)
+    }
+
+    fn check(&self, asked: &Evaluation, defaults: &Evaluation) -> Result<Check, Problem> {
+        Ok(match self {
+            Self::Grants => asked.check(defaults)?.into(),
+            Self::Store { store, model } => Check {
+                store: Some(store.clone()),
+                model: model.clone(),
+                ..asked.relation_check(defaults)?
+            },
+        })
     }
 }
 
 /// A check of grants is cheap and always has an answer, so all of them are asked together.
-async fn at_one_position(
+async fn of_grants(
     api: &Api,
-    items: impl Iterator<Item = Result<Evaluation, Problem>>,
-    defaults: &Evaluation,
+    checks: Vec<Result<Check, Problem>>,
 ) -> Result<Vec<Decision>, Problem> {
-    let checks: Vec<_> = items.map(|it| it?.check(defaults)).collect();
-    let reply =
-        api.decide_plain(checks.iter().flatten().cloned().map(Check::from).collect()).await?;
+    let reply = api.decide_plain(checks.iter().flatten().cloned().collect()).await?;
     let mut verdicts = reply.decisions.into_iter();
     let mut answered = |_| Decision {
         decision: verdicts.next() == Some(Verdict::Allow),
         context: Context::Position(reply.position),
     };
     Ok(checks.into_iter().map(|it| it.map_or_else(Decision::failed, &mut answered)).collect())
+}
+
+async fn of_store(
+    api: &Api,
+    checks: Vec<Result<Check, Problem>>,
+) -> Result<Vec<Decision>, Problem> {
+    let given = Vec::from_iter(checks.iter().flatten().map(given));
+    let questions = checks.iter().flatten().zip(&given).map(question);
+    let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
+    let mut outcomes = api.ask_each(&questions).await.map_err(problem)?.into_iter();
+    let mut answer = |_| {
+        let (decision, position) = outcomes.next().expect("each has one").map_err(problem)?;
+        Ok(Decision { decision, context: Context::Position(position) })
+    };
+    checks.into_iter().map(|check| check.and_then(&mut answer).or_else(fail_alone)).collect()
 }
 
 /// An item that has no answer spoils only itself, but a refusal or a missing store spoils them all.
