@@ -45,6 +45,9 @@ pub enum Error {
         "{0:?} is an administrator's group; one can hand it over with `inforce join NAME {ADOPTABLE}`"
     )]
     NotHandedOver(String),
+    /// A user's subject must be their `userName`, and one with a slash could pass for a group.
+    #[error("a `userName` may not have a slash")]
+    Slash,
 }
 
 impl Error {
@@ -99,7 +102,7 @@ impl Error {
             Self::Filter => "invalidFilter",
             Self::Path => "invalidPath",
             Self::NoTarget => "noTarget",
-            Self::Value(_) => "invalidValue",
+            Self::Value(_) | Self::Slash => "invalidValue",
             Self::Required(_) => "mutability",
             Self::Taken(_) | Self::NotHandedOver(_) => "uniqueness",
             Self::TooMany => "tooMany",

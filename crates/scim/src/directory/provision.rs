@@ -305,6 +305,10 @@ impl Directory {
     /// The subject that these attributes name, unless another resource has it.
     fn free_subject(&self, kind: Kind, attributes: &Object) -> Result<Name, Error> {
         let name = attributes.get(kind.named_by()).and_then(Value::as_str).unwrap_or_default();
+        // Its subject would be `user/NAME`, so a deactivation would miss the name that is checked.
+        if kind == Kind::User && name.contains('/') {
+            return Err(Error::Slash);
+        }
         let subject = TypedId { kind: kind.subject_type(), id: name }.subject();
         let subject = subject.map_err(|_| Error::Value(kind.named_by().to_owned()))?;
         if self.named(kind, &subject).next().is_some() {

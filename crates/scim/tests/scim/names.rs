@@ -120,3 +120,15 @@ let document = json!({"userName": name, "active": true});
         }
     }
 }
+
+#[test]
+fn no_user_has_a_name_that_their_deactivation_would_miss() {
+    let mut hospital = Hospital::new();
+    let slashed = json!({"userName": "LARKSPUR/ana"});
+    assert_eq!(hospital.create(Kind::User, slashed.clone()).err(), Some(Error::Slash));
+    let ana = hospital.user("ana");
+    hospital.administer(vec![reader("ana").grant()]);
+    assert_eq!(hospital.put(ana, slashed), Err(Error::Slash));
+    hospital.put(ana, json!({"userName": "LARKSPUR/ana", "active": false})).unwrap();
+    assert!(!hospital.allows("ana"));
+}
