@@ -98,7 +98,8 @@ impl ProblemKind {
             Self::Overloaded => (429, "Too many requests"),
             Self::Internal => (500, "Internal error"),
             Self::Unavailable => (503, "Unavailable"),
-            Self::NoRoom => (409, "No room"),
+            // No 409, which would settle an earlier attempt: that may yet apply once there is room.
+            Self::NoRoom => (422, "No room"),
             Self::NotCurrent => (503, "Check refused"),
         }
     }
@@ -177,5 +178,15 @@ impl axum::response::IntoResponse for Problem {
             (self.kind == ProblemKind::Unauthenticated).then_some([(WWW_AUTHENTICATE, "Bearer")]);
         (status, [(CONTENT_TYPE, Self::CONTENT_TYPE)], retry, challenge, axum::Json(self))
             .into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_room_has_no_status_that_settles_an_earlier_attempt() {
+        assert!(![409, 412].contains(&Problem::new(ProblemKind::NoRoom, "").status));
     }
 }
