@@ -109,10 +109,20 @@ pub struct AuditQuery {
     pub limit: PageSize,
     /// The most changes, and effects, to show of each entry. All of them, unless given.
     pub changes_each: Option<usize>,
-    /// Leaves out every effect but those on the tuples of the store with this id. Only a node's own
-    /// searches can ask for this.
+    /// Leaves out every effect but some on tuples. Only a node's own searches can ask for this.
     #[serde(skip)]
-    pub only_tuples_of: Option<String>,
+    pub only_tuples: Option<TupleEffects>,
+}
+
+/// A page of each entry's effects on tuples. An entry can have any number of those.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TupleEffects {
+    /// How their labels start, which is with the id of their store.
+    pub label_prefix: String,
+    /// How many of them to pass over at the position just past `after`.
+    pub skipped: usize,
+    /// The most to list of each entry. The rest are not counted as omitted.
+    pub most: usize,
 }
 
 /// Entries of the trail. A page can be short or empty and not be the last: each takes a bounded time.

@@ -37,7 +37,7 @@ pub use age::{AGE_HEADER, MAX_AGE, check_age};
 pub use archive::{LogQuery, SealRequest};
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
-    Verification, VerifyQuery, WatchQuery,
+    TupleEffects, Verification, VerifyQuery, WatchQuery,
 };
 pub use break_glass::{
     BREAK_GLASS_PREFIX, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS,

@@ -5,7 +5,8 @@ use std::fmt::Debug;
 use std::str::FromStr;
 
 use inforce_api::{
-    AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, TupleCondition, Ulid, time,
+    AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, TupleCondition,
+    TupleEffects, Ulid, time,
 };
 use inforce_ledger::{Fact, Op, TupleKey};
 use inforce_model::User;
@@ -57,18 +58,17 @@ fn covered(wanted: &Name) -> Vec<Name> {
     std::iter::once(wanted).chain(&object).flat_map(Name::spellings).collect()
 }
 
-/// A tuple's label starts with the id of its store.
-fn is_tuple_of(fact: &Fact<&str>, store_id: &str) -> bool {
-    fact.kind == FactKind::Tuple && fact.action.starts_with(store_id)
+fn is_tuple_of(fact: &Fact<&str>, wanted: &TupleEffects) -> bool {
+    fact.kind == FactKind::Tuple && fact.action.starts_with(&wanted.label_prefix)
 }
 
 /// The entry and its [`weight`], if it has the filter's actor, subject and resource.
 pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
     let changes = || record.request.changes.iter().filter(|op| change_matches(op, filter));
-    let store = filter.query.only_tuples_of.as_deref();
+    let tuples = filter.query.only_tuples.as_ref();
     let is_wanted = |fact: &Fact<&str>| {
-        store.is_none_or(|store| is_tuple_of(fact, store)) && fact_matches(fact, filter)
+        tuples.is_none_or(|tuples| is_tuple_of(fact, tuples)) && fact_matches(fact, filter)
     };
     let effects = || record.effects().filter(|(fact, _)| is_wanted(fact));
     let matches = is_among(filter.query.actor.as_slice(), &[record.request.actor])
@@ -82,7 +82,10 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
     let mut bytes = 0;
     let mut listed = Vec::new();
     let mut effects_omitted = 0;
-    for (fact, added) in effects().take(if record.did_as_asked() { 0 } else { shown }) {
+    let is_first = filter.query.after == Some(linked.link.position.previous());
+    let skipped = tuples.filter(|_| is_first).map_or(0, |it| it.skipped);
+    let most = if record.did_as_asked() { 0 } else { tuples.map_or(shown, |it| it.most) };
+    for (fact, added) in effects().skip(skipped).take(most) {
         let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
         if bytes < limit {
             bytes += weight(fact.names());

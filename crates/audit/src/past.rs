@@ -99,7 +99,7 @@ impl Reader {
                 continue;
             }
             for linked in self.segment(meta)?.between(position, present).iter().rev() {
-                for (fact, added) in linked.record().effects() {
+                for (fact, added) in linked.record().effects().rev() {
                     match (is_wanted(&fact), added) {
                         (true, true) => facts.remove(&fact.owned()),
                         (true, false) => facts.insert(fact.owned()),

@@ -151,8 +151,9 @@ fn no_changes<'a>(id: &'a str, actor: &'a str, reason: Option<&'a str>) -> Reque
 }
 
 impl<'a> Record<'a> {
-    /// Every fact that was added (true) or removed at this position. None is listed twice.
-    pub(crate) fn effects(&self) -> impl Iterator<Item = (Fact<&'a str>, bool)> {
+    /// Every fact that was added (true) or removed at this position. None is listed twice, but for a
+    /// tuple that got another condition, which is removed and then added.
+    pub(crate) fn effects(&self) -> impl DoubleEndedIterator<Item = (Fact<&'a str>, bool)> {
         let changes = self.request.changes.iter().zip(&self.effective);
         let spelled = changes.filter(|&(_, &effective)| effective).filter_map(|(op, _)| op.fact());
         spelled.chain(self.implied.iter().copied())

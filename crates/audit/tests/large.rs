@@ -1,6 +1,6 @@
 //! A short request whose effects, spelled out, are hundreds of times its size.
 
-use inforce_api::{AuditOutcome, AuditQuery, Change, Grant, Name, WriteRequest};
+use inforce_api::{AuditOutcome, AuditQuery, Change, Grant, Name, TupleEffects, WriteRequest};
 use inforce_audit::{Event, EventKind, InForceStamp, Reader, TrailWriter};
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
@@ -80,8 +80,35 @@ fn a_search_for_one_stores_tuples_leaves_out_the_other_effects_of_their_entry() 
         request(json!([write(own), write(other), grant])),
         request(json!([{"op": "revoke_all", "subject": "user:ana"}])),
     ]);
-    for (only_tuples_of, count) in [(None, 3), (Some(own.clone()), 1)] {
-        let page = trail.search(&AuditQuery { only_tuples_of, ..AuditQuery::default() }).unwrap();
+    let own = TupleEffects { label_prefix: own.clone(), skipped: 0, most: usize::MAX };
+    for (only_tuples, count) in [(None, 3), (Some(own), 1)] {
+        let page = trail.search(&AuditQuery { only_tuples, ..AuditQuery::default() }).unwrap();
         assert_eq!(page.entries[0].effects.as_ref().unwrap().len(), count);
     }
+}
+
+#[test]
+fn an_entrys_tuples_can_be_listed_a_part_at_a_time() {
+    let id = "1".repeat(26);
+    let users = json!({"directly_related_user_types": [{"type": "user"}]});
+    let chart = json!({"type": "chart", "relations": {"reader": {"this": {}}}, "metadata": {"relations": {"reader": users}}});
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, chart]});
+    let request = |changes: Value| serde_json::from_value(changes).unwrap();
+    // Together they are more than an entry shows.
+    let count = 64_000;
+    let user = format!("user:{}", "a".repeat(1_000));
+    let write = |n| json!({"op": "write_tuple", "store": id, "user": user, "relation": "reader", "object": format!("chart:{n:01000}")});
+    let (trail, _dir) = trail_of([
+        request(json!([{"op": "create_store", "name": "s", "id": id}])),
+        request(json!([{"op": "write_model", "store": id, "definition": model}])),
+        request((0..count / 2).map(write).collect()),
+        request((count / 2..count).map(write).collect()),
+        request(json!([{"op": "revoke_all", "subject": user}])),
+    ]);
+    let query =
+        AuditQuery { after: Some(Position(4)), oldest_first: true, ..AuditQuery::default() };
+    assert!(trail.search(&query).unwrap().entries[0].effects_omitted > 0);
+    let only_tuples = Some(TupleEffects { label_prefix: id, skipped: count - 3, most: 10 });
+    let entry = trail.search(&AuditQuery { only_tuples, ..query }).unwrap().entries.remove(0);
+    assert_eq!((entry.effects.unwrap().len(), entry.effects_omitted), (3, 0));
 }

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use inforce_api::{AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo};
+use inforce_api::{
+    AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo, TupleEffects,
+};
 use inforce_audit::{ReadError, Reader};
 use inforce_model::Tuple;
 use inforce_openfga::{Changes, Code, Failure, Operation, ReadChanges, TupleChange, TupleKey};
@@ -15,8 +17,8 @@ use super::{Call, Reply};
 /// Clients take an empty page for the end, so a search goes on through other stores' entries.
 const SEARCH_TIME: Duration = Duration::from_secs(5);
 
-/// A continuation token: the changes through `position` have been listed, and `listed` of the next
-/// entry's that has any.
+/// A continuation token: the changes through `position` have been listed, and `listed` of those at
+/// the next position.
 #[derive(Clone, Copy, Default)]
 struct Cursor {
     position: Position,
@@ -63,15 +65,16 @@ impl Search<'_> {
         let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
         while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
         {
-            let page = self.trail.search(&self.after(cursor.position)).map_err(Problem::from)?;
+            let page = self.trail.search(&self.after(cursor)).map_err(Problem::from)?;
             for entry in page.entries.iter().take_while(|entry| entry.position <= self.through) {
-                self.take(entry, &mut cursor, &mut changes)?;
+                self.take(entry, &mut cursor, &mut changes);
                 if is_full(&changes) {
                     break;
                 }
             }
             if !is_full(&changes) {
-                cursor.position = page.next.map_or(self.through, |next| next.min(self.through));
+                let position = page.next.map_or(self.through, |next| next.min(self.through));
+                cursor = Cursor { position, listed: 0 };
             }
         }
         Ok(Changes { changes, continuation_token: cursor.token(kind) })
@@ -89,45 +92,32 @@ impl Search<'_> {
         Ok(cursor)
     }
 
-    fn after(&self, position: Position) -> AuditQuery {
+    fn after(&self, Cursor { position, listed }: Cursor) -> AuditQuery {
         let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
         let after = Some(position);
         let limit = PageSize::default();
-        // What ends with them, such as another store's tuples, could make their entry too large to list.
-        let only_tuples_of = Some(self.store.id.to_string());
-        AuditQuery {
-            since,
-            after,
-            limit,
-            only_tuples_of,
-            oldest_first: true,
-            ..AuditQuery::default()
-        }
+        let kind = self.query.kind.as_ref().map(|kind| format!("{kind}#")).unwrap_or_default();
+        let label_prefix = format!("{}:{kind}", self.store.id);
+        // One more than a page holds shows whether the entry goes on.
+        let most = self.query.page_size.get() + 1;
+        let only_tuples = Some(TupleEffects { label_prefix, skipped: listed, most });
+        AuditQuery { since, after, limit, only_tuples, oldest_first: true, ..AuditQuery::default() }
     }
 
     /// Adds as many of an entry's changes as fit, and moves the cursor past them.
-    fn take(
-        &self,
-        entry: &AuditEntry,
-        cursor: &mut Cursor,
-        page: &mut Vec<TupleChange>,
-    ) -> Result<(), Failure> {
-        if entry.effects_omitted > 0 {
-            let why = format!("position {} changed too much to list", entry.position);
-            return Err(Code::ExceededEntityLimit.because(why));
-        }
+    fn take(&self, entry: &AuditEntry, cursor: &mut Cursor, page: &mut Vec<TupleChange>) {
+        let skipped = if entry.position == cursor.position.next() { cursor.listed } else { 0 };
         let room = self.query.page_size.get() - page.len();
         let before = page.len();
-        let mut rest = self.changes(entry).skip(cursor.listed);
+        let mut rest = self.changes(entry);
         page.extend(rest.by_ref().take(room));
         *cursor = match rest.next() {
             Some(_) => Cursor {
                 position: entry.position.previous(),
-                listed: cursor.listed + page.len() - before,
+                listed: skipped + page.len() - before,
             },
             None => Cursor { position: entry.position, listed: 0 },
         };
-        Ok(())
     }
 
     fn changes<'a>(&'a self, entry: &'a AuditEntry) -> impl Iterator<Item = TupleChange> + 'a {
