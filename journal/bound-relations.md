@@ -45,4 +45,4 @@ Half of somebody's groups can give more than all of them, because one group gran
 
 During the removal, the tuples ahead of the cursor go on following the directory, and those behind it stay away.
 
-One gap remains. An entry stays bounded, so a person who has joined over 10,000 groups is copied and removed in pieces.
+An entry stays bounded, so a person who has joined over 10,000 groups is copied and removed in pieces, [by way of tombstones](bugs/binding_copies_access_before_block.md).

@@ -97,7 +97,7 @@ While the mark is there, a tuple of that user counts as a tombstone if its label
 - **One place applies the rule.** `View` does, so no list, export or judgement of a write knows of it. Neither does the evaluator: a worker tests one flag for each check, and reads through a `View` while it is up.
 - **What a label can do is frozen meanwhile.** A model that began to subtract a relation would turn its absent tuples into tombstones, so a change to a store's models or binding waits for the sweep.
   It now waits after a mass expiry too. That ended two oddities: a binding was refused for tuples that had all expired, and a model's receipt warned of blocks that were gone.
-- **A receipt takes no short cut.** It runs beside the log, and spells out each tuple as before. So it is the same whichever way the log went.
+- **A receipt takes no short cut.** It runs beside the log, and spells out each tuple as before. So it is the same whichever way the log went. It has since been given [a bound](bugs/closing_a_ward_hangs_receipts.md).
 - **The reverse index is not told.** While any set is unswept, its pin asks the forward index. That replaced a filter which each reader of holders had to remember.
 
 ### What a departure costs

@@ -48,6 +48,8 @@ pub(crate) struct Batch<'a> {
     steps: Vec<Step>,
     /// The condition and the context of each tuple that was last written with them.
     terms: HashMap<Edge, (&'a str, &'a str)>,
+    /// The tuples that are written with other terms than they had.
+    reconditioned: Vec<Edge>,
     /// The owners that have lost what they had before the batch.
     emptied: HashSet<Owner>,
     /// What the first `steps_filed` steps have given each owner since it was last emptied.
@@ -121,6 +123,7 @@ impl<'a> Batch<'a> {
             fresh: HashMap::default(),
             steps: Vec::new(),
             terms: HashMap::default(),
+            reconditioned: Vec::new(),
             emptied: HashSet::default(),
             given: HashMap::default(),
             steps_filed: 0,
@@ -140,6 +143,7 @@ impl<'a> Batch<'a> {
     ) {
         if self.stores.are_offboarded_by(ops) {
             self.reverse_pin = Some(reverse());
+            self.foresee_tombstones(ops);
         }
         // These come before the first of `ops`, any of which may undo them.
         self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
@@ -181,6 +185,7 @@ impl<'a> Batch<'a> {
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
         self.imply_tombstones(&changed, &mut effects);
+        self.imply_rewrites(&changed, &mut effects);
         if let Some(facts) = self.restructured.take() {
             effects.effective.fill(true);
             effects.of_stores = facts;
@@ -333,6 +338,9 @@ impl<'a> Batch<'a> {
                 self.offboard(tuple);
             } else {
                 self.step(tuple, outcome);
+            }
+            if outcome.is_some() && self.stores.is_half_removed(tuple) {
+                self.offboard(tuple);
             }
         }
         self.step(membership, outcome);

@@ -95,9 +95,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::HasTuples, _) => {
             (Conflict, "that relation has tuples of its own; delete them, or bind another")
         }
-        (Hazard::Bound, _) => {
-            (Conflict, "that relation follows the directory; use `join` or `leave` instead")
-        }
+        (Hazard::Bound, _) => return (Conflict, of_bound_tuple(op)),
         (Hazard::Copying, Some(Op::BindGroups { .. })) => {
             (Unavailable, "the store's memberships are being copied or removed; send it again")
         }
@@ -120,7 +118,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
             (Conflict, "that id is in use, or its store is still being deleted")
         }
         (Hazard::Copying, _) => {
-            (Unavailable, "the tuples that this model follows are being indexed; send it again")
+            (Unavailable, "tuples that this model reads are being indexed or copied; send it again")
         }
         (Hazard::CannotBind, _) => {
             let needs = "the newest model's type `group` must have that relation, and admit `user` in it; the store must be bound to no other";
@@ -148,6 +146,14 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         }
     };
     (kind, detail.to_owned())
+}
+
+/// The directory knows the tuple's ends by their plain names.
+fn of_bound_tuple(op: Option<&Op<'_>>) -> String {
+    let ends = op.and_then(Op::ends);
+    let names = ends.map(|[user, group]| format!(", for {:?} and {:?}", &*user, &*group));
+    let names = names.unwrap_or_default();
+    format!("that relation follows the directory; use `join` or `leave` instead{names}")
 }
 
 fn of_tuple(hazard: Hazard, key: TupleKey<'_>) -> (ProblemKind, String) {

@@ -27,7 +27,7 @@ use inforce_model::{Plan, SubjectName};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::binding::Binding;
+pub(crate) use self::binding::{Binding, Piece};
 pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
 pub use self::cursor::TupleCursor;
 pub use self::judge::type_check;
@@ -123,6 +123,9 @@ pub(crate) struct Label {
     pub(crate) can_grant: bool,
     /// Set for good by any model that admits a condition on it.
     pub(crate) has_conditions: bool,
+    /// The most relations that a check can visit on the user of one of its tuples, under any model
+    /// so far. It is 0 unless checks follow those tuples from their objects.
+    pub(crate) visits: u32,
     /// Its store is deleted, and its tuples are waiting to be swept.
     pub(crate) is_dead: bool,
 }

@@ -8,7 +8,7 @@ use inforce_model::Plan;
 use inforce_protocol::Position;
 
 use crate::batch::Batch;
-use crate::stores::{Binding, Mirror, Stores};
+use crate::stores::{Binding, Mirror, Piece, Stores};
 use crate::{Error, Ledger, Op};
 
 /// An entry erases no further plan once it has erased this many edges.
@@ -82,12 +82,23 @@ impl Batch<'_> {
         let unsettled = self.stores.bindings.iter().find(|it| it.1.needs_sweep());
         let Some(store) = unsettled.map(|it| it.0.clone()) else { return false };
         let binding = &mut self.stores.bindings[&store];
-        let step = if binding.is_ending() { Self::remove } else { Self::add };
-        let tuples = binding.advance(view);
+        let is_ending = binding.is_ending();
+        let can_deny = self.stores.labels[&binding.labels[0]].can_deny;
+        let Piece { moved, buried } = binding.advance(view, can_deny);
         if binding.is_over() {
             self.stores.bindings.remove(&store);
         }
-        tuples.into_iter().for_each(|tuple| step(self, tuple));
+        let step = if is_ending { Self::remove } else { Self::add };
+        moved.into_iter().for_each(|tuple| step(self, tuple));
+        for tuple in buried {
+            if is_ending {
+                self.offboard(tuple);
+            // A `join` copies all its member's groups ahead, and those stay in force.
+            } else if !view.contains(tuple) {
+                self.add(tuple);
+                self.offboard(tuple);
+            }
+        }
         true
     }
 

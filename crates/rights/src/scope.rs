@@ -53,6 +53,7 @@ pub(crate) fn check(
         return Err(Refusal::OutOfScope(format!("change {index}")));
     }
     ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
+    ledger.check_lineage(&request.changes).map_err(needs_no_scope)?;
     ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
 }
 
@@ -88,14 +89,42 @@ mod tests {
     use super::*;
 
     fn judge(change: Op<'_>) -> Result<(), Refusal> {
-        let request = Request {
-            id: "once",
-            actor: "maria",
-            reason: None,
-            preconditions: Vec::new(),
-            changes: vec![change],
-        };
-        check(&request, &[Name::new("patient:17").unwrap()], &Ledger::new().unwrap())
+        check(&request(vec![change]), &[Name::new("patient:17").unwrap()], &Ledger::new().unwrap())
+    }
+
+    fn request(changes: Vec<Op<'_>>) -> Request<'_> {
+        Request { id: "once", actor: "maria", reason: None, preconditions: Vec::new(), changes }
+    }
+
+    #[test]
+    fn a_scope_of_links_builds_no_chain_that_checks_cannot_follow() {
+        let definition = r#"{"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "unit",
+            "relations": {"parent": {"this": {}}, "staff": {"union": {"child": [{"this": {}},
+                {"tupleToUserset": {"tupleset": {"relation": "parent"}, "computedUserset": {"relation": "staff"}}}]}}},
+            "metadata": {"relations": {"parent": {"directly_related_user_types": [{"type": "unit"}]},
+                "staff": {"directly_related_user_types": [{"type": "user"}]}}}}]}"#;
+        let mut ledger = Ledger::new().unwrap();
+        for (id, change) in [
+            ("store", Op::CreateStore { name: "s", id: None, allow_same_name: false }),
+            ("model", Op::WriteModel { store: "s", definition, id: None }),
+        ] {
+            let request = Request { id, ..request(vec![change]) };
+            ledger.apply(ledger.position().next(), 0, &request).unwrap();
+        }
+        let units = Vec::from_iter((0..=30).map(|n| format!("unit:{n}")));
+        let chain = units.windows(2).map(|pair| Op::WriteTuple {
+            tuple: TupleKey { store: "s", user: &pair[1], relation: "parent", object: &pair[0] },
+            model: None,
+            expires_unix_ms: None,
+            strict: false,
+            condition: None,
+            old_condition: Default::default(),
+            tombstone: false,
+        });
+        let scopes = [Name::new("tuples:s:unit#parent").unwrap()];
+        let judge = |links| check(&request(chain.clone().take(links).collect()), &scopes, &ledger);
+        assert_eq!(judge(3), Ok(()));
+        assert_eq!(judge(30), Err(needs_no_scope(inforce_ledger::LineageError::TooDeep)));
     }
 
     #[test]

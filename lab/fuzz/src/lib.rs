@@ -6,6 +6,7 @@
 mod bindings;
 mod cases;
 mod conditions;
+mod receipts;
 mod requests;
 mod runner;
 mod stores;
@@ -41,6 +42,7 @@ fn fuzz(seeds: Range<u64>, scale: usize) {
         let mut runner = Runner::new();
         bindings::fuzz(&mut runner, seed, REQUESTS_PER_SEED / 2, scale);
         println!("bindings: {}", runner.summary());
+        receipts::fuzz(seed, REQUESTS_PER_SEED / 5, scale);
     }
 }
 

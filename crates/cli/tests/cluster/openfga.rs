@@ -375,3 +375,71 @@ async fn batches_and_lists_see_blocks_suspensions_and_conditions() {
     assert_eq!(on_shift.succeeded(), "user:ana\nuser:bo\n");
     list("users hospital user reader chart:1").await.ended(2, "hour");
 }
+
+#[tokio::test]
+async fn a_tuple_that_gets_another_condition_is_read_as_deleted_and_written() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    store.change("writes", [TREATS]).await;
+    let mut token = String::new();
+    store.changes("", &mut token).await;
+    for (until, is_new) in [(17, true), (17, false), (9, true)] {
+        let narrowed = format!("{TREATS} {until}");
+        let mut change = key(&narrowed);
+        change["op"] = "write_tuple".into();
+        change["store"] = store.id.as_str().into();
+        cluster.write([serde_json::from_value::<Change>(change).unwrap()]).await;
+        let expected = [format!("-{TREATS}"), format!("+{narrowed}")];
+        assert_eq!(store.changes("", &mut token).await, expected[..if is_new { 2 } else { 0 }]);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_at_an_agent_sees_no_half_of_a_write() {
+    const ITEMS: usize = 1_000;
+    let cluster = Cluster::start(1).await;
+    let store = Store::on(&cluster).await;
+    let treats = ["ana", "bo"].map(|id| format!("user:{id} treats patient:1"));
+    store.change("writes", [&treats[0]]).await;
+    let agent = store.at(cluster.server(0).url.as_ref().unwrap());
+    eventually("it answers", async || agent.check(&treats[0]).await == "true").await;
+
+    let hand_over = async {
+        for turn in 0..40 {
+            let mut write = changing("deletes", [&treats[turn % 2]]);
+            write["writes"] = changing("writes", [&treats[1 - turn % 2]])["writes"].take();
+            assert_eq!(store.post("write", &write).await.0, 200);
+        }
+    };
+    // The last item of each batch has no answer, and spoils only itself.
+    let relation = |n| if n == ITEMS - 1 { "unknown" } else { "treats" };
+    let user = |n: usize| ["ana", "bo"][n % 2];
+    let checks = Value::from_iter((0..ITEMS).map(|n| {
+        let tuple = format!("user:{} {} patient:1", user(n), relation(n));
+        json!({"correlation_id": n.to_string(), "tuple_key": key(&tuple)})
+    }));
+    let evaluations = Value::from_iter((0..ITEMS).map(
+        |n| json!({"subject": {"type": "user", "id": user(n)}, "action": {"name": relation(n)}}),
+    ));
+    let resource = json!({"type": "patient", "id": "1"});
+    let batches = [
+        ("batch-check", json!({"checks": checks})),
+        ("access/v1/evaluations", json!({"resource": resource, "evaluations": evaluations})),
+    ];
+    let ask = async |(path, batch): &(&str, Value)| loop {
+        let (status, reply) = agent.post(path, batch).await;
+        if status == 503 {
+            continue;
+        }
+        let allowed = |n: usize| {
+            let of_openfga = reply["result"][n.to_string()]["allowed"].as_bool();
+            of_openfga.or(reply["evaluations"][n]["decision"].as_bool()).expect("it has an answer")
+        };
+        assert!((1..ITEMS - 1).all(|n| allowed(n) != allowed(n - 1)), "{path} saw half a write");
+    };
+    tokio::select! {
+        () = hand_over => {}
+        () = ask(&batches[0]) => {}
+        () = ask(&batches[1]) => {}
+    }
+}

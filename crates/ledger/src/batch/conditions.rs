@@ -1,11 +1,15 @@
 //! The steps that keep conditions in the index: those that a model admits, and those of tuples.
 
+use foldhash::HashSet;
+use inforce_api::FactKind;
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::relate::{Terms, text};
-use inforce_index::{Id, Relation, Space};
+use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::Plan;
 
 use super::{Batch, Step, keep_the_last};
+use crate::Effects;
+use crate::effects::Implication;
 
 impl Batch<'_> {
     /// Writes which conditions a model admits on each of its `labels`, and returns the new records.
@@ -40,18 +44,37 @@ impl Batch<'_> {
                 continue;
             }
             let record = plan::terms_name(edge);
-            if let Some(old) = self.view.id(Space::Action, &record) {
-                self.empty(Relation::Text, old);
-            }
+            let view = self.view;
+            let old = view.id(Space::Action, &record);
+            old.inspect(|&old| self.empty(Relation::Text, old));
+            let first_written = self.steps.len();
             if let Some(&(name, context)) = self.terms.get(&edge)
                 && outcome.is_some()
             {
                 self.write_text(&record, Terms::new(name, context).text());
             }
+            // Equal pieces have one id, so no context is read.
+            let written = self.steps[first_written..].iter().map(|step| step.edge);
+            let had = old.into_iter().flat_map(|old| view.edges(Relation::Text, old));
+            if outcome.is_some() && view.contains(edge) && !written.eq(had) {
+                self.reconditioned.push(edge);
+            }
         }
         let mut steps = std::mem::take(&mut self.steps);
         keep_the_last(&mut steps);
         steps
+    }
+
+    /// To whoever follows the audit trail, a live tuple that gets other terms goes and then comes.
+    pub(super) fn imply_rewrites(&self, changed: &[(Edge, bool)], effects: &mut Effects) {
+        let buried = changed.iter().map(|it| it.0).filter(|it| it.relation == Relation::Tombstones);
+        let buried = HashSet::from_iter(buried);
+        let is_live =
+            |it: Edge| !buried.contains(&it.tombstone()) && !self.view.contains(it.tombstone());
+        for &edge in self.reconditioned.iter().filter(|&&it| is_live(it)) {
+            let implication = |added| Implication { kind: FactKind::Tuple, edge, added };
+            effects.implied.extend([false, true].map(implication));
+        }
     }
 
     fn write_text(&mut self, record: &str, text: &str) -> Id {

@@ -12,6 +12,7 @@ use inforce_model::Plan;
 
 use super::Batch;
 use crate::Op;
+use crate::lineage::followed_labels;
 use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {
@@ -129,6 +130,10 @@ impl Batch<'_> {
         let number = ModelNumber::of(nth);
         self.fill(record, [plan::model_entry(number)]);
         let labels: Vec<_> = plan.labels.iter().map(|it| self.label(store, it)).collect();
+        for (label, visits) in followed_labels(&plan) {
+            let most = &mut self.stores.labels[&labels[label]].visits;
+            *most = visits.max(*most);
+        }
         let definitions: Vec<_> = (plan.definitions.iter())
             .map(|it| self.built_id(Space::Action, &plan::definition_name(number, &it.name)).0)
             .collect();

@@ -10,12 +10,12 @@ use inforce_api::FactKind;
 use inforce_index::{Edge, Id, Relation};
 
 use super::{Batch, Step};
-use crate::Effects;
 use crate::effects::Implication;
+use crate::{Effects, Op};
 
 impl Batch<'_> {
     /// Takes away all that `edge` gives, and nothing that it denies.
-    pub(super) fn offboard(&mut self, edge: Edge) {
+    pub(crate) fn offboard(&mut self, edge: Edge) {
         if self.stores.can_deny(edge) { self.add(edge.tombstone()) } else { self.remove(edge) }
     }
 
@@ -24,6 +24,18 @@ impl Batch<'_> {
     pub(super) fn write_tombstone(&mut self, tuple: Edge) {
         self.let_deny(tuple.to);
         self.offboard(tuple);
+    }
+
+    /// Marks the labels of a request's tombstones before its first change. A departure counts tuples
+    /// by what their labels can do after the request, and a small offboarding must do the same.
+    pub(super) fn foresee_tombstones(&mut self, ops: &[Op<'_>]) {
+        for op in ops {
+            if let Op::WriteTuple { tuple, tombstone: true, .. } = *op
+                && let Some(home) = self.stores.home(self.view, tuple)
+            {
+                self.let_deny(home.label);
+            }
+        }
     }
 
     pub(super) fn let_deny(&mut self, label: Id) {

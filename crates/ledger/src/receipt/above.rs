@@ -46,6 +46,10 @@ impl Above {
         self.reached.iter().map(|&(id, _)| id)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.reached.len()
+    }
+
     /// The steps from the start up to `id`.
     pub(super) fn chain_to(&self, id: Id) -> Vec<Id> {
         let down = successors(self.ids().position(|it| it == id), |&at| Some(self.reached[at].1));

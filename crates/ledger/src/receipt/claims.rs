@@ -3,6 +3,7 @@
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::overlay::Overlay;
+use super::spellings::respelled;
 use crate::Op;
 use crate::batch::{Preview, Step};
 use crate::reads::prefetched;
@@ -39,6 +40,12 @@ pub(super) enum Intent {
     NoSuchTuple,
     /// No wildcard gives the offboarded subject anything.
     NoWildcard(Id),
+    /// The typed spelling of a name that is locked out or offboarded can use no grant.
+    HoldsNothing(Id),
+    /// Nobody is let in as a member of the typed spelling of a suspended name.
+    AdmitsNobody(Id),
+    /// What was taken out of a group or a parent is not in it under their other spellings.
+    Outside { space: Space, below: Id, above: Id },
 }
 
 /// The claims of `ops`, in order, from the steps that their batch took.
@@ -53,6 +60,7 @@ pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -
         if steps.is_empty() && matches!(op, Op::DeleteTuple { .. }) {
             claims.push(Claim::new(state, change, Intent::NoSuchTuple));
         }
+        claims.extend(respelled(state, op).into_iter().map(|it| Claim::new(state, change, it)));
     }
     for &(change, subject) in &batch.offboarded {
         claims.push(Claim::new(state, change, Intent::Leave { subject, source: subject }));
@@ -115,7 +123,8 @@ impl Claim {
     }
 }
 
-/// The claims that are `wanted`. Their records are fetched a stride at a time.
+/// The claims that are `wanted`, until the steps are used up. Their records are fetched a stride at
+/// a time.
 pub(super) fn select<'c>(
     state: &Overlay<'_>,
     claims: &'c mut [Claim],
@@ -133,4 +142,5 @@ pub(super) fn select<'c>(
         Intent::Revoke(grant) => (Space::Resource, grant.to),
         _ => (Space::Resource, Id(0)),
     })
+    .take_while(|_| !state.is_exhausted())
 }

@@ -12,6 +12,9 @@ use crate::reads::name_of;
 use crate::stores::Stores;
 use crate::stores::proof::Speller;
 
+/// Looking again at an edge that a search has remembered costs about this fraction of reading it.
+const GLANCES_PER_STEP: usize = 16;
+
 pub(super) struct Overlay<'a> {
     pub(super) before: View<'a>,
     /// The reverse of `before`, if the receipt needs it.
@@ -29,6 +32,9 @@ pub(super) struct Overlay<'a> {
     emptied: HashSet<(Relation, Id)>,
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
+    /// How many more remembered edges may be looked at. They have a budget of their own, so that
+    /// the changes of a burst, which share their groups, keep all their steps for reading.
+    glances: Cell<usize>,
     /// The most that any search is allowed.
     max_steps: usize,
     /// What a check reads for the terms of a tuple that has a condition.
@@ -48,6 +54,7 @@ impl<'a> Overlay<'a> {
             added: Default::default(),
             emptied: HashSet::default(),
             steps: Cell::new(usize::MAX),
+            glances: Cell::new(usize::MAX),
             max_steps: usize::MAX,
             terms: Err(Damaged),
         }
@@ -144,6 +151,15 @@ impl<'a> Overlay<'a> {
 
     pub(super) fn allow_steps(&self, steps: usize) {
         self.steps.set(steps.min(self.max_steps));
+        self.glances.set(self.steps.get().saturating_mul(GLANCES_PER_STEP));
+    }
+
+    /// Pays for going through `count` remembered items. The search ends once it cannot.
+    pub(super) fn glance(&self, count: usize) {
+        match self.glances.get().checked_sub(count) {
+            Some(left) => self.glances.set(left),
+            None => self.steps.set(0),
+        }
     }
 
     /// Takes one step, if any is left.

@@ -32,7 +32,7 @@ pub(super) enum Path {
 /// The grants of a subject and its groups.
 #[derive(Default)]
 struct Holdings {
-    /// Those of the holders that have few, sorted by resource.
+    /// Those of the holders that have few.
     copied: Vec<Edge>,
     /// The other holders.
     searched_holders: Vec<Id>,
@@ -79,6 +79,7 @@ impl<'a> Paths<'a> {
                 let some = || state.edges(Relation::Grants, holder).take(FEW_GRANTS + 1).collect();
                 let grants = shared.entry((Relation::Grants, holder)).or_insert_with(some);
                 if grants.len() <= FEW_GRANTS {
+                    state.glance(grants.len());
                     return grants.iter().copied().find(allows);
                 }
             }
@@ -93,7 +94,10 @@ impl<'a> Paths<'a> {
         let state = self.state;
         let subject = revoked.from;
         let Holdings { mut copied, searched_holders } = self.holdings(subject);
-        copied.retain(|grant| self.overlap(revoked.action, grant.action).is_some());
+        copied.retain(|it| {
+            !state.is_exhausted() && self.overlap(revoked.action, it.action).is_some()
+        });
+        copied.sort_by_key(|grant| grant.to);
         if (copied.is_empty() && searched_holders.is_empty()) || self.locking_out(subject).is_some()
         {
             return None;
@@ -125,16 +129,17 @@ impl<'a> Paths<'a> {
     fn holdings(&mut self, subject: Id) -> Holdings {
         let state = self.state;
         let mut holdings = Holdings::default();
-        for holder in Vec::from_iter(self.walk(Space::Subject, subject).ids()) {
+        let holders = Vec::from_iter(self.walk(Space::Subject, subject).ids());
+        for holder in holders.into_iter().take_while(|_| !state.is_exhausted()) {
             let some = || state.edges(Relation::Grants, holder).take(FEW_GRANTS + 1).collect();
             let grants = self.shared.entry((Relation::Grants, holder)).or_insert_with(some);
             if grants.len() <= FEW_GRANTS {
+                state.glance(grants.len());
                 holdings.copied.extend(grants.iter());
             } else {
                 holdings.searched_holders.push(holder);
             }
         }
-        holdings.copied.sort_by_key(|grant| grant.to);
         holdings
     }
 
@@ -178,6 +183,19 @@ impl<'a> Paths<'a> {
         let grants = |holder| state.before.edges(Relation::Grants, holder);
         let mut grants = holders.into_iter().flat_map(grants).take_while(|_| state.step());
         grants.find_map(|grant| self.allowing(Edge::grant(subject, grant.action, grant.to)))
+    }
+
+    /// Any grant that `subject` can use.
+    pub(super) fn any_held(&mut self, subject: Id) -> Option<Path> {
+        let state = self.state;
+        let first_of = |holder| state.edges(Relation::Grants, holder).next();
+        let grant = self.walk(Space::Subject, subject).ids().find_map(first_of)?;
+        self.allowing(Edge::grant(subject, grant.action, grant.to))
+    }
+
+    /// Whether `below` is in the group, or under the resource, `above`.
+    pub(super) fn is_under(&mut self, space: Space, below: Id, above: Id) -> bool {
+        self.walk(space, below).contains(above)
     }
 
     /// A grant that reached `resource` through `parent`, and whose holder can still use it there.
@@ -278,6 +296,8 @@ impl<'a> Paths<'a> {
             });
             *walked = Some(start);
         }
+        // Whoever asks goes through it, even if it was remembered.
+        state.glance(above.len());
         above
     }
 

@@ -20,8 +20,8 @@ use super::claims::{Claim, Intent};
 use super::overlay::Overlay;
 use super::paths::Paths;
 use crate::reads::from_user;
-use crate::stores::Model;
 use crate::stores::proof::{Prover, spelling};
+use crate::stores::{Binding, Model};
 use crate::{Op, TupleKey};
 
 /// The seeks that all the checks may take: about 700 tuples that a `but not` reads. It does not
@@ -45,7 +45,7 @@ struct Judge<'a> {
     before: &'a Overlay<'a>,
     paths: Paths<'a>,
     /// By label, and by the definition that its tuples are followed to.
-    readers: HashMap<(Id, Option<usize>), Rc<Readers>>,
+    readers: HashMap<(Id, Option<usize>), Option<Rc<Readers>>>,
     model_bytes_left: usize,
     receipt: &'a mut Receipt,
 }
@@ -75,10 +75,21 @@ pub(super) fn follow_tuples(
             (Intent::NoWildcard(subject), _) => judge.wildcards(claim.change, subject),
             _ => continue,
         };
-        if judged.is_ok() && !state.is_exhausted() && !before.is_exhausted() {
+        let is_early = claim.restricts && awaits_copy(state, claim.intent, op);
+        if judged.is_ok() && !is_early && !state.is_exhausted() && !before.is_exhausted() {
             claim.intent = Intent::Settled;
         }
     }
+}
+
+/// Whether a claim is about a store that is still copying the directory's memberships. Its groups
+/// lack members, whom a block would miss, or who are about to get access through them.
+fn awaits_copy(state: &Overlay<'_>, intent: Intent, op: &Op<'_>) -> bool {
+    let store = match (intent, op.tuple()) {
+        (Intent::Tuple { tuple, .. }, _) => Some(&state.stores.labels[&tuple.to.0].store),
+        (_, key) => key.and_then(|key| Some(&state.stores.find(key.store)?.id)),
+    };
+    store.and_then(|it| state.stores.bindings.get(it)).is_some_and(Binding::is_copying)
 }
 
 /// Whether the model `json` would ignore some tuples of these `labels` that the `newest` subtracts.
@@ -157,14 +168,17 @@ impl Judge<'_> {
         via: Option<usize>,
     ) -> Result<Option<Rc<Readers>>, Unchecked> {
         if !self.readers.contains_key(&(label, via)) {
-            let Some(place) = model.labels.iter().position(|&it| it == label.0) else {
-                return Ok(None);
-            };
-            self.model_bytes_left =
-                self.model_bytes_left.checked_sub(model.json().len()).ok_or(Unchecked)?;
-            self.readers.insert((label, via), model.plan().readers(place, via).into());
+            self.state.glance(model.labels.len());
+            unchecked_if(self.state.is_exhausted())?;
+            let place = model.labels.iter().position(|&it| it == label.0);
+            let bytes = place.map_or(0, |_| model.json().len());
+            self.model_bytes_left = self.model_bytes_left.checked_sub(bytes).ok_or(Unchecked)?;
+            let readers = place.map(|place| model.plan().readers(place, via).into());
+            self.readers.insert((label, via), readers);
         }
-        Ok(Some(self.readers[&(label, via)].clone()))
+        let readers = self.readers[&(label, via)].clone();
+        self.state.glance(readers.as_ref().map_or(0, |it| it.relations.len()));
+        Ok(readers)
     }
 
     /// Adds a finding to a `list`, unless its change has one with a reason there.

@@ -6,7 +6,9 @@
 //! the directory changes it, and it ends empty.
 //!
 //! Filling and emptying it take many entries. Meanwhile a person has all their groups in the store
-//! or none, so nobody has one group's access without another group's block.
+//! or none, so nobody has one group's access without another group's block. Somebody whose groups
+//! are too many for one entry goes by way of tombstones, which block and give nothing: all of them
+//! are there before the first tuple comes, and until the last tuple has gone.
 
 use foldhash::HashSet;
 use inforce_api::{BoundGroups, TypedId};
@@ -52,7 +54,18 @@ enum Phase {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Cursor {
     subject: u32,
+    /// Whether the first of the 2 passes over this subject, which makes its tombstones, is over.
+    is_buried: bool,
     end: u32,
+}
+
+/// What one entry does to some of a binding's tuples.
+#[derive(Default)]
+pub(crate) struct Piece {
+    /// Those to copy or, if the binding is ending, to remove.
+    pub(crate) moved: Vec<Edge>,
+    /// Those that are tombstones meanwhile.
+    pub(crate) buried: Vec<Edge>,
 }
 
 impl Phase {
@@ -99,12 +112,17 @@ impl Binding {
         self.phase != Phase::Following
     }
 
-    pub(super) fn is_copying(&self) -> bool {
+    pub(crate) fn is_copying(&self) -> bool {
         self.phase < Phase::Following
     }
 
     pub(crate) fn is_ending(&self) -> bool {
         self.phase > Phase::Following
+    }
+
+    /// Whether it has got only a part of the way through one subject.
+    pub(super) fn is_within_subject(&self) -> bool {
+        self.cursor.is_buried || self.cursor.end > 0
     }
 
     pub(crate) fn is_over(&self) -> bool {
@@ -155,20 +173,22 @@ impl Binding {
     fn has_removed(&self, tuple: Edge) -> bool {
         let is_users = tuple.relation == Relation::Objects;
         let phase = if is_users { Phase::RemovingUsers } else { Phase::RemovingGroups };
-        let place = Cursor { subject: tuple.from.0, end: tuple.action.0 };
+        let place = Cursor { subject: tuple.from.0, is_buried: true, end: tuple.action.0 };
         (phase, place) < (self.phase, self.cursor)
     }
 
-    /// The next tuples to copy or, if it is ending, to remove.
-    pub(crate) fn advance(&mut self, view: View<'_>) -> Vec<Edge> {
-        let mut tuples = Vec::new();
+    /// Takes the next piece of the copy or the removal. Unless a person's tuples `can_deny`, no
+    /// part of them gives more than the whole.
+    pub(crate) fn advance(&mut self, view: View<'_>, can_deny: bool) -> Piece {
+        let mut piece = Piece::default();
         let mut reads = 0;
         while let Some(home) = self.phase.home().filter(|_| reads < READS) {
-            let Cursor { subject, end } = self.cursor;
+            let Cursor { subject, is_buried, end } = self.cursor;
             if subject >= view.id_limit(Space::Subject) {
                 self.enter(self.phase.next());
                 continue;
             }
+            let mut tuples = Vec::new();
             let rest = if self.is_ending() {
                 let first = self.edge(home, Id(subject), Id(end));
                 let mut edges = view.edges_from(first).take_while(|it| it.to == first.to);
@@ -181,13 +201,21 @@ impl Binding {
                 tuples.extend(copies.filter(|it| it.relation == home));
                 edges.next().map(|membership| membership.to)
             };
+            let is_whole = end == 0 && rest.is_none();
+            let buries = can_deny && home == Relation::Objects && !is_whole && !is_buried;
             self.cursor = match rest {
-                Some(Id(end)) => Cursor { subject, end },
-                None => Cursor { subject: subject + 1, end: 0 },
+                Some(Id(end)) => Cursor { subject, is_buried: !buries, end },
+                None if buries => Cursor { subject, is_buried: true, end: 0 },
+                None => Cursor { subject: subject + 1, ..Cursor::default() },
             };
             reads += 1;
+            if buries {
+                piece.buried = tuples;
+                break;
+            }
+            piece.moved.append(&mut tuples);
         }
-        tuples
+        piece
     }
 
     /// The tuple of each membership above both ends of each `join`, or `None` if it has no tuple.
@@ -228,7 +256,17 @@ impl Stores {
 
     /// The tuples to copy ahead for those whom `ops` make members, since a `join` is in force at once.
     pub(crate) fn owed_to_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> Vec<Edge> {
-        self.above_joins(view, ops).flatten().filter(|&tuple| !view.contains(tuple)).collect()
+        let is_owed = |tuple: &Edge| !view.contains(*tuple) || view.contains(tuple.tombstone());
+        self.above_joins(view, ops).flatten().filter(is_owed).collect()
+    }
+
+    /// Whether a binding has begun to remove the tuples of this one's user, who may so lack a block.
+    pub(crate) fn is_half_removed(&self, tuple: Edge) -> bool {
+        self.bindings.values().any(|it| {
+            it.phase == Phase::RemovingUsers
+                && it.is_within_subject()
+                && [tuple.from.0, tuple.to.0] == [it.cursor.subject, it.labels[0]]
+        })
     }
 
     fn above_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> impl Iterator<Item = Option<Edge>> {

@@ -18,16 +18,21 @@ use super::{
 use crate::objection::unless;
 use crate::{Hazard, Ledger, Op, TupleKey};
 
-/// Checks the CEL of a model's conditions. That is too slow for the log, and depends on libraries
-/// that differ between releases, so whoever proposes a model calls this first.
+/// Checks the names of a model's types, and the CEL of its conditions. The latter is too slow for the
+/// log, and depends on libraries that differ between releases, so whoever proposes a model calls this first.
 pub fn type_check(changes: &[Change]) -> Result<(), Problem> {
     // All else that can be wrong with the request is judged at its position.
     let [Change::WriteModel { definition, .. }] = changes else { return Ok(()) };
-    let Ok(Plan { conditions, .. }) = Plan::compile(definition) else { return Ok(()) };
+    let Ok(Plan { conditions, definitions, .. }) = Plan::compile(definition) else { return Ok(()) };
+    let invalid = |why| Problem::new(ProblemKind::InvalidModel, format!("change 0: {why}"));
+    // `hr/employee:ana` would be the subject `hr/employee/ana`, which a lock-out knows by another name.
+    let mut types = definitions.iter().map(|it| &it.name).filter(|name| !name.contains('#'));
+    if let Some(name) = types.find(|name| name.contains('/')) {
+        return Err(invalid(format!("the type {name:?} may not have a slash")));
+    }
     let conditions =
         Vec::from_iter(conditions.iter().map(|(name, text)| (&**name, Condition(text))));
-    let invalid = |why| Problem::new(ProblemKind::InvalidModel, format!("change 0: {why}"));
-    inforce_condition::check(&conditions).map_err(invalid)
+    inforce_condition::check(&conditions).map_err(|why| invalid(why.to_string()))
 }
 
 impl Ledger {
@@ -201,7 +206,10 @@ impl Ledger {
         let is_new = |name| store.label(self.index.view(), name).is_none();
         let new = plan.labels.iter().filter(|label| is_new(&label.name)).count();
         unless(store.labels.len() + new > MAX_LABELS, Hazard::Full)?;
-        unless(!self.unmirrored(store, &plan).is_empty(), Hazard::Copying)
+        // The model could make blocks of the groups that somebody who is half copied still lacks.
+        let is_halfway =
+            self.stores.bindings.get(&store.id).is_some_and(Binding::is_within_subject);
+        unless(is_halfway || !self.unmirrored(store, &plan).is_empty(), Hazard::Copying)
     }
 }
 

@@ -216,3 +216,24 @@ fn only_a_receipt_that_needs_few_reads_is_quick() {
         assert_eq!(write(&mut ledger, request.changes.clone()).unchecked, [0; 0]);
     }
 }
+
+#[test]
+fn closing_a_ward_in_one_request_is_verified() {
+    let mut ledger = Ledger::new().unwrap();
+    let parent = reader("ana").resource;
+    let charts = || (0..5_000).map(|it| (format!("chart/{it}").parse().unwrap(), parent.clone()));
+    let grants = || (0..5_000).map(|it| reader(&format!("nurse-{it}")));
+    write(&mut ledger, charts().map(|(resource, parent)| Change::SetParent { resource, parent }));
+    let emptying = charts().map(|(resource, parent)| Change::UnsetParent { resource, parent });
+    assert_eq!(write(&mut ledger, emptying.chain(grants().map(Grant::revoke))).unchecked, [0; 0]);
+}
+
+#[test]
+fn a_receipt_lists_only_so_much_of_what_an_offboarding_takes() {
+    let mut ledger = Ledger::new().unwrap();
+    for first in [0, 130_000] {
+        write(&mut ledger, (first..first + 130_000).map(|it| join("ana", &format!("group-{it}"))));
+    }
+    let receipt = write(&mut ledger, [Change::RevokeAll { subject: reader("ana").subject }]);
+    assert_eq!((receipt.changed, receipt.unverified), (1, vec![0]));
+}

@@ -6,6 +6,7 @@ mod cases;
 mod conditions;
 mod emergencies;
 mod hostile;
+mod lineage;
 mod lists;
 mod naive;
 mod names;

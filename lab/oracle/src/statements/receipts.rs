@@ -164,10 +164,22 @@ impl Scene<'_> {
             self.after.allowed.iter().copied().filter(|it| !it.is_pinned() && !it.is_trivial());
         match *change {
             Change::Revoke(grant) => allowed.find(|&it| match it {
-                Check::Grant(it) => it.subject == grant.subject && world.reaches(grant, it),
+                Check::Grant(it) => {
+                    let reaches = |resource| {
+                        world.reaches(Grant { resource, subject: it.subject, ..grant }, it)
+                    };
+                    it.subject.entity == grant.subject.entity
+                        && spellings(grant.resource).into_iter().any(reaches)
+                }
                 Check::Tuple(..) => false,
             }),
-            Change::Leave(link) => self.left_by_leaving(link),
+            Change::Leave(link) => self.left_by_leaving(link).or_else(|| {
+                let links = world.memberships.iter().filter(|&&it| it != link);
+                let mut links = links.filter(|it| {
+                    [it.below.entity, it.above.entity] == [link.below.entity, link.above.entity]
+                });
+                links.find_map(|it| allowed.clone().find(|check| check.subject() == it.below))
+            }),
             Change::UnsetParent(link) if self.before.world.parents.contains(&link) => {
                 let inherited =
                     self.before.world.grants.keys().filter(|it| it.resource == link.above);
@@ -176,7 +188,7 @@ impl Scene<'_> {
                 checks.find(|it| self.after.allowed.contains(it))
             }
             Change::RevokeAll(name) => {
-                allowed.find(|it| name.covers(it.subject()) && self.was_held(*it))
+                allowed.find(|it| name.entity == it.subject().entity && self.was_held(*it))
             }
             Change::Suspend(name) => allowed.find(|it| self.is_under(name, *it)),
             Change::DefineRole { role, .. } => {
@@ -266,7 +278,7 @@ impl Scene<'_> {
         };
         let by_tuple =
             check.subject().entity != Entity::Stranger && world.stores.iter().any(is_member);
-        by_tuple || world.groups_of(check.subject()).iter().any(|&it| name.covers(it))
+        by_tuple || world.groups_of(check.subject()).iter().any(|it| it.entity == name.entity)
     }
 
     /// One of the group's own grants that the leaver can still use, or the bound tuple's own check.
@@ -372,6 +384,11 @@ impl Scene<'_> {
         }
         Ok(())
     }
+}
+
+/// A removal is verified only if it holds however its names are spelled.
+fn spellings(name: Name) -> [Name; 2] {
+    [name.entity.plain(), name.entity.typed()]
 }
 
 /// The subject whom a change is meant to let in.

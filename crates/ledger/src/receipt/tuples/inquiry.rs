@@ -152,6 +152,8 @@ impl Judge<'_> {
     ) -> Result<Progress, Unchecked> {
         let mut progress = Progress::default();
         let mut gains = Vec::new();
+        self.state.glance(readers.relations.len());
+        unchecked_if(self.state.is_exhausted())?;
         for &reader in &readers.relations {
             gains.extend(self.relation(inquiry, &mut progress, reader, tuple, spelled)?);
         }

@@ -166,3 +166,75 @@ fn a_join_that_would_copy_too_much_ahead_waits_for_the_copy() {
     node.settle();
     node.send(json!([join("ana", "group/ward")])).unwrap();
 }
+
+#[test]
+fn no_block_is_verified_while_its_group_may_lack_members() {
+    let mut node = ward();
+    node.send(json!([join("ana", "group/temps")])).unwrap();
+    node.write(["user:ana treats patient:1"]).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    let block = json!([change("write_tuple", "group:temps#member blocked patient:1")]);
+    assert_eq!(node.receipt(block.clone()).unverified, [0]);
+    assert!(node.reads("ana"));
+    node.settle();
+    assert_eq!(node.receipt(block).unverified, [0; 0]);
+    assert!(!node.reads("ana"));
+}
+
+/// Ana's first and last groups are these, and more lie between them than one entry copies.
+fn crowded(first: &str, last: &str) -> Node {
+    let mut node = Node::new();
+    let model = [&["group#member: [user]"], &MODEL[2..]].concat();
+    node.model(&Model::parse(&model).json()).unwrap();
+    let between = (0..2 * CROWD).map(|n| join("ana", &format!("group/{n}")));
+    node.send([join("ana", first)].into_iter().chain(between).chain([join("ana", last)]).collect())
+        .unwrap();
+    node.write(["group:ward#member treats patient:1", "group:agency#member blocked patient:1"])
+        .unwrap();
+    node
+}
+
+#[test]
+fn somebody_who_is_copied_or_removed_in_pieces_has_no_access_without_the_block() {
+    for [first, last] in [["group/ward", "group/agency"], ["group/agency", "group/ward"]] {
+        let mut node = crowded(first, last);
+        for relation in [Some("member"), None] {
+            node.bind_to(relation).unwrap();
+            while node.ledger.needs_sweep() {
+                node.sweep();
+                node.restart();
+                assert!(!node.reads("ana"), "{first} is first, on the way to {relation:?}");
+            }
+            assert_eq!(node.check("user:ana treats patient:1"), Ok(relation.is_some()));
+        }
+        assert_eq!(node.bind_to(Some("member")), Ok(()), "a tuple outlived the binding");
+    }
+}
+
+#[test]
+fn a_join_between_the_pieces_is_in_force_and_lifts_no_block() {
+    let mut node = crowded("group/agency", "group/ward");
+    for relation in [Some("member"), None] {
+        node.bind_to(relation).unwrap();
+        while node.ledger.needs_sweep() {
+            node.sweep();
+            node.send(json!([join("ana", "group/ward")])).unwrap();
+            assert!(relation.is_none() || node.check("user:ana treats patient:1") == Ok(true));
+            assert!(!node.reads("ana"), "on the way to {relation:?}");
+        }
+    }
+}
+
+#[test]
+fn a_model_waits_while_somebody_is_half_copied() {
+    let mut node = Node::new();
+    node.model(&Model::parse(&["group#member: [user]"]).json()).unwrap();
+    node.send((0..2 * CROWD).map(|n| join("ana", &format!("group/{n}"))).collect()).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    while node.check("user:ana member group:0") == Ok(false) {
+        node.sweep();
+    }
+    assert_eq!(node.try_model(&Model::parse(&MODEL).json()), Err(Hazard::Copying));
+    node.settle();
+    node.try_model(&Model::parse(&MODEL).json()).unwrap();
+}

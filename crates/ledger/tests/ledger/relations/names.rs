@@ -3,9 +3,10 @@
 use inforce_api::Safeguard::LiftsLockout;
 use inforce_api::WriteVerdict;
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_ledger::{Hazard, Op, Triple, also_covered};
+use inforce_ledger::{Hazard, Op, Triple, also_covered, type_check};
 use serde_json::{Value, json};
 
+use super::bindings::{join, leave};
 use super::naive::Model;
 use super::{Node, change, tuple};
 
@@ -106,6 +107,46 @@ fn a_lock_out_of_a_typed_name_covers_both_spellings_and_says_so() {
         let mut node = spelled_twice();
         assert_eq!(node.receipt(of(op, "ana")).also_covered, []);
         assert_eq!(access(&node), [false, false, true], "{op}");
+    }
+}
+
+#[test]
+fn a_removal_is_not_verified_while_the_other_spelling_keeps_the_access() {
+    let revoke =
+        |it| json!([{"op": "revoke", "subject": it, "action": "enter", "resource": "ward"}]);
+    for (changes, kept) in [
+        (of("suspend", "ana"), "user:ana"),
+        (of("revoke_all", "ana"), "user:ana"),
+        (revoke("ana"), "user:ana"),
+        (revoke("user:ana"), "ana"),
+    ] {
+        let receipt = spelled_twice().receipt(changes.clone());
+        assert_eq!(receipt.verdict(), WriteVerdict::AccessRemains, "{changes}");
+        assert_eq!(json!(receipt.still_allowed)[0]["check"]["subject"], kept);
+    }
+    let mut node = charts();
+    node.send(json!([join("bo", "group:x"), join("cy", "group/x")])).unwrap();
+    assert_eq!(node.receipt(of("suspend", "group/x")).verdict(), WriteVerdict::Unverified);
+    assert_eq!(node.receipt(of("suspend", "group:x")).verdict(), WriteVerdict::Verified);
+}
+
+#[test]
+fn a_leave_is_not_verified_while_the_membership_stays_under_other_spellings() {
+    let mut node = charts();
+    node.send(json!([join("ana", "group/x")])).unwrap();
+    for (subject, group) in [("user:ana", "group:x"), ("ana", "group:x"), ("user:ana", "group/x")] {
+        assert_eq!(node.receipt(json!([leave(subject, group)])).unverified, [0]);
+    }
+    let both = json!([leave("user:ana", "group:x"), leave("ana", "group/x")]);
+    assert_eq!(node.receipt(both).verdict(), WriteVerdict::Verified);
+}
+
+#[test]
+fn no_model_has_a_type_that_a_lock_out_would_know_by_another_name() {
+    for (kind, is_valid) in [("employee", true), ("hr/employee", false)] {
+        let definition = json!({"schema_version": "1.1", "type_definitions": [{"type": kind}]});
+        let change = json!({"op": "write_model", "store": "s", "definition": definition});
+        assert_eq!(type_check(&[serde_json::from_value(change).unwrap()]).is_ok(), is_valid);
     }
 }
 

@@ -252,3 +252,19 @@ impl Node {
         Replica::of(&self.ledger.pin()).names()
     }
 }
+
+#[test]
+fn an_offboarding_beside_a_labels_first_tombstone_does_the_same_whatever_its_size() {
+    let exports = Twins::new(0).nodes.map(|mut node| {
+        node.model(&Model::parse(&["doc#reads: [user]", "doc#owns: [user]"]).json()).unwrap();
+        node.write(DOCS.map(|doc| format!("user:ana owns {doc}"))).unwrap();
+        let mut tombstone = change("write_tuple", "user:bo owns doc:1");
+        tombstone["tombstone"] = true.into();
+        node.send(json!([{"op": "revoke_all", "subject": "ana"}, tombstone])).unwrap();
+        node.settle();
+        let tombstones = node.exported().into_iter().filter(|it| it["tombstone"] == true);
+        BTreeSet::from_iter(tombstones.map(|it| format!("{} {}", it["user"], it["object"])))
+    });
+    assert_eq!(exports[0], exports[1]);
+    assert_eq!(exports[0].len(), 1 + DOCS.len());
+}

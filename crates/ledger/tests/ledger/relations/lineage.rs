@@ -1,0 +1,81 @@
+//! What an administrator with a scope may leave above an object.
+
+use inforce_api::WriteRequest;
+use inforce_ledger::LineageError::{self, TooDeep, TooWide};
+use inforce_ledger::Request;
+use serde_json::Value;
+
+use super::naive::Model;
+use super::{Node, change};
+
+const READS: &str = "user:doctor reader patient:1";
+
+fn hospital() -> Node {
+    let model = [
+        "group#member: [user,group#member]",
+        "unit#parent: [unit]",
+        "unit#banned: [user,group#member,unit#banned] or banned/parent",
+        "patient#home: [unit]",
+        "patient#treats: [user]",
+        "patient#reader: treats but banned/home",
+    ];
+    let mut node = Node::new();
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.write(["unit:0 home patient:1", "user:doctor treats patient:1"]).unwrap();
+    node
+}
+
+impl Node {
+    fn write_in_scope(
+        &mut self,
+        tuples: impl IntoIterator<Item = String>,
+    ) -> Result<(), LineageError> {
+        let changes = Value::from_iter(tuples.into_iter().map(|it| change("write_tuple", &it)));
+        let request = WriteRequest::new(serde_json::from_value(changes.clone()).unwrap());
+        self.ledger.check_lineage(&Request::new(&request, "desk").changes)?;
+        self.send(changes).unwrap();
+        Ok(())
+    }
+}
+
+fn parent(above: usize, below: usize) -> String {
+    format!("unit:{above} parent unit:{below}")
+}
+
+#[test]
+fn a_chain_stops_growing_before_any_check_below_it_is_too_deep() {
+    let userset = |above, below| format!("unit:{above}#banned banned unit:{below}");
+    for link in [parent, userset] {
+        assert_eq!(hospital().write_in_scope((0..30).map(|n| link(n + 1, n))), Err(TooDeep));
+        let mut node = hospital();
+        let refused = (0..30).find(|&n| node.write_in_scope([link(n + 1, n)]).is_err());
+        assert_eq!((refused, node.check(READS)), (Some(19), Ok(true)));
+    }
+}
+
+#[test]
+fn neither_short_cuts_nor_a_cycle_hide_a_chain() {
+    let chain = || (0..30).map(|n| parent(n + 1, n));
+    let short_cuts = (2..=30).map(|n| parent(n, 0));
+    assert_eq!(hospital().write_in_scope(chain().chain(short_cuts)), Err(TooDeep));
+    let ring = (0..30).flat_map(|n| [parent(n + 1, n), parent(n, n + 1), parent(n + 1, 0)]);
+    assert_eq!(hospital().write_in_scope(ring), Err(TooDeep));
+    assert_eq!(hospital().write_in_scope([parent(1, 0), parent(0, 1)]), Ok(()));
+}
+
+#[test]
+fn a_tree_stops_growing_before_any_check_below_it_is_too_wide() {
+    let mut node = hospital();
+    node.write_in_scope((1..=100).map(|n| parent(n, 0))).unwrap();
+    let widen = |n| (0..200).map(move |k| parent(n * 1_000 + k, n));
+    assert_eq!(node.write_in_scope(widen(1)), Ok(()));
+    assert_eq!(node.write_in_scope(widen(2)), Err(TooWide));
+}
+
+#[test]
+fn plain_groups_nest_to_any_depth() {
+    let nested = (0..300).map(|n| format!("group:{}#member member group:{n}", n + 1));
+    let mut node = hospital();
+    node.write_in_scope(nested.chain(["group:0#member banned unit:0".to_owned()])).unwrap();
+    assert_eq!(node.check(READS), Ok(true));
+}
