@@ -179,7 +179,6 @@ So an expiry now enters the log on time. It still takes effect after the request
   The profiles that we took, of joins and of tuples, are flat. We have not measured them on an idle machine.
 - Until the sweep, a check passes over an object's absent usersets and links one by one, and its limit on work does not count them.
 - SCIM offboards the tuples *on* a deleted name 50,000 at a time, and each part reads past the tombstones that the earlier ones left.
-- A `revoke_all` of a name in over 125,000 groups also suspends it, since the search for a lock-out to keep gives up there. The receipt says so.
 - A group's memberships are in its members' records too. SCIM therefore takes 50,000 out at each position, which it may, since a provider's request is not one write.
 - A mass expiry is now one audit record, whose memory is linear in its size. Past 128 MiB a watcher gets only a count of its effects, as for `revoke_all`. Expiries used to be split so that this never happened.
 - Deleted stores and unbound relations keep their passes over all tuples. They never held the log, and no index lists tuples by label.

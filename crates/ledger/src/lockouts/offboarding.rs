@@ -11,12 +11,6 @@ use super::Draft;
 use crate::Op;
 use crate::reads::spend;
 
-/// The memberships of their own subjects that one request's offboardings may read: about 0.2 s.
-const MAX_LEFT: usize = 8_000_000;
-
-/// What it counts as to start a walk, which reads a record and allocates.
-const STEPS_PER_WALK: usize = 4;
-
 /// A name that a `revoke_all` suspends.
 pub(crate) struct Kept<'a> {
     /// The index of that change.
@@ -36,17 +30,11 @@ pub(super) struct Locks {
     /// With each of these, all the groups above it are here too.
     open: HashSet<Id>,
     steps_left: usize,
-    memberships_left: usize,
 }
 
 impl Locks {
     pub(super) fn new(steps: usize) -> Self {
-        Self {
-            closed: HashSet::default(),
-            open: HashSet::default(),
-            steps_left: steps,
-            memberships_left: MAX_LEFT,
-        }
+        Self { closed: HashSet::default(), open: HashSet::default(), steps_left: steps }
     }
 
     /// Notes a change that may lock `subject` out.
@@ -66,34 +54,28 @@ impl Locks {
 
 impl Draft<'_> {
     /// Whether `subject` has no suspension of its own, and `revoke_all` would now take it out of a
-    /// group that is locked out, or out of too many to tell.
+    /// group that is locked out.
     pub(super) fn would_be_freed(&mut self, subject: Id) -> bool {
         self.suspended_since(subject).is_none()
-            && self
-                .groups_to_leave(subject)
-                .is_none_or(|groups| groups.into_iter().any(|group| self.is_locked_out(group)))
+            && self.groups_to_leave(subject).into_iter().any(|group| self.is_locked_out(group))
     }
 
-    /// Reads no membership twice, however often the request empties `subject`.
-    fn groups_to_leave(&mut self, subject: Id) -> Option<Vec<Id>> {
+    /// Reads no membership twice, however often the request empties `subject`. There is no bound
+    /// on these, since giving up would suspend somebody whom nobody had locked out.
+    fn groups_to_leave(&self, subject: Id) -> Vec<Id> {
         let emptied = self.emptied.get(&subject);
         let old = emptied.is_none().then(|| self.view.edges(Relation::Groups, subject));
         let old = old.into_iter().flatten().map(|edge| (edge.to, 0));
         let new = self.joined.get(&subject).into_iter().flatten().rev().copied();
         let held = old.chain(new.take_while(|(_, time)| Some(time) > emptied));
         let held = held.filter(|(group, time)| self.left.get(&(subject, *group)) < Some(time));
-        let groups = held.map(|(group, _)| group).filter(|&group| group != self.deactivated);
-        let groups = Vec::from_iter(groups.take(self.locks.memberships_left + 1));
-        spend(&mut self.locks.memberships_left, groups.len()).then_some(groups)
+        held.map(|(group, _)| group).filter(|&group| group != self.deactivated).collect()
     }
 
     /// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
     fn is_locked_out(&mut self, group: Id) -> bool {
         if self.locks.open.contains(&group) {
             return false;
-        }
-        if !spend(&mut self.locks.steps_left, STEPS_PER_WALK) {
-            return true;
         }
         let mut seen = HashSet::from_iter([group]);
         let mut unvisited = vec![group];

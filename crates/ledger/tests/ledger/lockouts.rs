@@ -144,6 +144,19 @@ fn a_burst_of_offboardings_suspends_just_those_who_were_locked_out() {
 }
 
 #[test]
+fn an_offboarding_from_very_many_groups_suspends_only_if_one_is_locked_out() {
+    let groups = Vec::from_iter((0..200_000).map(|number| format!("group/{number}")));
+    let mut ledger = Ledger::new().unwrap();
+    for person in ["ana", "bo"] {
+        apply(&mut ledger, &Vec::from_iter(groups.iter().map(|group| join(person, group))));
+    }
+    apply(&mut ledger, &[join("bo", "firm"), suspend("firm")]);
+    apply(&mut ledger, &[revoke_all("ana"), revoke_all("bo")]);
+    assert!(!ledger.locks_out("ana"));
+    assert!(ledger.locks_out("bo"));
+}
+
+#[test]
 fn an_id_keeps_its_first_outcome_across_a_snapshot() {
     let mut ledger = Ledger::new().unwrap();
     let objection = Objection { hazard: Hazard::LiftsLockout, change: MAX_CHANGES as u32 - 1 };
