@@ -18,6 +18,7 @@ mod repeats;
 mod runtime;
 mod settings;
 mod startup;
+mod stderr;
 mod times;
 mod watermarks;
 mod wording;
@@ -67,5 +68,7 @@ fn main() -> ExitCode {
     };
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let output = if cli.json { Output::Json } else { Output::Text };
-    cli.command.run(output).unwrap_or_else(|error| failure::report(&error, output))
+    let code = cli.command.run(output).unwrap_or_else(|error| failure::report(&error, output));
+    stderr::flush();
+    code
 }

@@ -11,6 +11,8 @@ use anyhow::Result;
 use clap::builder::styling::{AnsiColor, Style};
 use serde::Serialize;
 
+use crate::stderr::Stderr;
+
 /// Who reads what a command prints.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Output {
@@ -38,7 +40,7 @@ pub(crate) fn alarm(text: impl Display) -> Result<()> {
 
 /// Prints a line beside the result. That nobody is listening any more is no reason to fail.
 pub(crate) fn warn(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{}", escaped(&text.to_string()));
+    let _ = Stderr.write_all((escaped(&text.to_string()) + "\n").as_bytes());
 }
 
 /// Where an export goes: exactly as it is to a file or a pipe, and escaped to a terminal.

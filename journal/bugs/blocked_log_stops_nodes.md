@@ -1,0 +1,13 @@
+# A standard error that nobody read hung nodes and agents
+
+State: mended.
+
+**How it showed.** The cases are `blocked_log_stops_nodes` and `blocked_log_stops_agent`. With the pipe full, one broken glass hung every node's state machine while `/readyz` stayed 200, and an agent refused for as long as the pipe was stalled.
+
+**Cause.** Each line was written by the thread that logged it, under whatever lock that held.
+
+**Fix.** A thread of its own writes standard error, from a queue of 4,096 lines. Lines that find it full are dropped and counted. A member's last error and its panics take the same way, and it waits up to 2 s for them before it ends.
+
+**Test.** `a_stalled_standard_error_holds_up_no_line_no_error_and_no_abort` and `each_line_is_either_written_or_counted`, in `cli/src/startup.rs`.
+
+**Cost.** Lines are lost while the reader is stalled, and a process that is killed can lose its very last ones. The audit trail does not depend on them.
