@@ -28,6 +28,7 @@ mod delta;
 mod departures;
 mod edge;
 mod error;
+mod footprint;
 mod gate;
 #[cfg(test)]
 mod interleavings;
@@ -49,6 +50,7 @@ pub use delta::Delta;
 pub use departures::Probe;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 pub use error::{Damaged, OpenError, ReadError, WriteError};
+pub use footprint::Footprint;
 pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;

@@ -18,7 +18,8 @@ use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
 use crate::{
-    Damaged, Deadline, Edge, Id, Probe, Relation, Space, Verdict, WriteError, decide, snapshot,
+    Damaged, Deadline, Edge, Footprint, Id, Probe, Relation, Space, Verdict, WriteError, decide,
+    snapshot,
 };
 
 /// More than this would push the first out of the CPU's nearest cache again.
@@ -40,12 +41,18 @@ pub struct Pinned {
     pub(crate) shortcuts: Arc<Shortcuts>,
     pub(crate) has_departures: bool,
     pub(crate) forward: Option<Arc<Pinned>>,
+    pub(crate) footprint: Footprint,
 }
 
 impl Pinned {
     /// The position that is pinned.
     pub fn position(&self) -> Position {
         *self.position
+    }
+
+    /// What the pin costs, now and later.
+    pub fn footprint(&self) -> Footprint {
+        self.footprint.clone()
     }
 
     /// Reads the pinned state.

@@ -7,8 +7,12 @@ mod record;
 pub(crate) mod tree;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use inforce_protocol::Position;
+use inforce_protocol::{Moment, Position};
 
 use self::catalog::Catalog;
 use self::heap::Heap;
@@ -21,13 +25,17 @@ use crate::layout::tables::Extent;
 use crate::region::Region;
 use crate::region::header::Header;
 use crate::region::word::before_reuse;
-use crate::{Space, WriteError};
+use crate::{Footprint, Space, WriteError, boottime};
 
 /// What a batch replaced is left alone for this many batches, so that only a reader that was
 /// stopped ever has to read again. Under loom there is no grace, so that readers are overtaken.
 const GRACE_BATCHES: usize = if cfg!(test) { 0 } else { 64 };
 /// Unless that would keep more than this: large batches are slow, and so are grace enough.
 const GRACE_WORDS: usize = 1 << 14;
+
+/// Garbage that is too young to be freed may take 8 MiB, and this part of the state's size besides.
+const YOUNG_WORDS: usize = 1 << 20;
+const YOUNG_ONE_IN: usize = 16;
 
 /// What one batch made useless to readers at its position and later.
 #[derive(Default)]
@@ -36,6 +44,9 @@ pub(crate) struct Garbage {
     extents: Vec<Extent>,
     hints: Vec<(Space, Hint)>,
     words: usize,
+    /// The words of the buckets that new hints had to pass, where those were unusually many.
+    crowded_words: usize,
+    young_until: Moment,
 }
 
 impl Garbage {
@@ -52,6 +63,9 @@ pub(crate) struct Store {
     /// Oldest first.
     garbage: VecDeque<Garbage>,
     garbage_words: usize,
+    /// The bytes of all the garbage that there has ever been.
+    retired: Arc<AtomicU64>,
+    pub(crate) time_for_readers: Duration,
     /// Scratch space, kept so that a small batch need not allocate it.
     body: Vec<u64>,
     levels: Levels,
@@ -64,6 +78,8 @@ impl Store {
             catalogs: Space::ALL.map(|space| Catalog::new(header, space)),
             garbage: VecDeque::new(),
             garbage_words: 0,
+            retired: Arc::default(),
+            time_for_readers: Duration::ZERO,
             body: Vec::new(),
             levels: Levels::default(),
         }
@@ -75,6 +91,15 @@ impl Store {
 
     pub(crate) fn is_about_to_grow(&self, names: usize) -> bool {
         self.catalogs.iter().any(|catalog| catalog.is_about_to_grow(names))
+    }
+
+    /// The cost of a pin that is taken now.
+    pub(crate) fn footprint(&self) -> Footprint {
+        Footprint::begin(&self.retired, self.state_words() as u64 * 8)
+    }
+
+    fn state_words(&self) -> usize {
+        self.heap.words_in_use() - self.garbage_words
     }
 
     /// Writes the records of `position`. Readers ignore them until it is published.
@@ -91,7 +116,11 @@ impl Store {
             let levels = &mut self.levels;
             Rewriter { batch: &mut batch, catalog, changes, body, levels }.rewrite_space()?;
         }
+        self.retired.fetch_add((garbage.words + garbage.crowded_words) as u64 * 8, Relaxed);
         if garbage.words > 0 {
+            if !self.time_for_readers.is_zero() {
+                garbage.young_until = boottime() + self.time_for_readers;
+            }
             self.garbage_words += garbage.words;
             self.garbage.push_back(garbage);
         }
@@ -104,7 +133,7 @@ impl Store {
         region: &Region,
         oldest_needed: Position,
     ) -> Result<(), WriteError> {
-        while (self.garbage.len() > GRACE_BATCHES || self.garbage_words > GRACE_WORDS)
+        while self.is_grace_over()
             && let Some(garbage) = self.garbage.pop_front_if(|it| it.position <= oldest_needed)
         {
             region.header()?.horizon().publish(garbage.position.0);
@@ -116,6 +145,14 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// Whether the oldest garbage has had its grace.
+    fn is_grace_over(&self) -> bool {
+        let is_young = |it: &Garbage| it.young_until > Moment::ZERO && boottime() < it.young_until;
+        let has_room = self.garbage_words <= YOUNG_WORDS + self.state_words() / YOUNG_ONE_IN;
+        (self.garbage.len() > GRACE_BATCHES || self.garbage_words > GRACE_WORDS)
+            && !(has_room && self.garbage.front().is_some_and(is_young))
     }
 }
 

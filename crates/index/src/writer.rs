@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use inforce_protocol::{Incarnation, Origin, Position};
 
@@ -141,7 +142,20 @@ impl Writer {
         let id_limits = self.store.id_limits();
         let has_departures = self.has_departures;
         let shortcuts = Arc::default();
-        Pinned { region, position, id_limits, shortcuts, has_departures, forward: None }
+        let footprint = self.store.footprint();
+        Pinned { region, position, id_limits, shortcuts, has_departures, forward: None, footprint }
+    }
+
+    /// Whether any pin keeps memory from being reused.
+    pub fn is_pinned(&self) -> bool {
+        let pins = self.pins.lock().unwrap_or_else(PoisonError::into_inner);
+        pins.iter().any(|pin| Arc::strong_count(pin) > 1)
+    }
+
+    /// Leaves what a batch replaces alone for this long, within a bound on its size, so that a call
+    /// which takes less is not overtaken. Without it, only the number of batches counts.
+    pub fn give_readers_time(&mut self, time: Duration) {
+        self.store.time_for_readers = time;
     }
 
     /// The handle that sets this region's deadline.

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use inforce_index::{Edge, Id, Pinned, Relation, Space, View, WriteError};
+use inforce_index::{Edge, Footprint, Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
 use crate::reads::{name_of, prefetched};
@@ -23,6 +23,11 @@ impl Pin {
     /// The position.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// What the pin costs, in each of the ledger's two regions.
+    pub fn footprints(&self) -> [Footprint; 2] {
+        [self.index.footprint(), self.reverse.footprint()]
     }
 
     pub(crate) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {

@@ -83,8 +83,12 @@ impl<'a> Bucket<'a> {
         true
     }
 
+    /// A count that reaches its limit stays there, which only makes some searches longer.
     pub(super) fn count_overflow(self, change: i16) -> Result<(), Damaged> {
         let Control { overflow: old, sums: [sum, _] } = Control::from_word(self.control.get());
+        if old == u16::MAX {
+            return Ok(());
+        }
         let overflow = old.checked_add_signed(change).ok_or(Damaged)?;
         let sum = amended(sum, overflow_word(old), overflow_word(overflow));
         self.control.publish(Control { overflow, sums: [sum; 2] }.to_word());

@@ -30,7 +30,7 @@ impl Hash {
 }
 
 /// A hash and an id in one word, which is never zero.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, std::hash::Hash)]
 pub(crate) struct Hint(u64);
 
 impl Hint {
@@ -106,10 +106,24 @@ impl<'a> Names<'a> {
         (self.extent == Extent::NONE || !self.buckets.is_empty()).then_some(()).ok_or(Damaged)
     }
 
-    pub(crate) fn insert(self, hint: Hint) -> Result<(), Damaged> {
+    /// For the writer, under which the table holds still.
+    pub(crate) fn contains(self, hint: Hint) -> bool {
         for bucket in self.probe(hint.hash()) {
+            if bucket.unverified_slots().any(|slot| slot == hint.0) {
+                return true;
+            }
+            if !bucket.seems_overflowed() {
+                break;
+            }
+        }
+        false
+    }
+
+    /// Returns how many full buckets the hint has passed.
+    pub(crate) fn insert(self, hint: Hint) -> Result<usize, Damaged> {
+        for (passed, bucket) in self.probe(hint.hash()).enumerate() {
             if bucket.replace(0, hint.0) {
-                return Ok(());
+                return Ok(passed);
             }
             bucket.count_overflow(1)?;
         }
@@ -128,7 +142,9 @@ impl<'a> Names<'a> {
         // Buckets are in the order of their hashes, so both tables are walked front to back.
         for bucket in old.probe(Hash(0)) {
             let Contents { slots, .. } = bucket.read()?;
-            slots.into_iter().filter(|&slot| slot != 0).try_for_each(|it| self.insert(Hint(it)))?;
+            for slot in slots.into_iter().filter(|&slot| slot != 0) {
+                self.insert(Hint(slot))?;
+            }
         }
         Ok(())
     }

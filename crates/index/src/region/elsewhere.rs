@@ -35,6 +35,12 @@ pub(crate) fn new_file(_: Option<&Path>) -> io::Result<File> {
     unsupported()
 }
 
+pub(crate) fn unlock(_: &File) {}
+
+pub(crate) fn is_locked(_: &File) -> io::Result<bool> {
+    unsupported()
+}
+
 pub(crate) fn install(_: &File, _: &Path) -> io::Result<()> {
     unsupported()
 }

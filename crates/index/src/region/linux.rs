@@ -1,6 +1,6 @@
 //! All that a region needs from Linux. `elsewhere.rs` takes this file's place on other systems.
 
-use std::ffi::OsString;
+use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
@@ -67,8 +67,32 @@ pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
     file.set_permissions(Permissions::from_mode(MODE))?;
-    file.lock()?;
+    lock_command(&file, libc::F_OFD_SETLK, libc::F_WRLCK)?;
     Ok(file)
+}
+
+/// Gives up the lock of a file from [`new_file`], although it stays open.
+pub(crate) fn unlock(file: &File) {
+    lock_command(file, libc::F_OFD_SETLK, libc::F_UNLCK).ok();
+}
+
+/// Whether a writer holds the file's lock. It is a write lock, which unlike `flock` takes a descriptor
+/// that may write, and only such a lock stands in the way of a read lock. So no worker can feign it.
+pub(crate) fn is_locked(file: &File) -> io::Result<bool> {
+    Ok(lock_command(file, libc::F_OFD_GETLK, libc::F_RDLCK)? != libc::F_UNLCK)
+}
+
+/// Runs a `command` about a lock of this `kind` on the whole file, and returns the kind that it reports.
+#[expect(unsafe_code, reason = "rustix has no locks that belong to an open file")]
+fn lock_command(file: &File, command: c_int, kind: c_int) -> io::Result<c_int> {
+    // SAFETY: the structure has only integers. Zeroes mean the whole file, and no process.
+    let mut lock: libc::flock = unsafe { std::mem::zeroed() };
+    lock.l_type = kind as _;
+    // SAFETY: the descriptor is open, and each of these commands takes a pointer to that structure.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(lock.l_type.into()),
+    }
 }
 
 /// Gives a file from [`new_file`] its name, in one step that replaces any file of that name.

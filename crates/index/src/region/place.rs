@@ -1,6 +1,6 @@
 //! The path at which workers look for a region, and how one region succeeds another there (C6).
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
@@ -13,7 +13,7 @@ use crate::{OpenError, WriteError, gate};
 
 /// Whether the writer of the region at `place` has died. A stalled writer still holds its lock.
 pub fn is_abandoned(place: &Path) -> bool {
-    os::open(place).is_ok_and(|file| file.try_lock_shared().is_ok())
+    os::open(place).is_ok_and(|file| os::is_locked(&file).is_ok_and(|locked| !locked))
 }
 
 /// Closes and frees the region that a dead writer left at `place`, and names that writer.
@@ -29,11 +29,9 @@ pub fn close_abandoned(place: &Path) -> Result<Option<Incarnation>, WriteError> 
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
-    // A shared lock conflicts with a live writer's, but not with another caller's.
-    file.try_lock_shared().map_err(|error| match error {
-        TryLockError::WouldBlock => WriteError::Busy,
-        TryLockError::Error(error) => WriteError::Io(error),
-    })?;
+    if os::is_locked(&file)? {
+        return Err(WriteError::Busy);
+    }
     let region = match Region::open(file, Access::Write) {
         Ok(region) => region,
         Err(OpenError::Io(kind)) => return Err(WriteError::Io(kind.into())),

@@ -3,6 +3,8 @@
 //! A table grows by being copied while readers use the old one, which is then swapped out with
 //! one store and retired like any record. Checks never wait for that.
 
+use std::collections::HashMap;
+
 use super::Batch;
 use crate::error::Damaged;
 use crate::layout::bucket::{BUCKET_SLOTS, BUCKET_WORDS};
@@ -20,6 +22,10 @@ const GROWN_LOAD_PERCENT: usize = 50;
 /// Tables with fewer ids than this are copied within a millisecond or two.
 const QUICK_TO_COPY: u32 = 1 << 15;
 
+/// Chance alone hardly ever makes a hint pass more buckets. One name that takes id after id under a
+/// pin does, and removing those hints would in the end hold the writer up. So the pin pays for them.
+const USUAL_PASSES: usize = 64;
+
 /// How many steps ahead a loop asks for memory, so that it has arrived when it is needed.
 pub(crate) const LOOKAHEAD: usize = 8;
 
@@ -31,6 +37,8 @@ pub(crate) struct Catalog {
     /// What was allocated for `names`, which starts on a cache line within it.
     names_allocation: Extent,
     hints: usize,
+    /// How often a hint that is in the table has been added again, as when a name comes and goes.
+    repeats: HashMap<Hint, usize>,
 }
 
 impl Catalog {
@@ -38,7 +46,15 @@ impl Catalog {
         let none = Extent::NONE;
         none.publish(header.heads(space));
         none.publish(header.names(space));
-        Self { space, heads: none, id_limit: 0, names: none, names_allocation: none, hints: 0 }
+        Self {
+            space,
+            heads: none,
+            id_limit: 0,
+            names: none,
+            names_allocation: none,
+            hints: 0,
+            repeats: HashMap::new(),
+        }
     }
 
     pub(super) fn id_limit(&self) -> u32 {
@@ -83,13 +99,23 @@ impl Catalog {
             if let Some(ahead) = hints.get(nth + 2 * LOOKAHEAD) {
                 names.prefetch(batch.region, ahead.hash());
             }
-            names.insert(hint)?;
+            if names.contains(hint) {
+                self.hints -= 1;
+                *self.repeats.entry(hint).or_default() += 1;
+            } else {
+                let passed = names.insert(hint)?;
+                batch.garbage.crowded_words += passed.saturating_sub(USUAL_PASSES) * BUCKET_WORDS;
+            }
         }
         Ok(())
     }
 
     /// Removes a hint that the horizon has passed.
     pub(super) fn remove_hint(&mut self, region: &Region, hint: Hint) -> Result<(), Damaged> {
+        if let Some(repeats) = self.repeats.remove(&hint) {
+            self.repeats.extend((repeats > 1).then_some((hint, repeats - 1)));
+            return Ok(());
+        }
         self.hints -= 1;
         Names::at(region, self.space, self.names)?.remove(hint)
     }

@@ -36,16 +36,23 @@ pub(crate) struct Heap {
     sweeps: [Sweep; usize::BITS as usize],
     /// All the words that were ever freed.
     freed: usize,
+    /// All the words that were ever taken.
+    allocated: usize,
 }
 
 impl Heap {
     pub(super) fn new() -> Self {
-        Self { used: Bitmap::default(), sweeps: [Sweep::default(); _], freed: 0 }
+        Self { used: Bitmap::default(), sweeps: [Sweep::default(); _], freed: 0, allocated: 0 }
     }
 
     /// The size of the region.
     pub(crate) fn words(&self) -> usize {
         self.used.len()
+    }
+
+    /// The words that are taken, by garbage too.
+    pub(super) fn words_in_use(&self) -> usize {
+        self.allocated - self.freed
     }
 
     /// Writes a block into free words.
@@ -69,6 +76,7 @@ impl Heap {
                 Ok(at) => {
                     sweep.cursor = at + words;
                     self.used.flip(at..at + words);
+                    self.allocated += words;
                     return Ok(Extent { at: at as Address, words: words as u32 });
                 }
                 Err(_) if self.freed - sweep.freed_at_start > self.used.len() / RESWEEP_DIVISOR => {

@@ -7,6 +7,7 @@ use inforce_index::{
     Id, OpenError, ReadError, Reader, Reason, Space, WriteError, Writer, boottime, close_abandoned,
 };
 use inforce_protocol::{Moment, Origin, Position};
+use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::{
     ANA_READS_CHART, FOREVER, INCARNATION, ana_reads_chart, apply, check, open_writer, snapshot,
@@ -142,4 +143,16 @@ fn a_reader_that_idles_keeps_no_memory_of_a_closed_region() {
         assert_eq!(check(&idler, ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Closed)));
         assert!(matches!(pinned.write_snapshot(Vec::new()), Err(WriteError::Freed)));
     }
+}
+
+#[test]
+fn no_lock_that_a_worker_can_take_keeps_the_next_writer_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = folder.path().join("cache");
+    drop(open_writer(Some(&place)));
+    let worker = std::fs::File::open(&place).unwrap();
+    worker.lock().unwrap();
+    fcntl_lock(&worker, FlockOperation::NonBlockingLockShared).unwrap();
+    fcntl_lock(&worker, FlockOperation::NonBlockingLockExclusive).unwrap_err();
+    assert_eq!(close_abandoned(&place).unwrap(), Some(INCARNATION));
 }

@@ -1,5 +1,7 @@
 //! A region's size follows the state that it holds, not the history that led there.
 
+use std::time::Duration;
+
 use inforce_index::{Delta, Edge, Id, Space, Writer};
 use inforce_protocol::Position;
 use rand::rngs::SmallRng;
@@ -87,4 +89,74 @@ fn sizes_that_records_have_outgrown_are_not_stranded() {
     let grown = writer.bytes();
     let compact = compact.bytes();
     assert!(grown < compact * 3 / 2, "{grown} bytes for a state of {compact}");
+}
+
+fn name(id: u32, name: Option<&str>) -> Delta {
+    let mut delta = Delta::default();
+    delta.set_name(Space::Subject, Id(id), name);
+    delta
+}
+
+/// A slow export is such a pin on a node.
+#[test]
+fn a_name_that_comes_and_goes_under_a_pin_does_no_damage() {
+    let mut writer = open_writer(None);
+    let pin = writer.pin();
+    for locum in [Some("locum"), None].repeat(70_000) {
+        apply(&mut writer, &name(0, locum));
+    }
+    assert!(pin.footprint().held_bytes() < 16 << 20, "equal hints crowd the table");
+    drop(pin);
+    for locum in [Some("locum"), None].repeat(100) {
+        apply(&mut writer, &name(0, locum));
+        assert_eq!(writer.view().id(Space::Subject, "locum"), locum.map(|_| Id(0)));
+    }
+}
+
+/// Its hints all begin at one bucket, and are more than that bucket can count.
+#[test]
+fn a_name_that_takes_id_after_id_under_a_pin_does_no_damage_and_soon_makes_the_pin_costly() {
+    let mut writer = open_writer(None);
+    let pin = writer.pin();
+    for id in 0..66_000 {
+        apply(&mut writer, &name(id, Some("locum")));
+        apply(&mut writer, &name(id, None));
+        assert!(id != 10_000 || pin.footprint().held_bytes() > 256 << 20);
+    }
+    apply(&mut writer, &name(66_000, Some("locum")));
+    assert_eq!(writer.view().id(Space::Subject, "locum"), Some(Id(66_000)));
+}
+
+/// Replaces 1,000 names of 1,000 bytes, which leaves 1 MB of garbage.
+fn rename_all(writer: &mut Writer) {
+    let mut delta = Delta::default();
+    for id in 0..1_000 {
+        let name = format!("{:x<1000}", format!("{}-{id}", writer.position()));
+        delta.set_name(Space::Subject, Id(id), Some(&name));
+    }
+    apply(writer, &delta);
+}
+
+#[test]
+fn a_pin_knows_the_size_of_its_state_and_of_what_it_keeps_alive() {
+    let mut writer = open_writer(None);
+    (0..3).for_each(|_| rename_all(&mut writer));
+    let pin = writer.pin();
+    (0..20).for_each(|_| rename_all(&mut writer));
+    let footprint = pin.footprint();
+    assert_eq!(footprint.state_bytes() / 1_000_000, 1);
+    assert_eq!(footprint.held_bytes() / 1_000_000, 20);
+}
+
+/// What is not reused is still there for a call that began before those batches.
+#[test]
+fn large_batches_leave_young_garbage_alone_within_a_bound() {
+    let megabytes_after_40_batches = |time| {
+        let mut writer = open_writer(None);
+        writer.give_readers_time(time);
+        (0..40).for_each(|_| rename_all(&mut writer));
+        writer.bytes() >> 20
+    };
+    assert!((8..14).contains(&megabytes_after_40_batches(Duration::from_secs(3_600))));
+    assert!(megabytes_after_40_batches(Duration::from_nanos(1)) < 4);
 }

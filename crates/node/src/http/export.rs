@@ -40,7 +40,7 @@ pub(super) async fn export(
     Query(ExportQuery { store }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
-    let download = Download::new(&api, caller, &[Need::Read])?;
+    let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin);
     let position = [(POSITION_HEADER, pin.position().0)];
     if let Some(store) = store {
         let store = pin.store(&store)?.clone();
