@@ -101,8 +101,6 @@ been cut from 3 s to 2 s for another reason, and the seed passes with it. The mi
 - At most 5 caches and 7 nodes. Nothing here says how the pace behaves in a fleet of 1,200.
 - The hardest weakening to catch is a roster change reported before the deadline is lowered, which failed at
   seed 1,347. The next failed at seed 136, and most fail by seed 10. A script covers it as well.
-- A cache judges its feeder by lease replies that are in before the next round. If every round trip takes more
-  than a quarter of a lease it judges nothing, and keeps a dead feed link until TCP gives up on it.
 - A cache that reloads may take its snapshot from a node that lags, and then has to reload again.
 - An agent that crashes less often than about every four seconds, or never catches up in between,
   [cannot be kept out](fencing.md#a-server-that-fails-again-and-again), and costs a write up to a lease each time.

@@ -23,6 +23,9 @@ const READ_BYTES: usize = 64 << 10;
 /// The longest record of TLS. It yields nothing until all of it has come.
 const RECORD_BYTES: usize = 17 << 10;
 
+/// More than a short message, and less than one segment of TCP.
+const PROGRESS_BYTES: usize = 1 << 10;
+
 /// Receives frames, in order. Receiving is cancel-safe: half a frame waits for the next call.
 #[derive(Debug)]
 pub struct Receiver {
@@ -67,13 +70,33 @@ impl Receiver {
             if let Some(frame) = self.take_frame()? {
                 return Ok(frame);
             }
-            if self.unaccounted > RECORD_BYTES + self.wire_limit() {
-                return Err(LinkError::Wasteful);
-            }
-            let revoked = self.admission.revoked();
-            let read = revoked.run_until_cancelled(poll_fn(|context| self.poll_read(context)));
-            read.await.ok_or(LinkError::Revoked)??;
+            self.read().await?;
         }
+    }
+
+    /// Waits for the next message, or returns `None` once another KiB of it has come. On a slow
+    /// line that is the only sign that the link works.
+    pub async fn receive_or_progress<T: DeserializeOwned>(
+        &mut self,
+    ) -> Result<Option<T>, LinkError> {
+        consume_budget().await;
+        let before = self.unaccounted;
+        loop {
+            let message = self.receive_buffered()?;
+            if message.is_some() || self.unaccounted >= before + PROGRESS_BYTES {
+                return Ok(message);
+            }
+            self.read().await?;
+        }
+    }
+
+    async fn read(&mut self) -> Result<(), LinkError> {
+        if self.unaccounted > RECORD_BYTES + self.wire_limit() {
+            return Err(LinkError::Wasteful);
+        }
+        let revoked = self.admission.revoked();
+        let read = revoked.run_until_cancelled(poll_fn(|context| self.poll_read(context)));
+        read.await.ok_or(LinkError::Revoked)?
     }
 
     /// The most that one frame may take on the wire. Rate limits count frames, and TLS would let a
@@ -208,5 +231,15 @@ mod tests {
         node.receive::<()>().await.unwrap();
         let in_one_turn = std::iter::from_fn(|| node.receive::<()>().now_or_never()).count();
         assert!(in_one_turn < 500, "{in_one_turn}");
+    }
+
+    #[tokio::test]
+    async fn a_long_message_shows_progress_before_it_is_whole() {
+        let (mut cache, mut node) = feed().await;
+        let frame = Frame::encode(&vec![7_u8; 8_000]).0;
+        node.send_frame(&Frame(frame.slice(..4_000))).await.unwrap();
+        assert_eq!(cache.receiver.receive_or_progress::<Vec<u8>>().await.unwrap(), None);
+        node.send_frame(&Frame(frame.slice(4_000..))).await.unwrap();
+        assert_eq!(cache.receive::<Vec<u8>>().await.unwrap(), [7; 8_000]);
     }
 }

@@ -1,6 +1,7 @@
 //! Feeding caches: each range is encoded once, and the same bytes go to all of them.
 
 mod batcher;
+mod pieces;
 mod saved;
 mod snapshots;
 mod subscriber;

@@ -33,6 +33,8 @@ pub(crate) struct Allowance {
     requests: Mutex<Bucket>,
     snapshots: Mutex<Bucket>,
     past_ranges: Mutex<Bucket>,
+    /// The links that wait for `past_ranges`, in the order in which they came.
+    line: tokio::sync::Mutex<()>,
     seats: Arc<Semaphore>,
 }
 
@@ -44,6 +46,7 @@ impl Allowance {
             requests: bucket(Rate::per_second(requests, requests)),
             snapshots: bucket(SNAPSHOTS.times(caches.div_ceil(USUAL_CACHES))),
             past_ranges: bucket(PAST_RANGES.times(caches.div_ceil(USUAL_CACHES))),
+            line: tokio::sync::Mutex::new(()),
             seats: Arc::new(Semaphore::new(SEATS)),
         }
     }
@@ -53,8 +56,20 @@ impl Allowance {
         self.requests.lock().book(now, 1)
     }
 
-    /// Books `bytes` of the log from before a link was opened. Returns how long to wait for them.
-    pub(crate) fn book_past_ranges(&self, now: Instant, bytes: usize) -> Duration {
+    /// Waits until `bytes` of the log from before a link was opened may be sent, and only then
+    /// books them. So a link that ends while it waits leaves no debt.
+    pub(crate) async fn pay_for_past_ranges(&self, bytes: usize) {
+        let _first_in_line = self.line.lock().await;
+        let now = || tokio::time::Instant::now().into_std();
+        let wait = self.past_ranges.lock().wait(now());
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        self.book_past_ranges(now(), bytes);
+    }
+
+    /// Returns how long it is until `bytes` are due.
+    fn book_past_ranges(&self, now: Instant, bytes: usize) -> Duration {
         self.past_ranges.lock().book(now, kib(bytes))
     }
 

@@ -163,6 +163,81 @@ fn a_better_ranked_node_that_is_back_waits_for_the_end_of_a_long_range() {
     }
 }
 
+/// A cache is behind and is warned for 30 s, while more of a range comes once in `rounds` rounds.
+/// Returns how often it starts that range again.
+fn restarts_of_a_range(rounds: u32, arrive: fn(&mut Replica)) -> usize {
+    let mut stage = new_cache(0);
+    followed(&mut stage, ms(500), &[]);
+    stage.commit();
+    for round in 0..240 {
+        let is_follow = |it: &Effect| matches!(it, Effect::Follow(..));
+        let before = stage.effects.iter().filter(|it| is_follow(it)).count();
+        stage.wait(ROUND);
+        stage.tell_cache(Replica::tick);
+        let mut replies = stage.grant();
+        replies.iter_mut().for_each(|(_, reply)| reply.warning = true);
+        stage.deliver(replies);
+        if round % rounds == 0 || stage.effects.iter().filter(|it| is_follow(it)).count() > before {
+            arrive(&mut stage.cache);
+        }
+    }
+    stage.effects.iter().filter(|it| matches!(it, Effect::Follow(..))).count()
+}
+
+#[test]
+fn a_cache_on_a_slow_line_tries_one_other_feeder_and_then_lets_its_range_arrive() {
+    assert_eq!(restarts_of_a_range(2, Replica::part_arrived), 1);
+    assert_eq!(restarts_of_a_range(1, Replica::bytes_arrived), 1);
+}
+
+#[test]
+fn a_range_with_long_pauses_arrives_in_the_end_and_one_that_has_stopped_is_still_given_up() {
+    assert!(restarts_of_a_range(24, Replica::part_arrived) <= 3);
+    assert!(restarts_of_a_range(u32::MAX, Replica::part_arrived) >= 7);
+}
+
+/// For 10 s each request takes `round_trip`, and a write waits that the feed does not bring. The
+/// feeder may be `frozen`. Returns when the cache leaves it.
+fn leaves_after(lease: Option<LeaseLength>, round_trip: u64, frozen: bool) -> Option<Duration> {
+    let mut stage = new_cache(0);
+    let head = stage.cache.head().clone();
+    stage.cache = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), lease, head);
+    (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
+    followed(&mut stage, ms(500), &[]);
+    let feeder = stage.cache.feeder();
+    stage.commit();
+    let mut under_way = Vec::new();
+    for now in (0..10_000).step_by(5) {
+        let replies = stage.grant().into_iter().filter(|it| !frozen || Some(node(it.0)) != feeder);
+        under_way.extend(replies.map(|reply| (now + round_trip, reply)));
+        stage.deliver(under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+        if !frozen && now % round_trip == 0 {
+            stage.cache.bytes_arrived();
+        }
+        stage.tell_cache(Replica::tick);
+        if stage.cache.feeder() != feeder {
+            return Some(ms(now));
+        }
+        stage.wait(ms(5));
+    }
+    None
+}
+
+#[test]
+fn a_distant_cache_leaves_a_frozen_feeder() {
+    for lease in [None, Some(LeaseLength::DEFAULT)] {
+        for round_trip in [160, 400, 600] {
+            let left = leaves_after(lease, round_trip, true);
+            assert!(left.is_some_and(|it| it < ms(1_000 + 7 * round_trip)), "{left:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cache_keeps_a_feeder_that_is_only_as_slow_as_the_other_nodes() {
+    assert_eq!(leaves_after(Some(LeaseLength::DEFAULT), 800, false), None);
+}
+
 /// Five nodes probe each other for 10 s. In a given millisecond, a node takes `delay_ms` over all
 /// that it sends, or does not run at all. Returns the nodes that ever found themselves slow.
 fn ever_slow(delay_ms: impl Fn(usize, u64) -> Option<u64>) -> Vec<usize> {

@@ -62,7 +62,7 @@ impl Replica {
         let granted = |node: &_| grants.iter().any(|it| it.node == *node && it.reply.floor.is_ok());
         if self.head.membership.roster.reached_by_majority(granted) {
             rescues.ride(now, length);
-            self.feeders.active = true;
+            self.feeders.note_news();
         }
         self.heard_at = now;
         self.pauses.present(now);
@@ -104,6 +104,12 @@ impl Replica {
     }
 
     fn use_slot(&mut self, now: Moment) {
+        if self.applying.is_some() {
+            self.feeders.note_news();
+        }
+        if self.feeders.has_stalled(now, self.head.history.position(), &self.nodes) {
+            self.feed_lost(now);
+        }
         if self.is_backing_off(now) {
             return self.rota.skip(now, &self.head.membership.roster);
         }

@@ -1,0 +1,162 @@
+//! Sends a backlog piece by piece, each with its own timeout and its own charge.
+//!
+//! A timeout for the whole would cut off a slow server that is making progress. A charge in advance
+//! would be paid again after every broken link, until the server could never repay it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use inforce_link::{Frame, LinkError, Sender};
+use inforce_protocol::FromFeeder;
+use tokio::time::timeout;
+
+use super::PART_BYTES;
+use crate::incarnations::Allowance;
+
+/// A cache that takes nothing for this long asks again if it ever wakes.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// While a piece waits for the server's allowance, the cache hears this often that a range is coming.
+const REASSURE_EVERY: Duration = Duration::from_millis(100);
+
+/// Where frames go.
+pub(super) trait Outlet: Send {
+    fn write(&mut self, frames: &[Frame]) -> impl Future<Output = Result<(), LinkError>> + Send;
+}
+
+impl Outlet for Sender {
+    async fn write(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
+        self.send_frames(frames).await
+    }
+}
+
+/// Sends `frames`, of which the first `past` bytes are charged to the server's `allowance`.
+pub(super) async fn send(
+    link: &mut impl Outlet,
+    mut frames: &[Frame],
+    mut past: usize,
+    allowance: &Allowance,
+) -> Result<(), LinkError> {
+    while !frames.is_empty() {
+        let (piece, rest) = frames.split_at(first_piece(frames));
+        // The charge for a range is more than its frames, and the last piece pays the difference.
+        let bytes = if rest.is_empty() { past } else { piece.iter().map(Frame::size).sum() };
+        let charge = bytes.min(past);
+        if charge > 0 {
+            pay(link, charge, allowance).await?;
+        }
+        write(link, piece).await?;
+        past -= charge;
+        frames = rest;
+    }
+    Ok(())
+}
+
+/// How many of `frames` it takes to reach the size of a part.
+fn first_piece(frames: &[Frame]) -> usize {
+    let mut bytes = 0;
+    let is_last = |frame: &Frame| {
+        bytes += frame.size();
+        bytes >= PART_BYTES
+    };
+    frames.iter().position(is_last).map_or(frames.len(), |last| last + 1)
+}
+
+/// A cache leaves a feeder that is quiet, so it is sent empty parts meanwhile.
+async fn pay(link: &mut impl Outlet, bytes: usize, allowance: &Allowance) -> Result<(), LinkError> {
+    let mut paid = std::pin::pin!(allowance.pay_for_past_ranges(bytes));
+    while timeout(REASSURE_EVERY, &mut paid).await.is_err() {
+        // This link may be first in line, so it goes on paying even if its cache takes nothing.
+        let part = [Frame::encode(&FromFeeder::Part(Bytes::new()))];
+        let mut reassured = std::pin::pin!(write(link, &part));
+        tokio::select! {
+            biased;
+            sent = &mut reassured => sent?,
+            () = &mut paid => return reassured.await,
+        }
+    }
+    Ok(())
+}
+
+async fn write(link: &mut impl Outlet, frames: &[Frame]) -> Result<(), LinkError> {
+    timeout(SEND_TIMEOUT, link.write(frames)).await.map_err(|_| LinkError::TimedOut)?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures_util::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+    use crate::incarnations::Incarnations;
+
+    const MIB: usize = 1 << 20;
+
+    /// A line of some speed, which breaks once it has no more `room`.
+    struct Line {
+        bytes_a_second: usize,
+        room: usize,
+        last_write: Instant,
+        longest_quiet: Duration,
+    }
+
+    impl Line {
+        fn new(bytes_a_second: usize, room: usize) -> Self {
+            Self { bytes_a_second, room, last_write: Instant::now(), longest_quiet: Duration::ZERO }
+        }
+
+        /// Carries one range from before the link was opened.
+        async fn carry(&mut self, bytes: usize, allowance: &Allowance) -> Result<(), LinkError> {
+            let part = Frame::encode(&FromFeeder::Part(vec![0; PART_BYTES].into()));
+            send(self, &vec![part; bytes / PART_BYTES], bytes, allowance).await
+        }
+    }
+
+    impl Outlet for Line {
+        async fn write(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
+            let bytes = frames.iter().map(Frame::size).sum();
+            self.room = self.room.checked_sub(bytes).ok_or(LinkError::Closed)?;
+            self.longest_quiet = self.longest_quiet.max(self.last_write.elapsed());
+            sleep(Duration::from_millis((bytes * 1_000 / self.bytes_a_second) as u64)).await;
+            self.last_write = Instant::now();
+            Ok(())
+        }
+    }
+
+    fn allowance() -> Arc<Allowance> {
+        let servers = Incarnations::new(64.try_into().unwrap());
+        servers.allowance(Instant::now().into_std(), "ward".parse().unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_range_may_take_minutes_as_long_as_it_moves() {
+        Line::new(300_000, usize::MAX).carry(30 * MIB, &allowance()).await.unwrap();
+        let stuck = Line::new(1, usize::MAX).carry(MIB, &allowance()).await;
+        assert!(matches!(stuck, Err(LinkError::TimedOut)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn links_that_break_are_charged_only_for_what_they_carried() {
+        let allowance = allowance();
+        let began = Instant::now();
+        for _ in 0..50 {
+            Line::new(usize::MAX, 200_000).carry(100 * MIB, &allowance).await.unwrap_err();
+        }
+        Line::new(usize::MAX, usize::MAX).carry(100 * MIB, &allowance).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet() {
+        let allowance = allowance();
+        let began = Instant::now();
+        let mut lines: Vec<_> = (0..64).map(|_| Line::new(usize::MAX, usize::MAX)).collect();
+        let carried = join_all(lines.iter_mut().map(|it| it.carry(10 * MIB, &allowance))).await;
+        assert!(carried.iter().all(Result::is_ok));
+        // 128 MiB are beyond the burst, and each piece is rounded up to a KiB.
+        assert!((32..=35).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        assert!(lines.iter().all(|it| it.longest_quiet < 2 * REASSURE_EVERY));
+    }
+}

@@ -1,0 +1,13 @@
+# A server that was far behind ran up a debt that it could never repay
+
+State: mended.
+
+**How it showed.** A server missed an import of 100 MB, and its connections broke for 10 s. It still refused 50 s after the network was sound, and after a restart.
+
+**Cause.** A feeder charged up to 256 ranges to the server's allowance before it sent any, on credit, and then slept. The cache left the quiet feeder, and was charged again at the next.
+
+**Fix.** A backlog goes in pieces of about 64 KiB. Each waits in line for the allowance, and is charged only when it is sent, so a link that ends leaves no debt. While a piece waits, the cache gets an empty part every 100 ms, and so keeps its feeder however many links share the allowance.
+
+**Test.** `links_that_break_are_charged_only_for_what_they_carried` and `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet`, in `node/src/feed/pieces.rs`.
+
+**Cost.** On a feed link a part may now be empty, and grants may come between the parts of a range.

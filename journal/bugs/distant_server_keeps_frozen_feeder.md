@@ -1,0 +1,13 @@
+# A distant server never left a feeder that had frozen
+
+State: mended.
+
+**How it showed.** A server that was 400 ms from the nodes still refused 30 s after its feeder froze. With `--lease 500ms`, 160 ms were enough.
+
+**Cause.** A cache judged its feeder only by nodes that had answered all that they were asked, and a distant cache always has a request under way.
+
+**Fix.** A cache also leaves a feed that has brought nothing for 500 ms and 4 round trips of a node which kept replying that there is more. The time grows with the round trip and is judged only by replies that have come, so overload does not send a whole fleet to other feeders.
+
+**Test.** `a_distant_cache_leaves_a_frozen_feeder` and `a_cache_keeps_a_feeder_that_is_only_as_slow_as_the_other_nodes`, in the protocol's `feeders.rs`.
+
+**Cost.** None. A server that is 400 ms away still refuses for some seconds, while it finds out and shakes hands with the next feeder.

@@ -1,0 +1,13 @@
+# A range that took over 30 s to send was never delivered
+
+State: mended.
+
+**How it showed.** One request of 30 MB went to a server that got 600 kB a second. After 134 s it had been sent 79 MB, and still refused.
+
+**Cause.** One timeout covered the whole write, and a range cannot be resumed.
+
+**Fix.** Each [piece](catching_up_never_ends.md) has a timeout of its own.
+
+**Test.** `a_range_may_take_minutes_as_long_as_it_moves`, in `node/src/feed/pieces.rs`.
+
+**Cost.** None.
