@@ -14,11 +14,15 @@ use crate::decisions::Decisions;
 use crate::demand::{Answered, Decision, Demand, Via};
 use crate::error::{CheckError, Refusal, unless_refused, validate};
 use crate::floors::{Floor, Floors};
+#[cfg(feature = "private")]
+use crate::mailbox::Mailbox;
 use crate::neighbours::{Neighbour, Neighbours, Reply};
 
 /// Answers checks. One handle serves every thread of a worker, and keeps working after a fork.
 pub struct Cache {
     path: Option<PathBuf>,
+    #[cfg(feature = "private")]
+    mailbox: Option<Arc<Mailbox>>,
     source: ArcSwapOption<Source>,
     floors: Floors,
     grace: Duration,
@@ -51,6 +55,8 @@ impl Cache {
     pub fn detached() -> Self {
         Self {
             path: None,
+            #[cfg(feature = "private")]
+            mailbox: None,
             source: ArcSwapOption::empty(),
             floors: Floors::default(),
             grace: GRACE_PERIOD,
@@ -76,6 +82,12 @@ impl Cache {
     #[must_use]
     pub fn with_decision_log(self, directory: Option<PathBuf>) -> Self {
         Self { decisions: directory.map(Decisions::new), ..self }
+    }
+
+    /// Sets where it finds a private cache's next region, in a process that is not told of it.
+    #[cfg(feature = "private")]
+    pub(crate) fn following(self, mailbox: Arc<Mailbox>) -> Self {
+        Self { mailbox: Some(mailbox), ..self }
     }
 
     /// Answers from `reader` from now on. This is how a private cache serves the handle.
@@ -249,6 +261,12 @@ impl Cache {
     #[cold]
     fn follow(&self, old: &Option<Arc<Source>>) -> Result<bool, Refusal> {
         let Some(path) = &self.path else {
+            #[cfg(feature = "private")]
+            if let Some(mailbox) = &self.mailbox
+                && let Some(reader) = mailbox.peek(old.as_ref().map(|it| it.reader.incarnation()))
+            {
+                self.source.compare_and_swap(old, Some(self.successor(old.as_deref(), reader)));
+            }
             let address = |source: &Option<Arc<Source>>| source.as_ref().map(Arc::as_ptr);
             return Ok(address(&self.source.load()) != address(old));
         };

@@ -25,6 +25,8 @@ mod error;
 #[cfg(feature = "fallback")]
 mod fallback;
 mod floors;
+#[cfg(feature = "private")]
+mod mailbox;
 mod neighbours;
 #[cfg(feature = "private")]
 mod private;

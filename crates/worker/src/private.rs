@@ -9,6 +9,7 @@ use inforce_link::{Credentials, CredentialsError, Dialer};
 use inforce_protocol::{LeaseLength, NodeAddress};
 
 use crate::Cache;
+use crate::mailbox::Mailbox;
 
 /// How a private cache reaches the nodes.
 #[derive(Clone, Debug)]
@@ -52,13 +53,19 @@ impl PrivateCache {
 
     /// Like [`start`](Self::start), for a [detached](Cache::detached) handle with its own settings.
     pub fn serve(cache: Cache, config: PrivateConfig) -> Result<Self, PrivateError> {
-        let cache = Arc::new(cache);
+        let mailbox = Arc::new(Mailbox::new().map_err(CacheError::Start)?);
+        let cache = Arc::new(cache.following(Arc::clone(&mailbox)));
         let served = Arc::clone(&cache);
+        let attach = move |region| {
+            // If this fails, forked children refuse, and this process need not.
+            mailbox.post(&region).ok();
+            served.attach(region);
+        };
         let running = RunningCache::start(Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
             nodes: config.nodes,
             lease: config.lease,
-            layout: Layout::Private(Box::new(move |region| served.attach(region))),
+            layout: Layout::Private(Box::new(attach)),
             data: None,
             share: None,
         })?;

@@ -1,0 +1,82 @@
+//! How a forked child finds the region that its parent's private cache has moved to.
+//!
+//! Such a region has no path. So the parent keeps its descriptor in a socket that every child has
+//! inherited, and the children only peek at it. That works whichever user a child has become.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixDatagram;
+
+use inforce_index::Reader;
+use inforce_protocol::Incarnation;
+use rustix::cmsg_space;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+
+/// Holds at most one message: the latest region, under the name of its incarnation.
+pub(crate) struct Mailbox {
+    slot: UnixDatagram,
+    window: UnixDatagram,
+}
+
+impl Mailbox {
+    pub(crate) fn new() -> io::Result<Self> {
+        let (slot, window) = UnixDatagram::pair()?;
+        window.set_nonblocking(true)?;
+        Ok(Self { slot, window })
+    }
+
+    /// Replaces the region. The old one goes first, so that nobody can be led back to it.
+    pub(crate) fn post(&self, region: &Reader) -> io::Result<()> {
+        self.window.recv(&mut []).ok();
+        let files = [region.file().ok_or(io::ErrorKind::Unsupported)?.as_fd()];
+        let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        let name = region.incarnation().0;
+        sendmsg(&self.slot, &[IoSlice::new(&name)], &mut control, SendFlags::NOSIGNAL)?;
+        Ok(())
+    }
+
+    /// The latest region, unless there is none or it is the `known` one.
+    pub(crate) fn peek(&self, known: Option<Incarnation>) -> Option<Reader> {
+        let mut name = Incarnation([0; 16]);
+        let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        recvmsg(&self.window, &mut [IoSliceMut::new(&mut name.0)], &mut control, flags).ok()?;
+        let RecvAncillaryMessage::ScmRights(mut files) = control.drain().next()? else {
+            return None;
+        };
+        Reader::of_file(files.next().filter(|_| known != Some(name))?.into()).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use inforce_index::Writer;
+    use inforce_protocol::{Moment, Origin};
+
+    use super::*;
+    use crate::Cache;
+
+    /// A child's handle is a copy that shares the mailbox, and that nobody attaches a region to.
+    #[test]
+    fn every_child_follows_its_parent_from_region_to_region() {
+        let mailbox = Arc::new(Mailbox::new().unwrap());
+        let children = [(); 2].map(|()| Cache::detached().following(Arc::clone(&mailbox)));
+        for load in 1..=3 {
+            children.iter().for_each(|child| _ = child.status().unwrap_err());
+            let origin = Origin(load.into());
+            let writer = Writer::create(None, origin, Incarnation([load; 16])).unwrap();
+            writer.gate().set_deadline(Moment(u64::MAX));
+            mailbox.post(&writer.reader()).unwrap();
+            children.iter().for_each(|child| assert_eq!(child.status().unwrap().origin, origin));
+        }
+    }
+}
