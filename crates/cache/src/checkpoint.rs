@@ -4,22 +4,29 @@
 //! download. With a checksum for each, a new head over an old state would pass, and the revocations
 //! between the two would never be fetched. The file is synced all the same, since a power cut hits
 //! every server at once.
+//!
+//! The head comes with the seeds from which the state was reached (C9).
+
+mod conveyor;
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use inforce_files::AtomicFile;
 use inforce_index::{Pinned, Writer};
-use inforce_protocol::Head;
+use inforce_protocol::{Head, NodeAddress};
+use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
 use xxhash_rust::xxh3::Xxh3;
 
+use self::conveyor::{Conveyor, Loader};
 use crate::state::State;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"infckpt3";
+const MAGIC: [u8; 8] = *b"infckpt4";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
@@ -38,6 +45,9 @@ const COOLDOWN_FACTOR: u32 = 4;
 pub(crate) struct Checkpoints {
     file: Option<PathBuf>,
     _lock: Option<File>,
+    seeds: Arc<[NodeAddress]>,
+    /// Keeps writing and deleting the file in the order in which they were asked for.
+    disk: Arc<Mutex<()>>,
     /// Set once a checkpoint has proved useless: on a read-only disk it is still there.
     discarded: bool,
     bytes_until_due: usize,
@@ -49,13 +59,13 @@ impl Checkpoints {
     /// No directory means no checkpoints. Unless one is loaded, the first is due at once.
     ///
     /// Fails if another cache has locked the directory. A bad disk only disables checkpoints.
-    pub(crate) fn open(directory: Option<&Path>) -> io::Result<Self> {
+    pub(crate) fn open(directory: Option<&Path>, seeds: Vec<NodeAddress>) -> io::Result<Self> {
         let Some(directory) = directory else { return Ok(Self::default()) };
         match inforce_files::lock_dir(directory) {
             Ok(lock) => {
                 inforce_files::remove_drafts(directory).ok();
                 let file = Some(directory.join("checkpoint"));
-                Ok(Self { file, _lock: Some(lock), ..Self::default() })
+                Ok(Self { file, _lock: Some(lock), seeds: seeds.into(), ..Self::default() })
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
             Err(error) => {
@@ -69,7 +79,8 @@ impl Checkpoints {
     pub(crate) async fn load(&mut self, path: Option<&Path>) -> Option<State> {
         let file = self.file.clone().filter(|file| !self.discarded && file.exists())?;
         let path = path.map(Path::to_owned);
-        let loaded = spawn_blocking(move || read(&file, path.as_deref())).await.ok()?;
+        let seeds = Arc::clone(&self.seeds);
+        let loaded = spawn_blocking(move || read(&file, path.as_deref(), &seeds)).await.ok()?;
         let state =
             loaded.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).ok()?;
         self.postpone();
@@ -89,9 +100,13 @@ impl Checkpoints {
         self.postpone();
         let head = head.clone();
         let pinned = writer.pin();
+        let seeds = Arc::clone(&self.seeds);
+        let disk = Arc::clone(&self.disk);
         let began = Instant::now();
         self.busy = Some(tokio::spawn(async move {
-            if let Ok(Err(error)) = spawn_blocking(move || write(&file, &head, pinned)).await {
+            let (loader, conveyor) = conveyor::new(pinned.footprint());
+            spawn_blocking(move || encode(loader, &head, &seeds, pinned));
+            if let Err(error) = on_disk(&disk, move || write(&file, conveyor)).await {
                 tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
             }
             tokio::time::sleep(began.elapsed() * COOLDOWN_FACTOR).await;
@@ -101,8 +116,14 @@ impl Checkpoints {
     /// Deletes the checkpoint, and makes the next one due at once.
     pub(crate) fn discard(&mut self) {
         self.discarded = true;
+        self.make_due();
+        let Some(file) = self.file.clone() else { return };
+        let disk = Arc::clone(&self.disk);
+        tokio::spawn(async move { on_disk(&disk, move || fs::remove_file(file)).await });
+    }
+
+    pub(crate) fn make_due(&mut self) {
         self.bytes_until_due = 0;
-        self.file.as_ref().and_then(|file| fs::remove_file(file).ok());
     }
 
     fn postpone(&mut self) {
@@ -110,21 +131,34 @@ impl Checkpoints {
     }
 }
 
-fn write(file: &Path, head: &Head, state: Pinned) -> io::Result<()> {
-    let mut out = Checksummed(BufWriter::new(AtomicFile::create(file)?), Xxh3::new());
-    let head = postcard::to_stdvec(head).map_err(io::Error::other)?;
+/// Does `work` on a spare thread, since the disk may hang, once all earlier work is done.
+async fn on_disk(
+    disk: &Mutex<()>,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let _turn = disk.lock().await;
+    spawn_blocking(work).await?
+}
+
+fn encode(out: Loader, head: &Head, seeds: &[NodeAddress], state: Pinned) -> io::Result<()> {
+    let mut out = Checksummed(out, Xxh3::new());
+    let head = postcard::to_stdvec(&(head, seeds)).map_err(io::Error::other)?;
     for field in [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &head] {
         out.write_all(field)?;
     }
     state.write_snapshot(&mut out).map_err(io::Error::other)?;
-    // A pin keeps the writer from reusing memory, so it does not wait for the disk.
-    drop(state);
     let Checksummed(mut out, checksum) = out;
     out.write_all(&checksum.digest().to_le_bytes())?;
-    out.into_inner()?.commit()
+    out.finish()
 }
 
-fn read(file: &Path, path: Option<&Path>) -> io::Result<State> {
+fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
+    let mut out = AtomicFile::create(file)?;
+    conveyor.unload(&mut out)?;
+    out.commit()
+}
+
+fn read(file: &Path, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
     let mut from = Checksummed(BufReader::new(File::open(file)?), Xxh3::new());
     if read_word(&mut from)? != MAGIC {
         return Err(io::Error::other("it is not a checkpoint, or one in another release's format"));
@@ -132,12 +166,13 @@ fn read(file: &Path, path: Option<&Path>) -> io::Result<State> {
     let length = u64::from_le_bytes(read_word(&mut from)?);
     let mut head = Vec::new();
     Read::take(&mut from, length.min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
-    let head = postcard::from_bytes(&head).map_err(io::Error::other)?;
+    let (head, old_seeds): (Head, Vec<NodeAddress>) =
+        postcard::from_bytes(&head).map_err(io::Error::other)?;
     let state = State::load(path, head, &mut from).map_err(io::Error::other)?;
     if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
         return Err(io::Error::other("its head is damaged, or is not that of its state"));
     }
-    Ok(state)
+    Ok(State { is_doubtful: !seeds.iter().all(|seed| old_seeds.contains(seed)), ..state })
 }
 
 fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {
@@ -166,8 +201,10 @@ impl<T: Write> Write for Checksummed<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use inforce_index::{Delta, Id, Space};
-    use inforce_protocol::{Author, History, Incarnation};
+    use inforce_protocol::{Author, History, Incarnation, Origin};
 
     use super::*;
 
@@ -179,8 +216,11 @@ mod tests {
         let mut delta = Delta::default();
         delta.set_name(Space::Subject, Id(0), Some(name));
         writer.apply(&delta.encode(), history.position()).unwrap();
-        write(file, &Head { history, membership: Default::default() }, writer.pin()).unwrap();
-        assert!(read(file, None).is_ok());
+        let pinned = writer.pin();
+        let (loader, conveyor) = conveyor::new(pinned.footprint());
+        encode(loader, &Head { history, membership: Default::default() }, &[], pinned).unwrap();
+        write(file, conveyor).unwrap();
+        assert!(read(file, None, &[]).is_ok());
         let mut head = fs::read(file).unwrap();
         let state = head.split_off(head.windows(8).position(|it| it == b"inforceS").unwrap());
         (head, state)
@@ -190,10 +230,13 @@ mod tests {
     async fn a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it() {
         let directory = tempfile::tempdir().unwrap();
         let file = directory.path().join("checkpoint");
-        let mut checkpoints = Checkpoints::open(Some(directory.path())).unwrap();
+        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).unwrap();
         let (head, state) = halves(&file, 1, "ana");
         assert!(checkpoints.load(None).await.is_some());
         checkpoints.discard();
+        while file.exists() {
+            tokio::task::yield_now().await;
+        }
         fs::write(&file, [head, state].concat()).unwrap();
         assert!(checkpoints.load(None).await.is_none());
     }
@@ -205,7 +248,38 @@ mod tests {
         let (_, old_state) = halves(&file, 1, "ana");
         let (new_head, _) = halves(&file, 2, "bo");
         fs::write(&file, [new_head, old_state].concat()).unwrap();
-        let error = read(&file, None).err().expect("it would skip the changes in between");
+        let error = read(&file, None, &[]).err().expect("it would skip the changes in between");
         assert!(error.to_string().contains("is not that of its state"), "{error}");
+    }
+
+    /// The test holds the disk, as a system call that never returns would.
+    #[tokio::test]
+    async fn a_hung_disk_neither_fills_the_region_nor_holds_up_a_reload() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).unwrap();
+        halves(&file, 1, "ana");
+        let mut writer = Writer::create(None, Origin(1), Incarnation([0; 16])).unwrap();
+        let rename_all = |writer: &mut Writer| {
+            let mut delta = Delta::default();
+            let position = writer.position().next();
+            for id in 0..4_000 {
+                let name = format!("{:x<1000}", format!("{position}-{id}"));
+                delta.set_name(Space::Subject, Id(id), Some(&name));
+            }
+            writer.apply(&delta.encode(), position).unwrap();
+        };
+        rename_all(&mut writer);
+
+        let _hang = Arc::clone(&checkpoints.disk).lock_owned().await;
+        checkpoints.write_if_due(&Head::default(), &writer);
+        (0..3).for_each(|_| rename_all(&mut writer));
+        let began = Instant::now();
+        while writer.is_pinned() {
+            assert!(began.elapsed() < Duration::from_secs(60), "the pin is still held");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        checkpoints.discard();
+        assert!(file.exists(), "the cache's own thread has touched the disk");
     }
 }

@@ -24,6 +24,13 @@ pub struct Config {
     pub share: Option<SocketAddr>,
 }
 
+impl Config {
+    /// The seed nodes, each at the address where it is dialed. They say which cluster is meant.
+    pub(crate) fn seeds(&self) -> Vec<NodeAddress> {
+        self.nodes.iter().map(|node| self.dialer.route_to(node).unwrap_or(node).clone()).collect()
+    }
+}
+
 /// Who reads a cache.
 pub enum Layout {
     /// Every worker that opens this path, which should be in shared memory.

@@ -27,6 +27,8 @@ pub(crate) enum Event {
     Range(Range),
     /// A long range is on its way.
     Part,
+    /// Some of a range has come, but not yet a whole part.
+    Progress,
     Compacted(NodeName),
 }
 
@@ -150,11 +152,8 @@ impl Ranges {
     async fn receive_short(&mut self) -> Result<Bytes, LinkError> {
         let mut unread = None;
         loop {
-            let message = if let Some(message) = unread.take() {
-                message
-            } else {
-                self.link.receive().await?
-            };
+            let message =
+                if let Some(message) = unread.take() { message } else { self.receive().await? };
             match message {
                 FromFeeder::Range(mut range) => {
                     unread = self.join_buffered(&mut range)?;
@@ -175,7 +174,7 @@ impl Ranges {
         let mut delta = BytesMut::with_capacity(LIKELY_DELTA_BYTES);
         delta.extend_from_slice(&first);
         loop {
-            match self.link.receive().await? {
+            match self.receive().await? {
                 FromFeeder::Part(part) if delta.len() < MAX_DELTA_BYTES => {
                     delta.extend_from_slice(&part);
                     self.arrived.try_send(Event::Part).ok();
@@ -186,7 +185,21 @@ impl Ranges {
                         .pass_on(Event::Range(Range { delta: delta.freeze(), ..range }))
                         .await;
                 }
+                FromFeeder::Grants(grants) => self.pass_on_grants(grants),
                 _ => return Err(LinkError::Closed),
+            }
+        }
+    }
+
+    /// The next message. Meanwhile the cache is told that it is on its way.
+    async fn receive(&mut self) -> Result<FromFeeder, LinkError> {
+        loop {
+            if let Some(message) = self.link.receive_or_progress().await? {
+                return Ok(message);
+            }
+            // One is news enough, and more would crowd out the parts.
+            if self.arrived.capacity() == QUEUE {
+                self.arrived.try_send(Event::Progress).ok();
             }
         }
     }

@@ -2,15 +2,21 @@
 
 use std::io::Read;
 use std::path::Path;
+use std::time::Duration;
 
 use inforce_index::{WriteError, Writer};
 use inforce_protocol::{Head, Incarnation};
+
+/// The heaviest calls, of 1,000 checks each, take a fraction of this.
+const TIME_FOR_A_CALL: Duration = Duration::from_secs(1);
 
 /// A new region that holds a snapshot, with no deadline and no path for workers yet.
 pub(crate) struct State {
     pub(crate) incarnation: Incarnation,
     pub(crate) head: Head,
     pub(crate) writer: Writer,
+    /// Whether it was reached from other seeds than the present ones, and so may be another cluster's.
+    pub(crate) is_doubtful: bool,
 }
 
 impl State {
@@ -27,6 +33,7 @@ impl State {
             created => created?,
         };
         writer.load(snapshot, head.history.position())?;
-        Ok(Self { incarnation, head, writer })
+        writer.give_readers_time(TIME_FOR_A_CALL);
+        Ok(Self { incarnation, head, writer, is_doubtful: false })
     }
 }

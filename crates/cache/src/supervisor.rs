@@ -8,7 +8,7 @@ use inforce_index::{Reader, WriteError, boottime};
 use inforce_protocol::cache::Reload;
 use inforce_protocol::{Moment, NodeAddress};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,6 +30,9 @@ const PATH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_PAUSE_FOR_ROOM: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_FOR_ROOM: Duration = Duration::from_secs(60);
 
+/// How often a cache that has no room looks whether some has been made.
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
 /// What all of a process's incarnations share.
 pub(crate) struct Supervisor {
     pub(crate) config: Config,
@@ -45,7 +48,7 @@ impl Supervisor {
         if let Some(path) = self.config.layout.path() {
             self.leave_for_predecessor(path).await?;
         }
-        let mut checkpoints = Checkpoints::open(self.config.data.as_deref())?;
+        let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), self.config.seeds())?;
         let mut known = self.config.nodes.clone();
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
@@ -58,14 +61,14 @@ impl Supervisor {
             let began = Instant::now();
             let ended =
                 self.run_incarnation(started, &mut checkpoints, &mut known, &mut lapses).await;
-            if let Err(CacheError::Region(error @ WriteError::NoRoom { .. })) = ended {
+            if let Err(CacheError::Region(error @ WriteError::NoRoom { needed_mb })) = ended {
                 if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
                     pause = FIRST_PAUSE_FOR_ROOM;
                 }
                 tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
                 // The log since the checkpoint leads through the state that did not fit.
                 checkpoints.discard();
-                self.wait_for_room(pause).await?;
+                self.wait_for_room(pause, needed_mb * 1_000_000).await?;
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
             }
@@ -104,12 +107,14 @@ impl Supervisor {
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.
-    async fn wait_for_room(&self, pause: Duration) -> Result<(), CacheError> {
-        if let Some(path) = self.config.layout.path() {
+    async fn wait_for_room(&self, pause: Duration, needed: u64) -> Result<(), CacheError> {
+        let path = self.config.layout.path();
+        if let Some(path) = path {
             self.leave_for_predecessor(path).await?;
         }
         let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
-        self.stop.run_until_cancelled(sleep(jittered)).await;
+        let waiting = await_room(jittered, needed, || path.and_then(free_bytes));
+        self.stop.run_until_cancelled(waiting).await;
         Ok(())
     }
 
@@ -165,6 +170,11 @@ impl Supervisor {
         let path = self.config.layout.path();
         if let Some(state) = checkpoints.load(path).await {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
+            if state.is_doubtful {
+                tracing::info!(
+                    "other nodes were given then: refusing until one of these confirms it"
+                );
+            }
             return Ok(state);
         }
         let state = load::download(&self.config, nodes).await?;
@@ -179,4 +189,44 @@ async fn watch_path(region: Reader, path: PathBuf, end: CancellationToken) {
         sleep(PATH_POLL_INTERVAL).await;
     }
     end.cancel();
+}
+
+/// Waits for `pause`, or until the bytes that are `free` have risen to those `needed`. If they were
+/// enough all along, something else is short, such as a container's memory.
+async fn await_room(pause: Duration, needed: u64, free: impl Fn() -> Option<u64>) {
+    let rise = async {
+        for is_enough in [false, true] {
+            while free().map(|free| free >= needed) != Some(is_enough) {
+                sleep(ROOM_POLL_INTERVAL).await;
+            }
+        }
+    };
+    timeout(pause, rise).await.ok();
+}
+
+fn free_bytes(region: &Path) -> Option<u64> {
+    let system = rustix::fs::statvfs(std::path::absolute(region).ok()?.parent()?).ok()?;
+    Some(system.f_bavail.saturating_mul(system.f_frsize))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// How many seconds a cache that needs 10 bytes waits, if what is free changes after 7 s.
+    async fn seconds_waited(before: u64, after: u64) -> u64 {
+        let began = Instant::now();
+        let free = || Some(if began.elapsed().as_secs() < 7 { before } else { after });
+        await_room(LONGEST_PAUSE_FOR_ROOM, 10, free).await;
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn room_that_is_made_ends_the_pause_and_nothing_else_does() {
+        assert_eq!(seconds_waited(0, 10).await, 7);
+        assert_eq!(seconds_waited(0, 9).await, 60);
+        assert_eq!(seconds_waited(10, 10).await, 60);
+    }
 }

@@ -18,6 +18,6 @@ fn links() {
         .shape::<(ToGrantor, LeaseReply)>("a lease link")
         .shape::<(ToFeeder, FromFeeder)>("a feed link")
         .shape::<(Offer, Source, Ticket, Digests, Resume)>("a share link")
-        .shape::<Head>("the start of a checkpoint")
+        .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")
         .check("link");
 }

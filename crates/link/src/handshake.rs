@@ -69,10 +69,15 @@ impl Dialer {
         &self.credentials
     }
 
+    /// The address that replaces the node's own, if there is one.
+    pub fn route_to(&self, node: &NodeAddress) -> Option<&NodeAddress> {
+        self.routes.iter().find(|route| route.name == node.name)
+    }
+
     /// Connects to `node`, which has proven its name when this returns.
     pub async fn dial(&self, node: &NodeAddress, purpose: Purpose) -> Result<Link, LinkError> {
         let open = |address| self.open(Identity::Node(node.name), address, purpose);
-        if let Some(route) = self.routes.iter().find(|route| route.name == node.name) {
+        if let Some(route) = self.route_to(node) {
             return open(&route.address).await;
         }
         let mut first = pin!(open(&node.address));

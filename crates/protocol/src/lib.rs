@@ -5,7 +5,7 @@
 //! its lease let that cache answer from before the write.
 //!
 //! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
-//! Rules are cited by the names that docs/rules.md gives them: C1 to C8 for a cache, K1 to K4
+//! Rules are cited by the names that docs/rules.md gives them: C1 to C9 for a cache, K1 to K4
 //! for a check, N1 to N5 for a node, W1 for a write, H1 to H3 for histories and R1 to R3 for the
 //! roster.
 

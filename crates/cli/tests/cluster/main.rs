@@ -48,6 +48,7 @@ mod sharing;
 mod slow_nodes;
 mod stores;
 mod strangers;
+mod successors;
 mod tokens;
 mod up;
 mod upgrades;

@@ -1,0 +1,13 @@
+# An agent refused for up to a minute after its shared memory had been freed
+
+State: mended.
+
+**How it showed.** Another program filled `/dev/shm` for a while. The server refused for 30 s more after that program's file was deleted.
+
+**Cause.** The agent slept between its tries, for a time that grew to 60 s.
+
+**Fix.** It looks at the file system twice a second, and tries as soon as the free space has risen to what it needed. If there was enough all along, something else is short, and it keeps to its pauses, since each try is a download.
+
+**Test.** `room_that_is_made_ends_the_pause_and_nothing_else_does`, in `cache/src/supervisor.rs`.
+
+**Cost.** None.
