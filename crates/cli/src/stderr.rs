@@ -4,6 +4,7 @@
 //! queue full are dropped and counted.
 #![expect(clippy::disallowed_methods, reason = "this module owns standard error")]
 
+use std::cell::Cell;
 use std::io::{self, IsTerminal, Write};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
@@ -24,12 +25,19 @@ static QUEUE: OnceLock<SyncSender<Vec<u8>>> = OnceLock::new();
 static UNWRITTEN: AtomicUsize = AtomicUsize::new(0);
 static DROPPED: AtomicUsize = AtomicUsize::new(0);
 
+thread_local! {
+    /// The queue's own thread goes past it, so that the count of dropped lines is never dropped.
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Takes whole lines, each in one write.
 pub(crate) struct Stderr;
 
 impl Write for Stderr {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let Some(queue) = QUEUE.get() else { return io::stderr().write(line) };
+        let Some(queue) = QUEUE.get().filter(|_| !MAY_BLOCK.get()) else {
+            return io::stderr().write(line);
+        };
         UNWRITTEN.fetch_add(1, SeqCst);
         if queue.try_send(line.to_vec()).is_err() {
             DROPPED.fetch_add(1, SeqCst);
@@ -64,6 +72,7 @@ pub(crate) fn flush() {
 }
 
 fn drain(lines: &Receiver<Vec<u8>>) {
+    MAY_BLOCK.set(true);
     for line in lines {
         // That nobody is listening any more is no reason to fail.
         _ = io::stderr().write_all(&line);

@@ -81,6 +81,8 @@ impl Conveyor {
             let Chunk::Bytes(bytes) = chunk else { return Ok(()) };
             out.write_all(&bytes)?;
         }
-        Err(io::Error::other("the state changed faster than the disk took it"))
+        Err(io::Error::other(
+            "it was given up, since the disk was too slow or the state was replaced",
+        ))
     }
 }
