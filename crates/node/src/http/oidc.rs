@@ -9,13 +9,15 @@ use inforce_api::client::{BadConfig, secure_url, trusting};
 use inforce_api::{Name, Problem, ProblemKind};
 use inforce_rights::{Actor, Credential, Refusal};
 use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{Algorithm, DecodingKey, Header, TokenData, Validation};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header, TokenData, Validation};
 use parking_lot::Mutex;
 use reqwest::Url;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::Instant;
+
+const ED25519_KEY_BYTES: usize = 32;
 
 /// Only signatures that a published key can verify but not make.
 const ALGORITHMS: [Algorithm; 9] = {
@@ -179,10 +181,7 @@ impl Provider {
         let discovery: Discovery = self.fetch(self.discovery.clone()).await?;
         let set: KeySet = self.fetch(secure_url(&discovery.jwks_uri)?).await?;
         // A key of a kind that is unknown here must not take the others with it.
-        let usable = set.keys.into_iter().filter(|key| key["use"] != "enc").filter_map(|key| {
-            let key: Jwk = serde_json::from_value(key).ok()?;
-            Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok()?))
-        });
+        let usable = set.keys.into_iter().filter_map(usable_key);
         Ok(Keys { fetched: Instant::now(), by_id: usable.collect(), verified: Mutex::default() })
     }
 
@@ -197,6 +196,17 @@ impl Provider {
         }
         Ok(serde_json::from_slice(&document)?)
     }
+}
+
+/// A published key with its id, if tokens can be verified with it.
+fn usable_key(published: Value) -> Option<(Option<String>, DecodingKey)> {
+    let is_for_signing = published["use"] != "enc";
+    let jwk: Jwk = serde_json::from_value(published).ok().filter(|_| is_for_signing)?;
+    let key = DecodingKey::from_jwk(&jwk).ok()?;
+    // The library panics on a shorter one, when a token names it.
+    let is_whole = key.family() != AlgorithmFamily::Ed
+        || key.try_get_as_bytes().is_ok_and(|it| it.len() == ED25519_KEY_BYTES);
+    is_whole.then_some((jwk.common.key_id, key))
 }
 
 /// An ID token tells an application who signed in. It is passed around as no secret, and is no
@@ -238,6 +248,13 @@ mod tests {
         let administrator = async { provider.keys_with(&None).await.map(|_| asked.elapsed()) };
         let (_, waited) = tokio::join!(biased; provider.keys_with(&stranger), administrator);
         assert_eq!(waited.unwrap(), Duration::ZERO);
+    }
+
+    #[test]
+    fn an_ed25519_key_that_is_too_short_is_left_out() {
+        let key = |x: String| serde_json::json!({"kty": "OKP", "crv": "Ed25519", "x": x});
+        assert!(usable_key(key("A".repeat(43))).is_some());
+        assert!(usable_key(key("A".repeat(42))).is_none());
     }
 
     #[tokio::test]
