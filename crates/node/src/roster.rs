@@ -8,14 +8,14 @@ use std::time::Duration;
 use inforce_api::{Administration, Drain, Progress, RosterChange};
 use inforce_log::{Change, ChangeError, Members};
 use inforce_protocol::{NodeName, Position};
-use inforce_rights::Actor;
+use inforce_rights::{Actor, Context, Credential, Need};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::plan::Refusal;
 use self::plan::{Step, View};
 use crate::leases::Service;
 use crate::read::StateReader;
-use crate::state::{State, with_state};
+use crate::state::{AppliedRights, State, with_state};
 use crate::write::{WriteError, Writer};
 
 /// How long one call waits for a step, before it says what for.
@@ -49,22 +49,24 @@ impl RosterDriver<'_> {
         change: &RosterChange,
     ) -> Result<Progress, RosterError> {
         let action = Administration::Roster(change.clone());
-        self.drive(Some((actor, action)), |view| view.step_towards(change)).await
+        self.drive(actor, Some(action), |view| view.step_towards(change)).await
     }
 
-    pub(crate) async fn drain(&self, drain: &Drain) -> Result<Progress, RosterError> {
-        self.drive(None, |view| view.step_to_drain(drain)).await
+    pub(crate) async fn drain(&self, actor: Actor, drain: &Drain) -> Result<Progress, RosterError> {
+        self.drive(actor, None, |view| view.step_to_drain(drain)).await
     }
 
     /// The `request` is audited before the first change, so a call that only waits leaves no entry.
     async fn drive(
         &self,
-        mut request: Option<(Actor, Administration)>,
+        actor: Actor,
+        mut request: Option<Administration>,
         next: impl Fn(&View) -> Result<Step, Refusal>,
     ) -> Result<Progress, RosterError> {
         let deadline = Instant::now() + TIMEOUT;
         let mut since = self.reader.catch_up().await?;
         loop {
+            self.admit(&actor, since).await?;
             let members = self.reader.log.status().members;
             let basis = members.since;
             let view = self.view(members, since).await;
@@ -82,8 +84,8 @@ impl RosterDriver<'_> {
                 }
                 Step::HandOver(from) => self.reader.log.hand_over_leadership(from).await?,
                 Step::Change(change) => {
-                    if let Some((actor, action)) = request.take() {
-                        self.writer.announce(actor, action).await??;
+                    if let Some(action) = request.take() {
+                        self.writer.announce(actor.clone(), action).await??;
                     }
                     let leaves = change == Change::RemoveLearner(self.writer.name);
                     self.reader.log.change_members(change, basis).await?;
@@ -95,6 +97,19 @@ impl RosterDriver<'_> {
             }
             since = self.reader.catch_up().await?;
         }
+    }
+
+    /// Judges `actor` as of `position`. The log judges no hand-over, and a request can outlast the
+    /// right with which it arrived.
+    async fn admit(&self, actor: &Actor, position: Position) -> Result<(), RosterError> {
+        if actor.credential != Credential::Root {
+            self.reader.apply_through(position).await?;
+        }
+        let AppliedRights { administrators, suspensions, .. } = self.reader.rights.get();
+        let now_ms = self.reader.leases.wall_clock.unix_ms();
+        let locked_out = &|it: &str| suspensions.lock_out(it);
+        administrators.admit(actor, Need::Operate, Context { now_ms, locked_out })?;
+        Ok(())
     }
 
     /// The other nodes only count their links. But a cache that takes all its leases through its

@@ -59,11 +59,11 @@ pub(super) async fn change(
 )]
 pub(super) async fn drain(
     State(api): Shared,
-    _: Operator,
+    Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
     let drain = api.bodies.json_into(body, Ok::<Drain, _>).await?;
-    Ok(Json(driver(&api.node).drain(&drain).await?))
+    Ok(Json(driver(&api.node).drain(actor, &drain).await?))
 }
 
 fn driver(node: &Node) -> RosterDriver<'_> {
