@@ -217,7 +217,7 @@ impl<'a> Access<'a> {
     fn move_tuples(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let Some(pin) = self.pin().cloned() else { return Ok(()) };
         for tuple in tuples(&pin, old).filter(|it| !it.is_bound) {
-            let unspellable = || Error::unspellable(&tuple);
+            let unspellable = Error::unspellable;
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
             // Whether the new name has the tuple already or not, no block may get weaker.
             match pin.find_tuple(&moved) {

@@ -1,7 +1,6 @@
 //! SCIM's error responses (RFC 7644 §3.12).
 
 use inforce_api::{ADOPTABLE, MAX_CHANGES, Problem, ProblemKind};
-use inforce_ledger::StoredTuple;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -63,12 +62,9 @@ impl Error {
         Problem::new(ProblemKind::Unavailable, detail).into()
     }
 
-    /// A rename could not take this tuple along.
-    pub(crate) fn unspellable(StoredTuple { user, relation, object, .. }: &StoredTuple) -> Self {
-        let tuple = format!("{user} {relation} {object}");
-        let detail = format!(
-            "the tuple {tuple:?} cannot move: its ids may not be `*`, or have a space, `#` or `:`"
-        );
+    /// A rename could not take a tuple along. It does not say which, since a provider may not read.
+    pub(crate) fn unspellable() -> Self {
+        let detail = "a tuple cannot move: its ids may not be `*`, or have a space, `#` or `:`";
         Problem::new(ProblemKind::Conflict, detail).into()
     }
 

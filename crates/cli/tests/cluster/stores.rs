@@ -84,6 +84,7 @@ async fn no_rename_and_no_offboarding_by_the_provider_lifts_a_block() {
         let (status, reply) =
             provider.send(Method::PATCH, &ana, patch(rename("userName", name))).await;
         assert!(status == 409 && reply.to_string().contains("cannot move"), "{name}: {reply}");
+        assert!(!reply.to_string().contains("user:"), "a provider may read no tuple: {reply}");
     }
 
     // Nor does a user who is called `*` own the wildcards.
