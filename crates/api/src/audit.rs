@@ -94,7 +94,7 @@ pub struct AuditQuery {
     pub with_groups: bool,
     /// That same change or effect names this resource, parent or tuple's object.
     pub resource: Option<Name>,
-    /// This administrator asked for it.
+    /// This administrator asked for it, or is not root and issued the token that it was asked with.
     pub actor: Option<Name>,
     /// At this time or later.
     pub since: Option<Timestamp>,

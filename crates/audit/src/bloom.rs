@@ -2,8 +2,9 @@
 //!
 //! The filter is blocked: a name's bits share one word, so a lookup reads 8 bytes of the file.
 
-use inforce_api::{Administration, FactKind, RightsChange};
+use inforce_api::{Administration, ApiToken, FactKind, Name, RightsChange};
 use inforce_ledger::{Fact, Op};
+use inforce_rights::ROOT_ACTOR;
 
 use crate::record::Record;
 use crate::segment::Segment;
@@ -45,7 +46,9 @@ impl Probe {
 pub(crate) fn build(segment: &Segment) -> Vec<u64> {
     let mut probes = Vec::new();
     for linked in &segment.records {
-        add_probes(&linked.record(), &mut probes);
+        let (record, api_token) = linked.parts();
+        add_probes(&record, &mut probes);
+        probes.extend(issuers(api_token()).map(|it| Probe::of(&it)));
     }
     probes.sort_unstable();
     probes.dedup();
@@ -74,6 +77,12 @@ fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
         }
     }
     probes.extend(record.implied.iter().flat_map(of_fact));
+}
+
+/// Those who have seen a record's token, and so may be its real actor. Root is left out, since it
+/// stands behind nearly every token.
+pub(crate) fn issuers(token: Option<ApiToken>) -> impl Iterator<Item = Name> {
+    token.into_iter().flat_map(|it| it.issued_by).filter(|it| it.as_str() != ROOT_ACTOR)
 }
 
 /// The administrator whom a record is about.

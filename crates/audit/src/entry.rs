@@ -11,7 +11,7 @@ use inforce_api::{
 use inforce_ledger::{Fact, Op, TupleKey};
 use inforce_model::User;
 
-use crate::bloom::administrator;
+use crate::bloom::{administrator, issuers};
 use crate::segment::ChainedRecord;
 
 /// Past this [`weight`] an entry shows no more facts about roles. Each repeats its role's name, so
@@ -71,7 +71,10 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
         tuples.is_none_or(|tuples| is_tuple_of(fact, tuples)) && fact_matches(fact, filter)
     };
     let effects = || record.effects().filter(|(fact, _)| is_wanted(fact));
-    let matches = is_among(filter.query.actor.as_slice(), &[record.request.actor])
+    let is_by = |actor: &Name| {
+        actor.as_str() == record.request.actor || issuers(api_token()).any(|it| it == *actor)
+    };
+    let matches = filter.query.actor.as_ref().is_none_or(is_by)
         && (filter.has(administrator(&record).as_slice(), &[])
             || changes().next().is_some()
             || effects().next().is_some());

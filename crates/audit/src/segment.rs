@@ -65,7 +65,7 @@ impl ChainedRecord {
         self.parts().0
     }
 
-    pub(crate) fn parts(&self) -> (Record<'_>, impl FnOnce() -> Option<ApiToken>) {
+    pub(crate) fn parts(&self) -> (Record<'_>, impl Fn() -> Option<ApiToken>) {
         let (record, rest) =
             self.stored.parts().expect("its hash shows that it is as it was encoded");
         (record, move || postcard::from_bytes(rest).ok())

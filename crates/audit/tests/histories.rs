@@ -4,7 +4,8 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 
 use inforce_api::{
-    Administration, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest, time,
+    Administration, ApiToken, AuditOutcome, AuditQuery, Change, Grant, Name, Verdict, WriteRequest,
+    time,
 };
 use inforce_audit::{
     Event, EventKind, InForceStamp, ReadError, Reader, SharedTrail, Trail, TrailInput, TrailWriter,
@@ -311,4 +312,28 @@ fn a_wrong_timestamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it()
     ] {
         assert_eq!(trimmed_after(days), trimmed, "{days:?}");
     }
+}
+
+#[test]
+fn a_sealed_segment_is_searched_for_the_issuers_of_its_tokens() {
+    let dir = tempfile::tempdir().unwrap();
+    let world = World::live(1, dir.path());
+    let backup =
+        || EventKind::Act(Box::new(Act::new(Actor::root(), Administration::Backup {}, None)));
+    let position = Position(STEPS + 1);
+    let issued_by = vec!["eve".parse().unwrap()];
+    let event = Event {
+        position,
+        unix_ms: position.0 * STEP_MS,
+        in_force: InForceStamp::default(),
+        outcome: AuditOutcome::Applied,
+        kind: backup(),
+        api_token: Some(ApiToken { id: Position(1), expires_at: time(0), issued_by }),
+    };
+    world.writer.record(vec![event.into()], position);
+    // Days later, which seals its segment.
+    (2..20).for_each(|step| world.record(STEPS + step, backup()));
+    let query = AuditQuery { actor: "eve".parse().ok(), ..AuditQuery::default() };
+    let found = world.trail().search(&query).unwrap().entries;
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.position)), [position]);
 }

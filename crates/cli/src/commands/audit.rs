@@ -78,7 +78,7 @@ struct Search {
     /// Only changes that name this resource or tuple's object.
     #[arg(long, value_name = "NAME")]
     resource: Option<Name>,
-    /// Only what this administrator asked for.
+    /// Only what this administrator asked for, or was asked for with a token that they issued.
     #[arg(long, value_name = "NAME")]
     actor: Option<Name>,
     /// Only from this time on: how long ago, such as 7d, or a time in RFC 3339.
