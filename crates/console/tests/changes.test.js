@@ -128,3 +128,20 @@ test("an administrator is appointed, given a token, and dismissed", async ({ pag
   await confirm(page, "Dismiss");
   expect((await asVera("whoami")).status).toBe(401);
 });
+
+test("revoking a token names those that may have been issued with it", async ({
+  page,
+  cluster,
+}) => {
+  const leaked = (await cluster.appoint("mara", { operate: true })).split("#token=")[1];
+  const issued = await fetch(`${cluster.nodes[1].url}/v1/tokens`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${leaked}` },
+    body: JSON.stringify({ name: "mara", expires_at: new Date(Date.now() + 3_600_000) }),
+  });
+  const { id } = await issued.json();
+  await visit(page, "administrators");
+  await press(page, `Revoke token ${leaked.split("_")[1]}`);
+  await expect(preview(page)).toContainText(`issued with it stayToken ${id} of mara`);
+  await confirm(page, "Revoke");
+});

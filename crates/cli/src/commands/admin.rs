@@ -4,6 +4,7 @@ use std::fs::OpenOptions;
 use std::io::Write as _;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inforce_api::{
@@ -18,6 +19,9 @@ use crate::connection::Connection;
 use crate::output::{Output, harmless, table, warn};
 use crate::times::future;
 use crate::wording::{self, MEGABYTE, issuers};
+
+/// A list that only serves a warning must not hold a revocation up for long.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Appoint and dismiss administrators, and issue their tokens
 #[derive(clap::Subcommand)]
@@ -52,6 +56,8 @@ pub(crate) enum Command {
   inforce admin issue-token maria --expires 30d --out maria.token --cluster demo")]
     IssueToken(Issue),
     /// Stop one token from working
+    ///
+    /// Tokens that may have been issued with it go on working. Those are listed on standard error.
     #[command(after_help = "Example:\n  inforce admin revoke-token maria 17 --cluster demo")]
     RevokeToken {
         /// The administrator.
@@ -142,7 +148,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             write.send_rights(RightsChange::Dismiss { name }, output).await
         }
         Command::RevokeToken { name, token, write } => {
-            write.send_rights(RightsChange::RevokeToken { name, id: Position(token) }, output).await
+            revoke_token(name, Position(token), write, output).await
         }
         Command::Ceiling { megabytes, write } => {
             write.send_ceiling(u64::from(megabytes) * MEGABYTE, output).await
@@ -171,6 +177,34 @@ async fn issue(args: Issue, output: Output) -> Result<()> {
         .with_context(|| format!("cannot write {}, so nobody has token {id}", path.display()))?;
     let text = format!("wrote token {id} to {}; it expires at {expires_at:.0}", path.display());
     output.show(&json!({"id": id, "file": path, "expires_at": expires_at}), text)
+}
+
+/// Revokes a token, and lists those that may have been issued with it. They go on working, since
+/// that is how a token is replaced.
+async fn revoke_token(name: Name, id: Position, write: Write, output: Output) -> Result<()> {
+    let client = write.connection.client()?.with_timeout(LISTING_TIMEOUT);
+    // Before, in case this very token is revoked, and after, in case a thief is still issuing.
+    let before = client.administrators().await;
+    write.send_rights(RightsChange::RevokeToken { name: name.clone(), id }, output).await?;
+    let Ok(Administrators { administrators: mut heirs }) = client.administrators().await.or(before)
+    else {
+        warn("tokens that were issued with it still work: see `inforce admin list`");
+        return Ok(());
+    };
+    heirs.retain_mut(|holder| {
+        holder.tokens.retain(|token| token.id > id && token.issued_by.contains(&name));
+        !holder.tokens.is_empty()
+    });
+    match output {
+        _ if heirs.is_empty() => {}
+        Output::Text => warn(format!(
+            "these tokens may have been issued with it, and still work. If it had leaked, revoke \
+             them too, or dismiss its holder:\n{}",
+            describe(&heirs)
+        )),
+        Output::Json => warn(json!({"still_working": heirs})),
+    }
+    Ok(())
 }
 
 /// The others who hold tokens that `issuer` issued, with only those tokens.

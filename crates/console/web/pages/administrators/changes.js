@@ -94,9 +94,19 @@ function consequences(everyone, who) {
   ];
 }
 
-export function revokeToken(who, id) {
+export function revokeToken(everyone, who, id) {
   const about = [`Token ${id} of `, name(who), " stops working at once."];
-  const foresee = () => h("p", "Their rights and their other tokens stay.");
+  const heirs = everyone.flatMap(({ name: holder, tokens }) =>
+    tokens
+      .filter((it) => it.id > id && it.issued_by.includes(who))
+      .map((it) => h("li", `Token ${it.id} of `, name(holder))),
+  );
+  const advice = h("p", "If it has leaked, revoke these too, or dismiss its holder.");
+  const foresee = () => [
+    h("p", "Their rights and their other tokens stay."),
+    heirs.length > 0 &&
+      notice("warn", "Tokens that may have been issued with it stay", h("ul", heirs), advice),
+  ];
   offer({ title: "Revoke a token", verb: "Revoke", kind: "danger", about, foresee }, () => ({
     change: { revoke_token: { name: who, id } },
   }));

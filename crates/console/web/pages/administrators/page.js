@@ -40,7 +40,7 @@ const columns = (all) => ({
     who.tokens.length > 0
       ? h(
           "ul",
-          who.tokens.map((it) => token(who, it)),
+          who.tokens.map((it) => token(all, who, it)),
         )
       : h("span.muted", "None"),
   Change: (who) =>
@@ -52,11 +52,11 @@ const columns = (all) => ({
     ),
 });
 
-const token = (who, it) =>
+const token = (all, who, it) =>
   h(
     "li",
     `Token ${it.id} `,
-    verb("Revoke", `Revoke token ${it.id}`, () => revokeToken(who.name, it.id), "link"),
+    verb("Revoke", `Revoke token ${it.id}`, () => revokeToken(all, who.name, it.id), "link"),
     h("small", "From ", name(issuers(it)), ", until ", time(it.expires_at)),
   );
 
