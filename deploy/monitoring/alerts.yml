@@ -228,5 +228,5 @@ groups:
         expr: max(inforce_tokens_expired) > 0
         labels: {severity: critical}
         annotations:
-          summary: "An expired API token is still needed. If it is the identity provider's, nobody is being deactivated."
+          summary: "An API token that has expired or been stopped is still needed. If it is the identity provider's, nobody is being deactivated."
           runbook: a-token-that-expires

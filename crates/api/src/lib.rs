@@ -71,7 +71,7 @@ pub use roster::{Drain, Progress};
 pub use size::{CeilingRequest, StateSize};
 pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status,
-    TokenWarning, Waits,
+    StoppedProvider, TokenWarning, Waits,
 };
 pub use stored::{
     Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, Review, Rights,

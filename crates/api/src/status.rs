@@ -47,6 +47,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub token_warnings: Vec<TokenWarning>,
+    /// The identity providers that are turned away, and so deactivate nobody. Needs `operate`.
+    #[serde(default)]
+    #[schema(required)]
+    pub stopped_providers: Vec<StoppedProvider>,
     /// The size of the state, and its ceiling.
     pub size: Option<crate::StateSize>,
 }
@@ -87,6 +91,15 @@ pub struct TokenWarning {
     pub expired: bool,
     /// When the answering node last refused it for having expired, if within 1 hour.
     pub refused_at: Option<Timestamp>,
+}
+
+/// An administrator with the right `provision` who is locked out, or whose token's issuer has no rights.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoppedProvider {
+    /// The administrator.
+    pub name: Name,
+    /// What stops it, for people.
+    pub why: String,
 }
 
 /// No server seems able to answer checks.

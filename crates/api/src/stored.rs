@@ -89,8 +89,8 @@ pub enum Administration {
     /// An enrolment token for each of these servers.
     IssueEnrolmentTokens { servers: Vec<CacheName>, expires_at: Timestamp },
     /// The actor, a server, traded the `token` of this id for a certificate. `key` is a digest of
-    /// its public key, and `issuer` the node that signed.
-    Enrol { token: String, key: String, issuer: String },
+    /// its public key, and `issuer` the node that signed. The entry at `issued_at` issued the token.
+    Enrol { token: String, key: String, issuer: String, issued_at: Position },
     /// The actor, a server, got its next certificate.
     RenewCertificate { key: String, issuer: String },
     /// The end of every certificate and enrolment token that this server has had so far.

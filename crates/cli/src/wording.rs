@@ -107,7 +107,7 @@ pub(crate) fn administration(action: &Administration) -> String {
             let servers = Vec::from_iter(servers.iter().map(|it| it.as_str())).join(" ");
             format!("cert tokens {servers} --expires {expires_at:.0}")
         }
-        Administration::Enrol { token, key, issuer } => {
+        Administration::Enrol { token, key, issuer, .. } => {
             format!("enrol with token {token}: key {key}, signed by {issuer}")
         }
         Administration::RenewCertificate { key, issuer } => {

@@ -7,10 +7,9 @@ use std::{fs, io};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use inforce_link::{
-    AuthorityError, CA_FILE, CERT_FILE, Credentials, Generation, Identity, Issuer, KEY_FILE,
-    new_key,
+    AuthorityError, CA_FILE, CERT_FILE, Credentials, Generation, Issuer, KEY_FILE, new_key,
 };
-use inforce_protocol::CacheName;
+use inforce_protocol::{CacheName, Position};
 use serde::{Deserialize, Serialize};
 
 /// Lets a scanner recognize a token that has leaked.
@@ -34,19 +33,20 @@ impl Token {
     /// The longest that a token can last, and so how long a used one must be remembered.
     pub const MAX_LIFETIME: Duration = Duration::from_hours(7 * 24);
 
-    /// Makes a token for each of `servers`, with the issuer of `node`.
+    /// Makes a token for each of `servers`, with the issuer of `node`, for the entry at `issued_at`.
     pub fn mint(
         node: &Credentials,
         servers: impl Iterator<Item = (CacheName, Generation)>,
+        issued_at: Position,
         lifetime: Duration,
     ) -> Result<Vec<Self>, AuthorityError> {
         let issuer = Issuer::of(node)?;
         let file = node.dir().join(CA_FILE);
         let authorities = fs::read_to_string(&file).map_err(|it| AuthorityError::File(file, it))?;
-        let mint = |(server, generation)| {
-            let holder = Identity::Enrolling(server);
+        let mint = |server| {
             let key = new_key()?;
-            let chain = issuer.sign(&holder, generation, &key, lifetime.min(Self::MAX_LIFETIME))?;
+            let chain =
+                issuer.sign_token(server, issued_at, &key, lifetime.min(Self::MAX_LIFETIME))?;
             Ok(Self { authorities: authorities.clone(), chain, key: key.serialize_pem() })
         };
         servers.map(mint).collect()

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use inforce_protocol::{CacheName, CertificateId};
+use inforce_protocol::{CacheName, CertificateId, Position};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use webpki::EndEntityCert;
@@ -19,7 +19,12 @@ pub struct Certificate {
     pub holder: Identity,
     /// Set if a node has signed it.
     pub generation: Option<Generation>,
+    /// For an enrolment token, the position of the entry that issued it.
+    pub issued_at: Option<Position>,
 }
+
+/// Follows that position, in a DNS name that stands beside the identity.
+pub(crate) const ISSUED_AT_SUFFIX: &str = ".issued.cache.inforce";
 
 impl Certificate {
     /// The first certificate in `pem`, if that is a member's.
@@ -35,7 +40,9 @@ impl Certificate {
             (Identity::Cache(server), Some(generation)) => generation.id(*server),
             _ => certificate_id(leaf.issuer(), leaf.serial()),
         };
-        Some(Self { id, holder, generation })
+        let position = |name: &str| name.strip_suffix(ISSUED_AT_SUFFIX)?.parse().ok().map(Position);
+        let issued_at = leaf.valid_dns_names().find_map(position);
+        Some(Self { id, holder, generation, issued_at })
     }
 
     /// The server that it is for. One that the authority issued itself is of the first generation.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use inforce_api::{Administration, Name};
 use inforce_enrol::{Reply, Request};
 use inforce_link::{Certificate, Identity, Issuer};
-use inforce_protocol::CacheName;
+use inforce_protocol::{CacheName, Position};
 use inforce_rights::{Act, Actor};
 use parking_lot::Mutex;
 use rcgen::SubjectPublicKeyInfo;
@@ -59,7 +59,9 @@ impl Registrar {
         let issuer = self.writer.name.to_string();
         match proof.holder {
             Identity::Enrolling(_) => {
-                Administration::Enrol { token: proof.id.to_string(), key, issuer }
+                // No entry is at position 0, so the log refuses a token that names none.
+                let issued_at = proof.issued_at.unwrap_or(Position::ZERO);
+                Administration::Enrol { token: proof.id.to_string(), key, issuer, issued_at }
             }
             _ => Administration::RenewCertificate { key, issuer },
         }

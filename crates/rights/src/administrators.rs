@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use inforce_api::{
     Administration, Administrator, ApiToken, Name, Reason, RequestId, Rights, RightsChange,
-    Timestamp, unix_ms,
+    StoppedProvider, Timestamp, unix_ms,
 };
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
@@ -33,6 +33,9 @@ pub struct Administrators {
     /// Every act clones the administrators, and one administrator's scopes can take 100 kB.
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
+    /// For each holder of `provision`, the last of its tokens that ended with an issuer's dismissal,
+    /// until it is issued another.
+    lost_tokens: BTreeMap<Name, Position>,
     /// The idempotency keys of recent acts.
     pub attempts: Attempts,
     /// Who has broken the glass.
@@ -208,6 +211,29 @@ impl Administrators {
         })
     }
 
+    /// The holders of `provision` who are turned away because of what was done to somebody's rights.
+    /// Nobody may have meant that, and a provider tells nobody that its deactivations fail.
+    pub fn stopped_providers(&self, context: Context<'_>) -> Vec<StoppedProvider> {
+        let mut stopped = BTreeMap::new();
+        for (holder, id) in &self.lost_tokens {
+            stopped.insert(holder, format!("token {id} ended when its issuer was dismissed"));
+        }
+        for HeldToken { id, holder, .. } in self.tokens().filter(|it| it.rights.provision) {
+            let judged = self.rights_of(holder, Credential::Token(id), context);
+            if let Err(Refusal::Issuer(issuer)) = judged {
+                let why =
+                    format!("token {id} is from {issuer:?}, who is locked out or may not operate");
+                stopped.insert(holder, why);
+            }
+        }
+        let providers = self.rights.iter().filter(|(_, rights)| rights.provision);
+        let describe = |(name, _): (&Name, _)| {
+            let lockout = (context.locked_out)(name).then(|| "it is locked out".to_owned());
+            Some(StoppedProvider { name: name.clone(), why: lockout.or(stopped.remove(name))? })
+        };
+        providers.filter_map(describe).collect()
+    }
+
     /// One administrator with their tokens.
     pub fn describe(&self, name: &Name, rights: &Rights) -> Administrator {
         let theirs = self.tokens.iter().filter(|(_, issued)| issued.to == *name);
@@ -288,7 +314,17 @@ impl Administrators {
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
-                self.tokens.retain(|_, token| token.to != *name && !token.issuers.contains(name));
+                self.lost_tokens.remove(name);
+                self.tokens.retain(|&id, Issued { to, issuers, .. }| {
+                    let ends = to == name || issuers.contains(name);
+                    if ends && self.rights.get(to).is_some_and(|it| it.provision) {
+                        self.lost_tokens.insert(to.clone(), id);
+                    }
+                    !ends
+                });
+            }
+            RightsChange::RevokeToken { name, id } if self.lost_tokens.get(name) == Some(id) => {
+                self.lost_tokens.remove(name);
             }
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
@@ -326,6 +362,7 @@ impl Administrators {
         if self.tokens.len() == MAX_TOKENS {
             return Err(invalid(format!("{MAX_TOKENS} tokens are the most: revoke some")));
         }
+        self.lost_tokens.remove(&token.to);
         self.tokens.insert(id, token);
         Ok(())
     }

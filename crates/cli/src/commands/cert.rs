@@ -183,7 +183,7 @@ fn open(ca: &Path) -> Result<Authority> {
 fn revoke(args: Revoke, output: Output) -> Result<()> {
     let Revoke { certificate: file, ca, publish, reason, connection } = args;
     let certificate = std::fs::read_to_string(&file).unwrap_or_default();
-    let Certificate { id, holder, generation } = Certificate::from_pem(&certificate)
+    let Certificate { id, holder, generation, .. } = Certificate::from_pem(&certificate)
         .ok_or_else(|| anyhow!("{} holds no certificate of a member", file.display()))
         .context(BadInput)?;
     let client =

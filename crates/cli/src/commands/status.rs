@@ -9,7 +9,7 @@ use inforce_api::{
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
-use crate::output::{Output, alarm, count, table, word};
+use crate::output::{Output, alarm, count, harmless, table, word};
 use crate::wording::MEGABYTE;
 
 /// More caches than this are listed only when something is wrong with them.
@@ -43,6 +43,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .iter()
         .map(|outage| outage.advice.clone())
         .chain(parts)
+        .chain(stopped_providers(&status))
         .chain(tokens(&status));
     output.show(&status, Vec::from_iter(parts).join("\n\n"))?;
     let well = status.outage.is_none() && status.reaches_majority;
@@ -123,6 +124,14 @@ fn caches(status: &Status, all: bool) -> String {
         [cache.name.to_string(), word(cache.state), cache.applied.to_string(), lease, left]
     });
     format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT"], rows))
+}
+
+fn stopped_providers(status: &Status) -> Option<String> {
+    let rows = status.stopped_providers.iter().map(|it| [harmless(&it.name), it.why.clone()]);
+    let advice = "Whoever they deactivate keeps their access. Issue each a token with the root \
+                  token, or end its lock-out. Dismiss one that is no longer needed.";
+    let providers = table(["STOPPED PROVIDER", "WHY"], rows);
+    (!status.stopped_providers.is_empty()).then(|| format!("{providers}\n\n{advice}"))
 }
 
 fn tokens(status: &Status) -> Option<String> {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use inforce_api::Change;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, Ran, eventually, reader, reply};
 
@@ -180,4 +182,75 @@ async fn status_warns_of_tokens_that_expire_soon_or_have_expired_and_are_still_n
     issue("soon", "--read", "1year").await;
     eventually("the warnings have ended", async || expired().await == [0.0]).await;
     assert_eq!(warned_of(cluster.token()).await, ["soon"], "the old one may still be installed");
+}
+
+#[tokio::test]
+async fn status_warns_of_a_provider_that_is_locked_out_or_whose_token_ended_with_its_issuer() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let olga = cluster.appoint("olga", "--operate").await;
+    cluster.run_all(&["admin appoint okta --provision"]).await;
+    cluster.token_from(&olga, "okta").await;
+    let steps = [
+        ("suspend okta", Some("it is locked out")),
+        ("resume okta", None),
+        ("suspend olga", Some("is from \"olga\"")),
+        ("admin dismiss olga", Some("its issuer was dismissed")),
+        ("admin issue-token okta", None),
+    ];
+    for (line, warning) in steps {
+        cluster.run_all(&[line]).await;
+        let status = cluster.inforce("status").run().await.succeeded();
+        assert_eq!(status.contains("STOPPED PROVIDER"), warning.is_some(), "{line}");
+        assert!(status.contains(warning.unwrap_or_default()), "{line}");
+        let count = [f64::from(warning.is_some())];
+        eventually(line, async || cluster.metric("inforce_tokens_expired").await == count).await;
+    }
+}
+
+#[tokio::test]
+async fn revoking_a_token_names_those_that_may_have_been_issued_with_it() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let leaked = cluster.appoint("maria", "--operate").await;
+    let kept = cluster.token_from(&leaked, "maria").await;
+    let [leaked_id, kept_id] = [&leaked, &kept].map(|token| token.split('_').nth(1).unwrap());
+    // With the very token, which can list nothing afterwards.
+    let revoked = cluster.run_as(&leaked, &format!("admin revoke-token maria {leaked_id}")).await;
+    revoked.ended(0, &format!("{kept_id} from maria"));
+}
+
+#[tokio::test]
+async fn a_search_for_an_actor_finds_what_was_done_with_a_token_that_she_issued() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let eve = cluster.appoint("eve", "--operate").await;
+    cluster.appoint("bob", "--operate").await;
+    let bobs = cluster.token_from(&eve, "bob").await;
+    cluster.run_as(&bobs, "admin appoint night-porter --change").await.succeeded();
+    cluster.inforce("audit --actor eve").run().await.ended(0, "night-porter");
+    let roots = cluster.inforce("audit --actor root").run().await;
+    assert!(!roots.succeeded().contains("night-porter"));
+}
+
+#[tokio::test]
+async fn an_operator_who_is_dismissed_while_her_drain_is_on_its_way_drains_nothing() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let eve = cluster.appoint("eve", "--operate").await;
+    let node = cluster.client.urls()[0].socket_addrs(|| None).unwrap()[0];
+    let mut stream = TcpStream::connect(node).await.unwrap();
+    let body = json!({"node": "node-1"}).to_string();
+    let head = format!(
+        "POST /v1/drain HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {eve}\r\n\
+         expect: 100-continue\r\nconnection: close\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // The node asks for the body only once it has admitted her.
+    let mut admitted = *b"HTTP/1.1 ??? Continue\r\n\r\n";
+    stream.read_exact(&mut admitted).await.unwrap();
+    assert_eq!(&admitted, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    cluster.run_all(&["admin dismiss eve"]).await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 401"), "{reply}");
 }

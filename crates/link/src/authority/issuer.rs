@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use inforce_protocol::NodeName;
+use inforce_protocol::{CacheName, Position};
 use rcgen::{
     BasicConstraints, CidrSubnet, GeneralSubtree, IsCa, KeyPair, KeyUsagePurpose, NameConstraints,
     PublicKeyData, SerialNumber,
@@ -16,6 +17,7 @@ use super::{
     AUTHORITY_LIFETIME, Authority, AuthorityError, PUBLIC, REVOKED_FILE, SECRET, member_params,
     new_key, params, read, read_if_there, write,
 };
+use crate::certificate::ISSUED_AT_SUFFIX;
 use crate::{Certificate, Credentials, Generation, Identity};
 
 /// The issuer's certificate, followed by any intermediate ones above it.
@@ -91,7 +93,29 @@ impl Issuer {
     ) -> Result<String, AuthorityError> {
         // One name that all servers share, by which Prometheus can verify any of them.
         let names = [generation.to_string(), PERMITTED.to_owned()];
-        let mut params = member_params(identity, &names, lifetime)?;
+        self.sign_names(identity, &names, key, lifetime)
+    }
+
+    /// The same for an enrolment token, which names the position of the entry that issued it.
+    pub fn sign_token(
+        &self,
+        (server, generation): (CacheName, Generation),
+        Position(issued_at): Position,
+        key: &impl PublicKeyData,
+        lifetime: Duration,
+    ) -> Result<String, AuthorityError> {
+        let names = [generation.to_string(), format!("{issued_at}{ISSUED_AT_SUFFIX}")];
+        self.sign_names(&Identity::Enrolling(server), &names, key, lifetime)
+    }
+
+    fn sign_names(
+        &self,
+        identity: &Identity,
+        names: &[String],
+        key: &impl PublicKeyData,
+        lifetime: Duration,
+    ) -> Result<String, AuthorityError> {
+        let mut params = member_params(identity, names, lifetime)?;
         // The library would derive it from the key, which a renewal keeps.
         params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
         Ok(params.signed_by(key, &self.signer)?.pem() + &self.chain)

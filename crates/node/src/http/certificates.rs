@@ -87,7 +87,7 @@ pub(super) async fn issue_tokens(
     // First, or the log would count tokens that nobody holds.
     Issuer::of(&api.node.credentials).map_err(unavailable)?;
     let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
-    api.act(Act::new(actor, action, reason)).await?;
+    let issued_at = api.act(Act::new(actor, action, reason)).await?.position;
 
     // Read after the entry, and so after every revocation that had been acknowledged.
     let membership = api.leases.membership();
@@ -95,7 +95,7 @@ pub(super) async fn issue_tokens(
     let lifetime = Duration::from_millis(left_ms());
     let mint = move || {
         let each = servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));
-        let tokens = Token::mint(&credentials, each, lifetime).map_err(unavailable)?;
+        let tokens = Token::mint(&credentials, each, issued_at, lifetime).map_err(unavailable)?;
         Ok::<_, Problem>(servers.into_iter().zip(tokens.iter().map(Token::encode)).collect())
     };
     let tokens = api.questions.run(mint).await??;

@@ -183,7 +183,8 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     let expired = status.token_warnings.iter().filter(|it| it.expired).count();
     let expiring = status.token_warnings.len() - expired;
     scrape.gauge("tokens_expiring", "API tokens that expire within 21 days", expiring as u64);
-    scrape.gauge("tokens_expired", "Expired API tokens that are still needed", expired as u64);
+    let ended = (expired + status.stopped_providers.len()) as u64;
+    scrape.gauge("tokens_expired", "API tokens that are still needed, and no longer work", ended);
     if let Some(StateSize { bytes, ceiling_bytes }) = status.size {
         scrape.gauge("state_bytes", "About what the state takes of shared memory", bytes);
         scrape.gauge("state_ceiling_bytes", "The size at which grants are refused", ceiling_bytes);

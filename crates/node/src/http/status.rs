@@ -70,6 +70,10 @@ impl Api {
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
+            stopped_providers: rights.administrators.stopped_providers(inforce_rights::Context {
+                now_ms: self.leases.wall_clock.unix_ms(),
+                locked_out: &|it| rights.suspensions.lock_out(it),
+            }),
             token_warnings: self.token_expiry.warnings(
                 &rights.administrators,
                 inforce_api::time(self.leases.wall_clock.unix_ms()),

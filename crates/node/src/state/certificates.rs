@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use inforce_api::{Administration, Name};
 use inforce_link::Generation;
-use inforce_protocol::CertificateId;
+use inforce_protocol::{CertificateId, Position};
 use inforce_rights::{Act, Actor, Context, Credential, Done, Need, Refusal};
 
 use super::State;
@@ -23,7 +23,7 @@ impl State {
     pub(super) fn enrol(
         &mut self,
         server: &str,
-        token: &str,
+        token: (&str, Position),
         key: &str,
         now_ms: u64,
     ) -> Result<Done, Refusal> {

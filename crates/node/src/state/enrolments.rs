@@ -7,8 +7,11 @@ use imbl::OrdMap;
 use inforce_api::{Administration, unix_ms};
 use inforce_enrol::Token;
 use inforce_link::Identity;
+use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Refusal};
 use serde::{Deserialize, Serialize};
+
+use super::At;
 
 /// About 80 bytes each, in every snapshot.
 const MAX_SPENT: usize = 100_000;
@@ -44,17 +47,23 @@ struct Enrolled {
 #[derive(Clone, Serialize, Deserialize)]
 struct Invitation {
     by: Actor,
+    /// The entry that issued it, which the token names too.
+    position: Position,
     issued_ms: u64,
     expires_ms: u64,
 }
 
 impl Enrolments {
     /// Does its part of an act that its actor had the right to.
-    pub(crate) fn note_tokens(&mut self, act: &Act, issued_ms: u64) {
+    pub(crate) fn note(&mut self, act: &Act, At { position, unix_ms: issued_ms }: At) {
+        // Or a stolen issuer could sign these keys into the name's next generation.
+        if let Administration::RevokeServer { server } = act.action {
+            self.servers.remove(&Identity::Cache(server).to_string());
+        }
         if let Administration::IssueEnrolmentTokens { servers, expires_at } = &act.action {
             let by = act.actor.clone();
             let expires_ms = unix_ms(*expires_at);
-            let invitation = Invitation { by, issued_ms, expires_ms };
+            let invitation = Invitation { by, position, issued_ms, expires_ms };
             for &server in servers {
                 self.invite(Identity::Cache(server).to_string(), invitation.clone());
             }
@@ -76,21 +85,23 @@ impl Enrolments {
     /// `may_operate` judges whoever issued a token by their rights now, and their credential as of then.
     ///
     /// The same key again is a server that lost the reply. A certificate for that key is of no use
-    /// to anybody else.
+    /// to anybody else. It must still be a key of this very server, since an issuer chooses ids.
     pub(crate) fn spend(
         &mut self,
         server: &str,
-        token: &str,
+        (token, issued_at): (&str, Position),
         key: &str,
         now_ms: u64,
         may_operate: impl Fn(&Actor, u64) -> bool,
     ) -> Result<(), Refusal> {
         if let Some((first, _)) = self.spent.get(token) {
             let why = "this token has been used already. If not by you, revoke the server";
-            return (first == key).then_some(()).ok_or_else(|| Refusal::Invalid(why.to_owned()));
+            (first == key).then_some(()).ok_or_else(|| Refusal::Invalid(why.to_owned()))?;
+            return self.renew(server, key, now_ms);
         }
-        let is_valid =
-            |it: &Invitation| now_ms < it.expires_ms && may_operate(&it.by, it.issued_ms);
+        let is_valid = |it: &Invitation| {
+            it.position == issued_at && now_ms < it.expires_ms && may_operate(&it.by, it.issued_ms)
+        };
         let found = self.servers.get_mut(server);
         let found = found.and_then(|it| Some((it.unused.iter().position(is_valid)?, it)));
         let (place, server) =
@@ -132,7 +143,12 @@ mod tests {
     use super::*;
 
     fn invitation(issued_ms: u64) -> Invitation {
-        Invitation { by: Actor::root(), issued_ms, expires_ms: issued_ms + 1 }
+        Invitation {
+            by: Actor::root(),
+            position: Position(issued_ms),
+            issued_ms,
+            expires_ms: issued_ms + 1,
+        }
     }
 
     #[test]
@@ -140,7 +156,7 @@ mod tests {
         let mut all = Enrolments::default();
         let mut spend = |token: &str, key: &str, now_ms: u64| {
             all.invite("web".into(), invitation(now_ms));
-            all.spend("web", token, key, now_ms, |_, _| true)
+            all.spend("web", (token, Position(now_ms)), key, now_ms, |_, _| true)
         };
         for token in 0..MAX_SPENT as u64 {
             spend(&token.to_string(), "first", token).unwrap();
@@ -151,26 +167,43 @@ mod tests {
         spend("1", "first", KEPT_MS).unwrap();
     }
 
-    /// SECURITY.md admits this: an invitation is for a name, and not for one token.
     #[test]
-    fn any_token_for_a_name_takes_that_names_one_valid_invitation() {
+    fn a_token_that_has_ended_cannot_take_the_place_of_a_valid_one() {
         let mut all = Enrolments::default();
         let may_operate = |_: &Actor, issued_ms| issued_ms == 1;
         all.invite("web".into(), Invitation { expires_ms: 9, ..invitation(0) });
-        all.spend("web", "ended", "thief", 0, may_operate).unwrap_err();
+        all.spend("web", ("ended", Position(0)), "thief", 0, may_operate).unwrap_err();
         all.invite("web".into(), invitation(1));
-        all.spend("web", "ended", "thief", 1, may_operate).unwrap();
-        all.spend("web", "valid", "server", 1, may_operate).unwrap_err();
+        all.spend("web", ("ended", Position(0)), "thief", 1, may_operate).unwrap_err();
+        all.spend("web", ("valid", Position(1)), "server", 1, may_operate).unwrap();
+    }
+
+    #[test]
+    fn a_spent_token_serves_no_other_name_and_nothing_outlasts_its_servers_revocation() {
+        let mut all = Enrolments::default();
+        let web = "web.cache.inforce";
+        let token = ("spent", Position(0));
+        all.invite(web.into(), invitation(0));
+        all.invite(web.into(), invitation(0));
+        all.spend(web, token, "key", 0, |_, _| true).unwrap();
+        all.spend(web, token, "key", 0, |_, _| true).unwrap();
+        all.spend("ghost.cache.inforce", token, "key", 0, |_, _| true).unwrap_err();
+
+        let revoke = Administration::RevokeServer { server: "web".parse().unwrap() };
+        all.note(&Act::new(Actor::root(), revoke, None), At { position: Position(1), unix_ms: 0 });
+        all.spend(web, token, "key", 0, |_, _| true).unwrap_err();
+        all.spend(web, ("unused", Position(0)), "key", 0, |_, _| true).unwrap_err();
+        all.renew(web, "key", 0).unwrap_err();
     }
 
     #[test]
     fn expired_tokens_stay_so_and_a_server_that_renews_outlasts_idle_ones() {
         let mut all = Enrolments::default();
         all.invite("web".into(), invitation(0));
-        all.spend("web", "late", "key", 1, |_, _| true).unwrap_err();
+        all.spend("web", ("late", Position(0)), "key", 1, |_, _| true).unwrap_err();
         all.invite("web".into(), invitation(2));
-        all.spend("web", "second", "key", 2, |_, _| true).unwrap();
-        all.spend("web", "forged", "other", 2, |_, _| true).unwrap_err();
+        all.spend("web", ("second", Position(2)), "key", 2, |_, _| true).unwrap();
+        all.spend("web", ("forged", Position(2)), "other", 2, |_, _| true).unwrap_err();
         for now_ms in 3..2 * MAX_SERVERS as u64 {
             all.invite(now_ms.to_string(), invitation(now_ms));
             all.renew("web", "key", now_ms).unwrap();

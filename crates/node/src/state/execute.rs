@@ -122,8 +122,8 @@ impl State {
                 self.review(at, &act, of, unjustified)
             }
             // A server proves its name on its link, and needs no right.
-            Administration::Enrol { ref token, ref key, .. } => {
-                self.enrol(&act.actor.name, token, key, now_ms)
+            Administration::Enrol { ref token, ref key, issued_at, .. } => {
+                self.enrol(&act.actor.name, (token, issued_at), key, now_ms)
             }
             Administration::RenewCertificate { ref key, .. } => {
                 self.enrolments.renew(&act.actor.name, key, now_ms).map(|()| Done::Now)
@@ -132,11 +132,13 @@ impl State {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
                 let locked_out = &|it: &str| self.ledger.locks_out(it);
                 let context = Context { now_ms, locked_out };
+                let appointable = self.admit_appointment(&act.action);
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = (self.mode.admit_act(&act.action))
+                    .and(appointable)
                     .and_then(|()| administrators.apply(position, &act, min_retention, context));
                 let done = done.and_then(|done| self.revoke_certificate(&act).map(|()| done));
-                let done = done.inspect(|_| self.enrolments.note_tokens(&act, now_ms));
+                let done = done.inspect(|_| self.enrolments.note(&act, at));
                 if done == Ok(Done::Now) {
                     self.change_capacity(&act.action);
                 }
@@ -177,6 +179,9 @@ impl State {
         let (outcome, effect) =
             self.ledger.apply(position, unix_ms, request).map_err(io::Error::other)?;
         if outcome == Outcome::Applied {
+            if credential == Credential::Root {
+                self.directory.forget_vacated(&request.changes);
+            }
             self.directory.follow(&request.changes, &self.ledger);
         }
         delta.merge(effect);

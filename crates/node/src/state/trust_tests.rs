@@ -5,10 +5,12 @@ use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Act, Actor, Credential, Refusal};
+use inforce_scim::{Id, Kind, Operation, Revision};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::command::{self, Command, FirstSent};
+use super::provision::Answer;
 use super::{Consequences, State};
 
 type Reply = Result<Outcome, Refusal>;
@@ -51,6 +53,22 @@ impl Node {
     fn appoint(&mut self, who: &str, rights: Value) -> Actor {
         assert_eq!(self.act(&Actor::root(), "", appointment(who, rights)), APPLIED);
         Actor { name: name(who), credential: Credential::Provider { expires_unix_ms: u64::MAX } }
+    }
+
+    /// Whether the identity provider's request succeeds.
+    fn provision(&mut self, operation: &Operation) -> bool {
+        let arrived = self.state.ledger.position();
+        let entry = command::provision(&Actor::root(), operation, arrived, InForceStamp::default());
+        matches!(self.run::<Answer>(&entry), Ok(Ok(_)))
+    }
+
+    /// Creates a user, and returns the request that deactivates her.
+    fn hire(&mut self, user: Value) -> Operation {
+        let id = Id::random(Kind::User);
+        let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+        assert!(self.provision(&Operation::Create(id, revision)));
+        let patch = json!({"Operations": [{"op": "replace", "value": {"active": false}}]});
+        Operation::Revise(id, Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap())
     }
 
     fn allows(&self, subject: &str) -> bool {
@@ -175,4 +193,36 @@ fn an_attempt_that_was_held_up_is_a_repeat_until_it_is_refused_and_never_applies
     node.run_for(10);
     assert_eq!(attempt(&mut node), [Err(Refusal::HeldUp), Err(Refusal::HeldUp)]);
     assert!(!node.allows("ana") && !node.state.administrators.contains("ana"));
+}
+
+#[test]
+fn only_root_makes_the_directory_forget_a_user() {
+    let mut node = Node::new();
+    let deactivation = node.hire(json!({"userName": "maria"}));
+    let maria = node.appoint("maria", json!({"change": true}));
+    let dodge = json!([
+        {"op": "revoke_all", "subject": "maria"},
+        {"op": "suspend", "subject": "scim/deactivated"},
+        {"op": "join", "subject": "maria", "group": "scim/deactivated"},
+        {"op": "leave", "subject": "maria", "group": "scim/deactivated"},
+        on_ward("grant", "maria"),
+    ]);
+    assert_eq!(node.write(&maria, "dodge", dodge.clone()), APPLIED);
+    assert!(node.provision(&deactivation));
+    assert!(!node.allows("maria"));
+    assert_eq!(node.write(&maria, "after", json!([])), Err(Refusal::LockedOut("maria".into())));
+
+    assert_eq!(node.write(&Actor::root(), "replay", dodge), APPLIED);
+    assert!(!node.state.directory.has_user("maria"));
+}
+
+#[test]
+fn a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_after() {
+    let mut node = Node::new();
+    let deactivations = [("maria", "00u17"), ("otto", "00u18")]
+        .map(|(name, id)| node.hire(json!({"userName": name, "externalId": id})));
+    let maria = node.appoint("00u17", json!({"change": true}));
+    assert!(deactivations.iter().all(|it| node.provision(it)));
+    assert_eq!(node.write(&maria, "after", json!([])), Err(Refusal::LockedOut("00u17".into())));
+    node.act(&Actor::root(), "", appointment("00u18", json!({"change": true}))).unwrap_err();
 }

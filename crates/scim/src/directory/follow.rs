@@ -11,7 +11,6 @@ use crate::Kind;
 impl Directory {
     /// Takes note of an administrator's `changes`, which `ledger` has just applied.
     pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
-        self.forget_vacated(changes);
         for change in changes {
             if let Op::Join { group, .. } = *change {
                 self.plain_groups.insert(group);
@@ -22,7 +21,9 @@ impl Directory {
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
     /// Their names may be somebody else's by now, whom a request for the old id must not reach.
-    fn forget_vacated(&mut self, changes: &[Op<'_>]) {
+    ///
+    /// Only for root's `changes`, since a user who is forgotten can no longer be deactivated.
+    pub fn forget_vacated(&mut self, changes: &[Op<'_>]) {
         for run in changes.windows(3) {
             // Exactly what `vacate` and `deactivate` write.
             if let [

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use inforce_api::{Change, Name, TypedId};
+use inforce_api::{Change, DEACTIVATED, Name, TypedId};
 use inforce_ledger::{Ledger, Op};
 use serde_json::Value;
 
@@ -146,6 +146,17 @@ impl Directory {
         let is_own_name = user.get(Kind::User.named_by()).is_some_and(|it| it == name);
         let is_alias = access.is_administrator(name) && !is_own_name && !self.has_user(name);
         is_alias.then(|| Name::new(name).ok())?
+    }
+
+    /// Whether `name` is the `externalId` of a deactivated user, and would not be locked out with her.
+    pub fn is_alias_of_deactivated(&self, name: &str, ledger: &Ledger) -> bool {
+        let users = self.called(Kind::User, name).take(MAX_NAMESAKES);
+        !ledger.is_member(name, DEACTIVATED)
+            && !self.has_user(name)
+            && users.filter_map(|id| self.record(id)).any(|user| {
+                ledger.is_member(&user.subject, DEACTIVATED)
+                    && user.attributes().get(EXTERNAL_ID).is_some_and(|it| it == name)
+            })
     }
 
     /// Suspends an administrator whose name `leaver` gives up, if it is another user's `externalId`.

@@ -49,10 +49,11 @@ impl Hospital {
         self.written.push(request.changes);
     }
 
-    /// Changes that the directory takes note of, as it does of an administrator's in a node.
+    /// Changes that the directory takes note of, as it does of root's in a node.
     pub(crate) fn administer(&mut self, changes: Vec<Change>) {
         self.write(changes.clone());
         let changes = Vec::from_iter(changes.iter().map(Op::from));
+        self.directory.forget_vacated(&changes);
         self.directory.follow(&changes, &self.ledger);
     }
 

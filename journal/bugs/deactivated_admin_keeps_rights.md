@@ -1,0 +1,13 @@
+# An administrator who was appointed under her `sub` kept her rights after her deactivation
+
+State: mended earlier.
+
+**How it showed.** With the default name claim, an administrator whose deactivation had got a 200 undid it and granted herself a chart.
+
+**Cause.** A lock-out went only by the user's `userName`.
+
+**Fix.** A deactivation or a deletion also locks out the administrator whose name is the user's `externalId`. One gap was left, and is closed now: somebody who was appointed under that id after the deactivation had rights. Such an appointment is refused.
+
+If the name claim holds neither attribute, nothing that the provider sends says who the administrator is. [The documents](../../docs/administrators.md#when-the-provider-deactivates-an-administrator) say how to check for that.
+
+**Test.** `a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_after` in `crates/node/src/state/trust_tests.rs`.

@@ -1,0 +1,13 @@
+# Deactivating whoever had issued the provider's token ended all later deactivations, and nothing said so
+
+State: mended.
+
+**How it showed.** The operator who had issued the provider's token left. Every later deactivation got a 403, leavers were allowed, and neither `status` nor the metrics changed. Suspending the provider did the same.
+
+**Cause.** The warnings about tokens looked only at expiry.
+
+**Fix.** `status` lists each holder of `provision` who is locked out, who has a token whose issuer is locked out or no operator, or who lost a token by its issuer's dismissal. Each counts in `inforce_tokens_expired`, which has a critical alert. The token itself must stop: its issuer has seen it, and could otherwise deactivate everybody after leaving.
+
+**Test.** The cluster test `status_warns_of_a_provider_that_is_locked_out_or_whose_token_ended_with_its_issuer`.
+
+**Cost.** Snapshots have a new format, and the status has `stopped_providers`. A person with `provision` who is locked out raises the alert until she is dismissed.
