@@ -70,7 +70,8 @@ impl Arrivals {
         }
     }
 
-    fn earliest(&self) -> u32 {
+    /// The earliest time, by the log's clock, at which a request that is read now can have arrived.
+    pub(super) fn earliest(&self) -> u32 {
         let mut reading = self.reading.lock();
         // The log's clock first, so that a pause in between makes it too old, and never too new.
         let log_seconds = self.rights.log_seconds();
