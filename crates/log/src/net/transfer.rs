@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::{BATCH_BYTES, Reply, Request, RpcClient};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
 use crate::engine::applier::Raft;
+use crate::leader::LeaderRequest;
 use crate::run::Run;
 use crate::types::Vote;
 
@@ -21,10 +22,23 @@ const READ_AHEAD: usize = 4;
 pub(super) struct SnapshotSource(Mutex<Option<Arc<Snapshot>>>);
 
 impl SnapshotSource {
-    pub(super) async fn open(&self, disk: Disk) -> Option<Reply> {
-        let opening = off_thread(move || (disk.snapshot(), disk.contents().term()));
-        let (snapshot, term) = opening.await;
-        let snapshot = snapshot.ok()?.map(Arc::new);
+    /// The file was last verified at the start, and only this node can replace it if it has gone bad.
+    pub(super) async fn open(&self, run: &Run) -> Option<Reply> {
+        let disk = run.disk()?;
+        let opening = off_thread(move || {
+            let snapshot = disk.snapshot()?;
+            let term = disk.contents().term();
+            snapshot.as_ref().map(Snapshot::verify).transpose()?;
+            io::Result::Ok((snapshot.map(Arc::new), term))
+        });
+        let (snapshot, term) = match opening.await {
+            Ok(opened) => opened,
+            Err(error) => {
+                tracing::error!(%error, "this node's snapshot is unusable: taking a new one");
+                retake(run).await;
+                return None;
+            }
+        };
         let exists = snapshot.is_some();
         *self.0.lock() = snapshot;
         Some(Reply::SnapshotOpened { exists, term })
@@ -34,6 +48,14 @@ impl SnapshotSource {
         let snapshot = self.0.lock().clone()?;
         let bytes = off_thread(move || snapshot.bytes(offset, BATCH_BYTES as u64)).await;
         Some(Reply::SnapshotBytes(bytes.ok()?.into()))
+    }
+}
+
+/// A snapshot replaces only an older one, so a barrier comes first.
+async fn retake(run: &Run) {
+    if let Some(raft) = run.raft.get() {
+        _ = run.execute(LeaderRequest::Append(None)).await;
+        _ = raft.trigger().snapshot().await;
     }
 }
 

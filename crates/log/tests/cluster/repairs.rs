@@ -240,3 +240,27 @@ async fn nodes_that_have_been_parked_wait_for_every_voter() {
     cluster.agree(0..3).await;
     assert!(!cluster.data(1).join("was-parked").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_needs_it() {
+    // So rarely that the repair's own barriers do not bring the next one about.
+    let cluster = Cluster::start(3, Some(4_000)).await;
+    let leader = cluster.leader(0).await;
+    let away = (leader + 1) % 3;
+    cluster.stop(away).await;
+    for _ in 0..8 {
+        cluster.write(leader, 500).await;
+    }
+    let leader = cluster.leader(leader).await;
+    until("a snapshot", || cluster.log(leader).status().snapshot.0 > 0).await;
+    let all = files(&cluster.data(leader));
+    let path = all.iter().find(|file| file.ends_with("snapshot")).unwrap();
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+
+    fs::remove_dir_all(cluster.data(away)).unwrap();
+    cluster.boot(away);
+    cluster.agree(0..3).await;
+}

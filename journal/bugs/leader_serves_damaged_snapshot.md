@@ -1,0 +1,13 @@
+# A leader whose snapshot had gone bad served it for ever
+
+State: mended.
+
+**How it showed.** With one bit flipped in the leader's snapshot, a follower that needed it fetched it in a loop, and did not come back.
+
+**Cause.** Only the receiver verified the file, and the leader was never told.
+
+**Fix.** A node verifies its snapshot before it serves it. If that fails, it logs an error and takes a new one from its state in memory.
+
+**Test.** `a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_needs_it`, in `inforce-log`.
+
+**Cost.** The sender reads its snapshot once more before each transfer.
