@@ -1,10 +1,10 @@
 # The archive, and a restore that lets nobody back in
 
 **Decision.** A process copies the log's committed entries off the nodes, and `restore` replays them. After a restore, servers refuse checks until
-root releases them, since the last revocations may be missing. The exception is a replay that reaches a *seal*, an entry after which the old cluster
-accepted no change.
+root releases them, since the last revocations may be missing. A replay that reaches a *seal*, an entry after which the old cluster
+accepted no change, was an exception at first.
 
-**Status: stands.**
+**Status: stands, but [a seal no longer spares the hold](bugs/copied_seal_skips_hold.md), and [a held cluster feeds no server](bugs/dismissed_admin_acts_while_held.md).**
 
 A restore brought back whoever had lost access since the backup, and servers answered before `restore` had even returned. The runbook said to
 keep the output of `watch` and repeat it by hand. `apply` could not read that output, and it lacked tokens, SCIM's records and idempotency keys.
@@ -37,8 +37,7 @@ and needed a rule for a crash half way. The price is that the operator's machine
 | **A seal in the log** | No later change can be acknowledged in that history, and the archive itself holds the evidence. |
 
 So only a planned move is ever proved complete, and after a disaster `--replay` always holds. Even a seal says nothing about a cluster that was restored
-from it and then ran for a week. So `restore` marks a seal as used, and any later history in the archive counts as a gap. An older copy of the
-directory defeats both, and the documents say so.
+from it and then ran for a week. `restore` used to mark a seal as used, but an older copy of the directory defeated that. So it now always holds.
 
 ## The hold
 

@@ -178,11 +178,15 @@ pub struct Verification {
     pub entries: u64,
     /// The last position of the part that has been trimmed, or 0.
     pub trimmed_through: Position,
+    /// Whether an entry that was read records a trim that accounts for that part. If something has
+    /// been trimmed and no reply for the whole trail says so, its start has been removed.
+    pub shows_trim: bool,
     /// The last entry's position.
     pub position: Position,
     /// The last entry's hash.
     pub hash: String,
-    /// Each segment that is missing or has been altered. The node fetches those from its peers.
+    /// Each break in the chain, and each segment that is missing or has been altered. The node
+    /// fetches those segments from its peers.
     pub faults: Vec<String>,
     /// A long trail takes many requests: pass this as `after` to go on. The last reply has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -218,11 +222,14 @@ pub struct TrimRequest {
 
 /// `GET /v1/watch`: a stream of JSON lines, one [`AuditEntry`] for each request that applied, those
 /// about administrators too, in order. An empty line every second shows that the stream is alive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct WatchQuery {
     /// Starts right after this position, such as an export's or the last one seen. Unless given,
     /// it starts now. Either way the header `Inforce-Position` says where.
     pub after: Option<Position>,
+    /// The header `Inforce-Origin` of the export or the watch that `after` is from. If the cluster
+    /// has been restored since, that position means something else, and the answer is a 410.
+    pub origin: Option<String>,
 }

@@ -91,5 +91,8 @@ pub use write::{
 /// The header that carries the position of an export, or the one that a watch starts after.
 pub const POSITION_HEADER: &str = "inforce-position";
 
+/// The header that says which history that position is in. A restore starts another.
+pub const ORIGIN_HEADER: &str = "inforce-origin";
+
 /// The header by which a node says that it is much slower than the others, so that clients leave it.
 pub const SLOW_HEADER: &str = "inforce-slow";

@@ -69,9 +69,9 @@ pub enum Administration {
     /// An operator had the entry at this position left out, since it crashed the nodes. The time is
     /// that entry's. If it was `maybe_acknowledged`, a change that had succeeded may be lost.
     Skip { maybe_acknowledged: bool },
-    /// `inforce restore` founded a cluster from the entries before this one. If it was `held`, every
-    /// server refused checks until the release.
-    Restore { held: bool },
+    /// `inforce restore` founded a cluster from the entries before this one. Every server refused
+    /// checks until the release.
+    Restore {},
     /// The end of a hold: servers answer checks again.
     Release {},
     /// The cluster accepts no change from here on, ever.

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use inforce_link::Signature;
 use inforce_log::Committed;
 use inforce_protocol::{History, Mark, Origin};
 use serde::{Deserialize, Serialize};
@@ -24,10 +25,13 @@ pub struct Batch {
     pub upto: Point,
     /// At consecutive positions, and of one era, so that `upto` has the running hash at each.
     pub entries: Vec<Committed>,
+    /// The sending node's, on the [`hash`](Self::hash).
+    pub signature: Signature,
 }
 
 impl Batch {
     /// Places the first era of `entries` in `history`, unless there are none or it is forgotten.
+    /// The batch has yet to be signed.
     pub fn new(history: &History, mut entries: Vec<Committed>) -> Option<Self> {
         let era = history.mark_from(entries.first()?.position).hash;
         entries.truncate(entries.partition_point(|it| history.mark_from(it.position).hash == era));
@@ -36,7 +40,18 @@ impl Batch {
             (mark.position == position).then_some(Point { origin: history.origin(), mark })
         };
         let after = point(entries.first()?.position.previous())?;
-        Some(Self { after, upto: point(entries.last()?.position)?, entries })
+        Some(Self {
+            after,
+            upto: point(entries.last()?.position)?,
+            entries,
+            signature: Signature::default(),
+        })
+    }
+
+    /// Covers all but the signature.
+    pub fn hash(&self) -> [u8; 32] {
+        let signed = postcard::to_stdvec(&(self.after, self.upto, &self.entries));
+        blake3::derive_key("inforce archive batch", &signed.expect("entries suit postcard"))
     }
 
     /// When the leader appended the last of the entries that have a time.

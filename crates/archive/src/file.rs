@@ -2,6 +2,7 @@
 //!
 //! A file is [`MAGIC`], the last hash of the file before it, and then records. A record is a 4-byte
 //! length, an encoded [`Batch`], and the BLAKE3 hash of that batch keyed with the hash before it.
+//! A batch's signature leaves out its certificates if they are those of the record before it.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
@@ -11,7 +12,7 @@ use inforce_protocol::{Origin, Position};
 
 use crate::{Batch, Point};
 
-const MAGIC: &str = "inforce archive 2\n";
+const MAGIC: &str = "inforce archive 3\n";
 
 /// The hash of a record, and so of all before it.
 pub(crate) type Hash = [u8; blake3::OUT_LEN];
@@ -72,6 +73,7 @@ pub(crate) struct Records {
     pub(crate) hash: Hash,
     /// Whether reading stopped before the end of the file.
     pub(crate) damaged: bool,
+    chain: Vec<Vec<u8>>,
 }
 
 impl Records {
@@ -79,7 +81,7 @@ impl Records {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
         let rest = BufReader::new(file).take(length);
-        let mut records = Self { rest, hash: Hash::default(), damaged: false };
+        let mut records = Self { rest, hash: Hash::default(), damaged: false, chain: Vec::new() };
         let header = records.take(MAGIC.len() + size_of::<Hash>())?;
         inforce_files::refuse_other_version(&header, MAGIC)?;
         match header.strip_prefix(MAGIC.as_bytes()).and_then(|hash| hash.try_into().ok()) {
@@ -101,7 +103,13 @@ impl Records {
             return Ok(None);
         }
         self.hash = hash;
-        Batch::decode(&body).map(Some)
+        let mut batch = Batch::decode(&body)?;
+        if batch.signature.chain.is_empty() {
+            batch.signature.chain.clone_from(&self.chain);
+        } else {
+            self.chain.clone_from(&batch.signature.chain);
+        }
+        Ok(Some(batch))
     }
 
     /// Fewer than `count` bytes if the file ends, so a damaged length allocates no more than that.

@@ -11,5 +11,5 @@ mod tests;
 mod writer;
 
 pub use batch::{Batch, Point};
-pub use reader::{End, Reader, origins};
+pub use reader::{End, Reader};
 pub use writer::Writer;

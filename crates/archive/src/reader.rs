@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use inforce_link::{BadSignature, Signature};
 use inforce_log::Committed;
-use inforce_protocol::{History, Origin, Position};
+use inforce_protocol::{History, Position};
 
 use crate::file::{Name, Records};
 use crate::{Batch, Point};
@@ -25,14 +26,13 @@ pub enum End {
     /// The cluster was restored or rolled back, or the archive is another cluster's.
     #[error("{} is of another history, so this backup may not be the latest", .0.display())]
     OtherHistory(PathBuf),
+    /// A record has good checksums, but no signature that is believed.
+    #[error("the next record in {path} may be forged: {1}", path = .0.display())]
+    Forged(PathBuf, BadSignature),
 }
 
-/// The histories that the archive in `dir` has entries of, oldest first.
-pub fn origins(dir: &Path) -> io::Result<Vec<Origin>> {
-    let mut origins = Vec::from_iter(Name::list(dir)?.iter().map(|file| file.origin));
-    origins.dedup();
-    Ok(origins)
-}
+/// Judges a signature on a hash.
+type Verify = Box<dyn FnMut(&[u8; 32], &Signature) -> Result<(), BadSignature>>;
 
 /// The entries after one position of one history.
 pub struct Reader {
@@ -44,11 +44,17 @@ pub struct Reader {
     reached: Option<Point>,
     entries: VecDeque<Committed>,
     end: Option<End>,
+    verify: Verify,
 }
 
 impl Reader {
-    /// Opens the archive in `dir`, to continue a backup's history.
-    pub fn open(dir: &Path, backup: History) -> io::Result<Self> {
+    /// Opens the archive in `dir`, to continue a backup's history. It gives only entries whose
+    /// signature passes `verify`.
+    pub fn open(
+        dir: &Path,
+        backup: History,
+        verify: impl FnMut(&[u8; 32], &Signature) -> Result<(), BadSignature> + 'static,
+    ) -> io::Result<Self> {
         let mut files = Name::list(dir)?;
         let precedes = |it: &Name| it.origin == backup.origin() && it.after <= backup.position();
         let first = files.iter().rposition(precedes);
@@ -62,6 +68,7 @@ impl Reader {
             reached: None,
             entries: VecDeque::new(),
             end: None,
+            verify: Box::new(verify),
         })
     }
 
@@ -79,7 +86,8 @@ impl Reader {
         self.entries.pop_front();
     }
 
-    fn take_in(&mut self, Batch { after, upto, entries }: Batch) -> Result<(), End> {
+    fn take_in(&mut self, batch: Batch) -> Result<(), End> {
+        let Batch { after, upto, .. } = batch;
         let position = self.reached.map_or(self.backup.position(), |it| it.mark.position);
         let continues = match self.reached {
             Some(reached) => after == reached,
@@ -90,14 +98,21 @@ impl Reader {
             None => after.mark.position < position && upto.mark.hash == self.backup.mark().hash,
         };
         if continues {
+            let verified = (self.verify)(&batch.hash(), &batch.signature);
+            verified.map_err(|why| End::Forged(self.path(), why))?;
             self.reached = Some(upto);
-            self.entries.extend(entries.into_iter().filter(|entry| entry.position > position));
+            self.entries
+                .extend(batch.entries.into_iter().filter(|entry| entry.position > position));
             Ok(())
         } else if after.origin == self.backup.origin() && after.mark.position > position {
             Err(End::Gap(after.mark.position))
         } else {
-            Err(End::OtherHistory(self.open.take().map(|(path, _)| path).unwrap_or_default()))
+            Err(End::OtherHistory(self.path()))
         }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.open.as_ref().map(|(path, _)| path.clone()).unwrap_or_default()
     }
 
     fn next_batch(&mut self) -> io::Result<Result<Batch, End>> {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use inforce_link::{BadSignature, Signature};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_protocol::{Author, History, Position};
 use tempfile::TempDir;
@@ -24,11 +25,11 @@ impl Log {
 
     fn batch(&self, after: usize, upto: usize) -> Batch {
         let entries = (after..upto).map(|index| {
-            let stamp = Stamp { run_id: self.0[index], unix_ms: 0 };
+            let stamp = Stamp { run_id: self.0[index], unix_ms: 0, steady_ms: 0 };
             let body = Body::Proposed { stamp, command: None };
             Committed { position: Position(index as u64 + 1), term: 1, body }
         });
-        Batch::new(&self.at(self.0.len()), entries.collect()).unwrap()
+        signed(Batch::new(&self.at(self.0.len()), entries.collect()).unwrap())
     }
 
     /// One run of an archiver, which writes a batch up to each of the later positions.
@@ -39,10 +40,21 @@ impl Log {
     }
 }
 
+/// Stands for a node's key, and signs alike each time.
+fn signature(hash: &[u8; 32]) -> Signature {
+    Signature { chain: vec![b"node".into()], bytes: hash[..4].into() }
+}
+
+fn signed(batch: Batch) -> Batch {
+    Batch { signature: signature(&batch.hash()), ..batch }
+}
+
 /// The position that a replay reaches, and why it stops.
 fn replay(dir: &TempDir, backup: History) -> std::io::Result<(u64, End)> {
     let mut position = backup.position();
-    let mut reader = Reader::open(dir.path(), backup)?;
+    let mut reader = Reader::open(dir.path(), backup, |hash, found| {
+        (*found == signature(hash)).then_some(()).ok_or(BadSignature::Altered)
+    })?;
     loop {
         match reader.peek()? {
             Ok(entry) => assert_eq!(entry.position, position.next()),
@@ -58,8 +70,8 @@ fn a_writer_goes_on_after_a_record_that_is_torn_at_any_byte() {
     let log = Log(vec![1; 9]);
     let sample = TempDir::new().unwrap();
     let first_record = fs::read(log.archive(sample.path(), &[1, 3])).unwrap().len();
-    let second_record = file::record([0; 32], &log.batch(3, 6)).unwrap().0.len();
-    for kept in first_record + 1..first_record + second_record {
+    let two_records = fs::read(log.archive(sample.path(), &[1, 3, 6])).unwrap().len();
+    for kept in first_record + 1..two_records {
         let dir = TempDir::new().unwrap();
         let file = log.archive(dir.path(), &[1, 3, 6]);
         fs::write(&file, &fs::read(&file).unwrap()[..kept]).unwrap();
@@ -96,9 +108,22 @@ fn a_file_that_is_rewritten_with_good_checksums_breaks_the_chain() {
     log.archive(dir.path(), &[6, 9]);
     let mut forged = log.batch(1, 6);
     forged.entries[2].body = Body::Blank;
+    let forged = signed(forged);
     fs::write(file, [file::header([0; 32]), file::record([0; 32], &forged).unwrap().0].concat())
         .unwrap();
     assert!(replay(&dir, log.at(1)).unwrap_err().to_string().contains("chain breaks"));
+}
+
+#[test]
+fn a_replay_stops_before_a_record_that_no_node_has_signed() {
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
+    let mut forged = log.batch(3, 6);
+    forged.entries[2].body = Body::Blank;
+    let mut writer = Writer::open(dir.path()).unwrap();
+    [log.batch(1, 3), forged, log.batch(6, 9)].iter().for_each(|it| writer.append(it).unwrap());
+    let file = Name::list(dir.path()).unwrap()[0].path(dir.path());
+    assert_eq!(replay(&dir, log.at(1)).unwrap(), (3, End::Forged(file, BadSignature::Altered)));
 }
 
 #[test]

@@ -31,6 +31,8 @@ struct Open {
     file: File,
     bytes: usize,
     since: Instant,
+    /// The certificates of the last record's signature.
+    chain: Vec<Vec<u8>>,
 }
 
 impl Writer {
@@ -67,17 +69,23 @@ impl Writer {
 
     /// Appends `batch` and syncs it. One that does not continue the archive begins a new file.
     pub fn append(&mut self, batch: &Batch) -> io::Result<()> {
-        let (record, hash) = file::record(self.hash, batch)?;
         let has_room = |open: &Open| open.bytes < FILE_BYTES && open.since.elapsed() < FILE_AGE;
         // Taken, so that nothing follows a write that failed half way.
-        let mut open = match self.open.take().filter(has_room) {
-            Some(mut open) if self.end == Some(batch.after) => {
+        let open = self.open.take().filter(|it| has_room(it) && self.end == Some(batch.after));
+        let mut stored = batch.clone();
+        if open.as_ref().is_some_and(|open| open.chain == batch.signature.chain) {
+            stored.signature.chain.clear();
+        }
+        let (record, hash) = file::record(self.hash, &stored)?;
+        let mut open = match open {
+            Some(mut open) => {
                 open.file.write_all(&record)?;
                 open.file.sync_data().map(|()| open)?
             }
-            _ => self.begin_file(batch.after, &record)?,
+            None => self.begin_file(batch.after, &record)?,
         };
         open.bytes += record.len();
+        open.chain.clone_from(&batch.signature.chain);
         self.hash = hash;
         self.end = Some(batch.upto);
         self.open = Some(open);
@@ -89,6 +97,11 @@ impl Writer {
         self.last_number += 1;
         let path = Name::new(self.last_number, after).path(&self.dir);
         inforce_files::write(&path, [&file::header(self.hash), record].concat())?;
-        Ok(Open { file: File::options().append(true).open(path)?, bytes: 0, since: Instant::now() })
+        Ok(Open {
+            file: File::options().append(true).open(path)?,
+            bytes: 0,
+            since: Instant::now(),
+            chain: Vec::new(),
+        })
     }
 }

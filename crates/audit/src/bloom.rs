@@ -1,6 +1,6 @@
 //! A Bloom filter of the names in a segment, which lets a search skip most segments.
 //!
-//! The filter is blocked: a name's bits share one word, so a lookup reads 8 bytes of the file.
+//! The filter is blocked: a name's bits share one word, so a lookup reads 12 bytes of the file.
 
 use inforce_api::{Administration, ApiToken, FactKind, Name, RightsChange};
 use inforce_ledger::{Fact, Op};
@@ -99,7 +99,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Roster(_)
         | Administration::Backup {}
         | Administration::Skip { .. }
-        | Administration::Restore { .. }
+        | Administration::Restore {}
         | Administration::Release {}
         | Administration::Seal {}
         | Administration::IssueEnrolmentTokens { .. }

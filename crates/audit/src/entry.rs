@@ -121,7 +121,17 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
 
 /// Roughly the bytes that these names take in a reply.
 fn weight<'a>(names: impl IntoIterator<Item = &'a str>) -> usize {
-    names.into_iter().map(|name| name.len() + NAME_OVERHEAD).sum()
+    names.into_iter().map(|name| escaped_length(name) + NAME_OVERHEAD).sum()
+}
+
+/// The most that JSON makes of `text`, which can be 6 times its length.
+fn escaped_length(text: &str) -> usize {
+    let length = |byte| match byte {
+        ..b' ' => r"\u0000".len(),
+        b'"' | b'\\' => 2,
+        _ => 1,
+    };
+    text.bytes().map(length).sum()
 }
 
 fn weight_of_change(op: &Op<'_>) -> usize {

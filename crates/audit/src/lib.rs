@@ -18,6 +18,8 @@ mod search;
 mod segment;
 mod store;
 mod stored;
+#[cfg(test)]
+mod tests;
 mod trail;
 mod writer;
 

@@ -22,6 +22,13 @@ pub(crate) struct ChainLink {
 }
 
 impl ChainLink {
+    /// The key of a segment's first record. It covers the position and the time as well, since the
+    /// record that shows them may be trimmed, and they are what tells a trim from a removal.
+    fn key_of_next_segment(&self) -> [u8; 32] {
+        let place = [self.position.0, self.unix_ms].map(u64::to_le_bytes);
+        blake3::keyed_hash(&self.hash, place.as_flattened()).into()
+    }
+
     pub(crate) fn hex(&self) -> String {
         blake3::Hash::from(self.hash).to_string()
     }
@@ -112,7 +119,9 @@ impl Segment {
     pub(crate) fn push(&mut self, stored: EncodedRecord) -> Option<()> {
         let Header { position, unix_ms, in_force } = stored.header()?;
         let meta = &mut self.meta;
-        let (hash, length) = stored.digest(&meta.last.hash)?;
+        let is_first = self.records.is_empty();
+        let key = if is_first { meta.last.key_of_next_segment() } else { meta.last.hash };
+        let (hash, length) = stored.digest(&key)?;
         meta.last = ChainLink { position, unix_ms, hash };
         meta.earliest_ms = meta.earliest_ms.min(unix_ms);
         meta.latest_ms = meta.latest_ms.max(unix_ms);

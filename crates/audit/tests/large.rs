@@ -112,3 +112,16 @@ fn an_entrys_tuples_can_be_listed_a_part_at_a_time() {
     let entry = trail.search(&AuditQuery { only_tuples, ..query }).unwrap().entries.remove(0);
     assert_eq!((entry.effects.unwrap().len(), entry.effects_omitted), (3, 0));
 }
+
+#[test]
+fn effects_are_weighed_as_json_spells_them() {
+    let name = |n: usize| Name::new(format!("{n:\u{1}>1024}")).unwrap();
+    let grant = |n| Grant { subject: name(0), action: name(0), resource: name(n) }.grant();
+    let requests = [(0..9_000).map(grant).collect(), vec![Change::RevokeAll { subject: name(0) }]];
+    let (trail, _dir) = trail_of(requests);
+    let (entries, _) = trail.follow(Position(1)).unwrap();
+    let effects = entries[0].effects.as_ref().unwrap();
+    let bytes = effects.len() * serde_json::to_vec(&effects[0]).unwrap().len();
+    assert!(bytes < 129 << 20, "{bytes} bytes");
+    assert_eq!(effects.len() + entries[0].effects_omitted, 9_000);
+}

@@ -15,7 +15,7 @@ const RETRY_BACKOFF: Duration = Duration::from_millis(50);
 pub(crate) struct Operator {
     /// An operator's credentials, or a node's.
     #[arg(long, value_name = "DIR")]
-    tls: PathBuf,
+    pub(crate) tls: PathBuf,
     /// Every node, at the address that the other nodes and the caches reach it at.
     #[arg(long = "peer", value_name = "NAME=ADDR", value_delimiter = ',', required = true)]
     pub(crate) peers: Vec<NodeAddress>,

@@ -88,9 +88,7 @@ pub(crate) fn administration(action: &Administration) -> String {
         Administration::Skip { maybe_acknowledged } => {
             format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
         }
-        Administration::Restore { held } => {
-            format!("restore{}", if *held { " (held)" } else { "" })
-        }
+        Administration::Restore {} => "restore (held)".to_owned(),
         Administration::Release {} => "release".to_owned(),
         Administration::BreakGlass { action, resource, seconds, store, via } => {
             let flags = emergency_flags(store.as_ref(), via.as_ref());

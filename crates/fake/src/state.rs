@@ -37,9 +37,10 @@ impl State {
         let objection = self.ledger.objection(&request.changes, &safeguards, nobody, nobody);
         let mut receipt = self.ledger.baseline(&request.changes).receipt(&request.changes, unix_ms);
         let next = self.ledger.position().next();
+        self.ledger.tick(0, unix_ms);
         let (outcome, delta) = match objection {
             _ if write.dry_run => (self.ledger.dry_run(&request, objection), Delta::default()),
-            Some(it) => (self.ledger.refuse(next, unix_ms, &request, it), Delta::default()),
+            Some(it) => (self.ledger.refuse(next, &request, it), Delta::default()),
             None => self.ledger.apply(next, unix_ms, &request).map_err(out_of_room)?,
         };
         self.feed(&delta)?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Hazard, Objection, Outcome};
 
 /// How long a key is kept, by [the log's clock](crate::Ledger::log_seconds). It is 1 hour, and 5
-/// minutes to spare: each step of a leader's clock can cost 1 s.
+/// minutes to spare: each pause of a leader can cost 1 s.
 pub const KEPT_SECONDS: u32 = 65 * 60;
 
 /// Eviction is amortized over requests, so that none pays for a whole burst of an hour ago.

@@ -152,9 +152,10 @@ impl Ledger {
         self.clock.seconds()
     }
 
-    /// Moves the log's clock on to an entry that the leader appended at `unix_ms`.
-    pub fn observe(&mut self, unix_ms: u64) {
-        self.clock.observe(unix_ms);
+    /// Ages the idempotency keys. The next entry was stamped in the leader's run `run_id`, when
+    /// that leader's monotonic clock read `steady_ms`.
+    pub fn tick(&mut self, run_id: u64, steady_ms: u64) {
+        self.clock.observe(run_id, steady_ms);
     }
 
     /// Applies a request that the leader appended when its wall clock read `unix_ms`.
@@ -172,11 +173,8 @@ impl Ledger {
         // An id that this position gives may have been chosen earlier, as by an import.
         let clashes = created.as_ref().is_some_and(|id| self.is_taken(&request.changes[0], id));
         let clash = clashes.then_some(Objection { hazard: Hazard::IdTaken, change: 0 });
-        let outcome = self.judge(
-            unix_ms,
-            request,
-            clash.map_or(FirstOutcome::Applied, FirstOutcome::refused),
-        );
+        let outcome =
+            self.judge(request, clash.map_or(FirstOutcome::Applied, FirstOutcome::refused));
         if outcome != Outcome::Applied {
             return Ok((outcome, Delta::default()));
         }
@@ -216,7 +214,6 @@ impl Ledger {
     pub fn refuse(
         &mut self,
         position: Position,
-        unix_ms: u64,
         request: &Request<'_>,
         objection: Objection,
     ) -> Outcome {
@@ -227,7 +224,7 @@ impl Ledger {
             }
             return Outcome::Refused(objection);
         }
-        self.judge(unix_ms, request, FirstOutcome::refused(objection))
+        self.judge(request, FirstOutcome::refused(objection))
     }
 
     /// The outcome that the request would have at the next position. Nothing is remembered.
@@ -299,8 +296,7 @@ impl Ledger {
 
     /// Decides the request's outcome, and stores it under the idempotency key. The outcome is
     /// `outcome` if the key is new and the preconditions hold.
-    fn judge(&mut self, unix_ms: u64, request: &Request<'_>, outcome: FirstOutcome) -> Outcome {
-        self.clock.observe(unix_ms);
+    fn judge(&mut self, request: &Request<'_>, outcome: FirstOutcome) -> Outcome {
         let log_seconds = self.clock.seconds();
         self.idempotency.forget_old(log_seconds);
         let key = request.key();

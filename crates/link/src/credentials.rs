@@ -2,7 +2,9 @@
 
 mod files;
 mod peers;
+mod signature;
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
 use self::peers::{Peer, Peers};
+pub use self::signature::{BadSignature, Signature, Signers};
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Certificate, Identity, LinkError, Purpose, Reloader};
@@ -70,6 +73,11 @@ impl Credentials {
     /// The certificate that it would present now.
     pub fn certificate(&self) -> CertificateDer<'static> {
         self.current().certificate.clone()
+    }
+
+    /// Signs `hash` with the key that it would use now.
+    pub fn sign(&self, hash: &[u8; 32]) -> io::Result<Signature> {
+        Signature::make(&self.current().key, hash)
     }
 
     /// Ends every link to the holders of these certificates, and makes no more.

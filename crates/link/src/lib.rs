@@ -33,7 +33,10 @@ pub use authority::{
 };
 pub use budget::FileBudget;
 pub use certificate::{Certificate, Generation};
-pub use credentials::{CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE};
+pub use credentials::{
+    BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE, Signature,
+    Signers,
+};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};

@@ -1,5 +1,8 @@
-//! Backups, and founding a cluster from one. A backup is a node's snapshot file, unchanged.
+//! Backups, and founding a cluster from one. A backup is a node's snapshot file, and its signature.
 
+mod trailer;
+
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -7,7 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use inforce_link::{Dialer, NodeAddress};
+use inforce_link::{Credentials, Dialer, NodeAddress, Signature, Signers};
 use inforce_protocol::Position;
 use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
@@ -27,16 +30,38 @@ const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
 /// After an upload, every member copies the state and loads it, which takes longer the larger it is.
 const LOADS_PER_UPLOAD: u32 = 100;
 
+/// Keeps a backup's signature from passing for one on anything else.
+const HASH_CONTEXT: &str = "inforce backup";
+
 /// The whole state at one position. Clones share the open file.
 #[derive(Clone, Debug)]
 pub struct Backup(Arc<Snapshot>);
 
 impl Backup {
-    /// Opens a file that [`Backup::write_to`] wrote, and reads all of it to verify it. Blocks.
+    /// Opens a file that [`Backup::write_to`] wrote, and reads all of it to check it for damage.
+    /// That says nothing about who wrote it. Blocks.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let snapshot = Snapshot::open(path.to_owned())?.ok_or(io::ErrorKind::NotFound)?;
+        Self::read(File::open(path)?).map(|(backup, _)| backup)
+    }
+
+    /// The same, if one of `signers` has signed it. It reads from a private copy in `scratch`,
+    /// since whoever can write to the file could otherwise change it after the check. Blocks.
+    pub fn open_signed(path: &Path, signers: &mut Signers, scratch: &Path) -> io::Result<Self> {
+        let mut copy = tempfile::tempfile_in(scratch)?;
+        io::copy(&mut File::open(path)?, &mut copy)?;
+        let (backup, signature) = Self::read(copy)?;
+        let hash = backup.copy_to(&mut io::sink())?;
+        let forged = |why| io::Error::new(io::ErrorKind::InvalidData, why);
+        signers.verify(&hash, &signature).map_err(forged).map(|()| backup)
+    }
+
+    fn read(file: File) -> io::Result<(Self, Signature)> {
+        let (length, signature) = trailer::read(&file)?;
+        let snapshot = Snapshot::within(file, length)?;
+        let unsigned = "it has no signature: it is cut short, forged, or from before version 0.1";
+        let signature = signature.ok_or(io::Error::new(io::ErrorKind::InvalidData, unsigned))?;
         snapshot.verify()?;
-        Ok(Self(Arc::new(snapshot)))
+        Ok((Self(Arc::new(snapshot)), signature))
     }
 
     /// The last position that the backup includes.
@@ -74,16 +99,22 @@ impl Backup {
         Ok(Self(Arc::new(Draft::create(path)?.fill(header, state)?)))
     }
 
-    /// Writes the backup out, with its version and checksum. Blocks.
-    pub fn write_to(&self, to: &mut impl Write) -> io::Result<()> {
-        let mut offset = 0;
+    /// Writes the backup out, with its version, its checksum and the signature of `node`. Blocks.
+    pub fn write_to(&self, to: &mut impl Write, node: &Credentials) -> io::Result<()> {
+        let hash = self.copy_to(to)?;
+        to.write_all(&trailer::encode(&node.sign(&hash)?)?)
+    }
+
+    /// Writes the snapshot, and returns its hash.
+    fn copy_to(&self, to: &mut impl Write) -> io::Result<[u8; 32]> {
+        let mut hasher = blake3::Hasher::new_derive_key(HASH_CONTEXT);
         loop {
-            let bytes = self.0.bytes(offset, BATCH_BYTES as u64)?;
+            let bytes = self.0.bytes(hasher.count(), BATCH_BYTES as u64)?;
             if bytes.is_empty() {
-                return Ok(());
+                return Ok(hasher.finalize().into());
             }
+            hasher.update(&bytes);
             to.write_all(&bytes)?;
-            offset += bytes.len() as u64;
         }
     }
 }

@@ -16,7 +16,61 @@ const MAX_SKEW_MS: u64 = 5_000;
 
 /// This node's wall clock, unless that is far from the median of all the nodes'. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct WallClock(Arc<Mutex<BTreeMap<NodeName, (u64, Instant)>>>);
+pub struct WallClock(Arc<Mutex<Readings>>);
+
+#[derive(Debug, Default)]
+struct Readings {
+    peers: BTreeMap<NodeName, Reading>,
+    /// The last median that was not in dispute. It decides between two halves that disagree.
+    undisputed: Option<Reading>,
+}
+
+/// What a wall clock read at one moment. It runs on by the monotonic clock.
+#[derive(Clone, Copy, Debug)]
+struct Reading {
+    unix_ms: u64,
+    at: Instant,
+}
+
+impl Reading {
+    fn by(self, now: Instant) -> u64 {
+        self.unix_ms.saturating_add(now.saturating_duration_since(self.at).as_millis() as u64)
+    }
+}
+
+impl Readings {
+    /// Notes a `peer`'s reading, which came when this node's clock read `own`.
+    fn hear(&mut self, peer: NodeName, reading: Reading, own: u64) {
+        self.peers.insert(peer, reading);
+        let [early, late] = self.middle(own, reading.at);
+        if late - early <= MAX_SKEW_MS {
+            self.undisputed = Some(Reading { unix_ms: early, at: reading.at });
+        }
+    }
+
+    /// The middle two of all the clocks, which are the same one if their number is odd.
+    fn middle(&self, own: u64, now: Instant) -> [u64; 2] {
+        let mut clocks: Vec<_> = self.peers.values().map(|it| it.by(now)).chain([own]).collect();
+        clocks.sort_unstable();
+        [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]]
+    }
+
+    /// If the middle two disagree, the one that has jumped is wrong. If that is not known, the
+    /// earlier counts: an expiry that is late can still be made, and an early one is for good.
+    fn agreed(&self, own: u64, now: Instant) -> u64 {
+        // Every write asks several times, so the usual case sorts nothing.
+        if self.peers.values().all(|peer| peer.by(now).abs_diff(own) <= MAX_SKEW_MS) {
+            return own;
+        }
+        let [early, late] = self.middle(own, now);
+        let median = match self.undisputed.map(|it| it.by(now)) {
+            _ if late - early <= MAX_SKEW_MS => own.clamp(early, late),
+            Some(expected) if late.abs_diff(expected) < early.abs_diff(expected) => late,
+            _ => early,
+        };
+        if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
+    }
+}
 
 impl WallClock {
     /// What this machine's own clock reads, in milliseconds since 1970.
@@ -26,28 +80,29 @@ impl WallClock {
 
     /// Notes what a peer's own clock has just read. The reading runs on if the peer falls silent.
     pub fn hear(&self, peer: NodeName, unix_ms: u64) {
-        self.0.lock().insert(peer, (unix_ms, Instant::now()));
+        self.0.lock().hear(peer, Reading { unix_ms, at: Instant::now() }, Self::local_ms());
     }
 
     /// Forgets the peers that have left the cluster.
     pub fn retain(&self, is_member: impl Fn(NodeName) -> bool) {
-        self.0.lock().retain(|&peer, _| is_member(peer));
+        self.0.lock().peers.retain(|&peer, _| is_member(peer));
+    }
+
+    /// How many clocks the time is judged by, this node's own included.
+    pub fn witnesses(&self) -> usize {
+        self.0.lock().peers.len() + 1
     }
 
     /// The time, in milliseconds since 1970.
     pub fn unix_ms(&self) -> u64 {
-        let now = Instant::now();
-        let running_on = |&(read, at): &(u64, Instant)| {
-            read.saturating_add(now.saturating_duration_since(at).as_millis() as u64)
-        };
-        let own = Self::local_ms();
-        let peers = self.0.lock();
-        // Every write asks several times, so the usual case sorts nothing.
-        if peers.values().all(|peer| running_on(peer).abs_diff(own) <= MAX_SKEW_MS) {
-            return own;
-        }
-        agreed(own, peers.values().map(running_on).collect())
+        self.0.lock().agreed(Self::local_ms(), Instant::now())
     }
+}
+
+/// A clock that nobody can set, and that no time daemon speeds up.
+pub(crate) fn steady_ms() -> u64 {
+    let time = clock_gettime(ClockId::MonotonicRaw);
+    time.tv_sec.unsigned_abs() * 1_000 + time.tv_nsec.unsigned_abs() / 1_000_000
 }
 
 /// The clock of D6 and D7, which runs on while the machine is suspended.
@@ -55,17 +110,17 @@ pub(crate) fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is positive")
 }
 
-/// Of an even number of clocks, any time between the middle two is a median.
-fn agreed(own: u64, mut clocks: Vec<u64>) -> u64 {
-    clocks.push(own);
-    clocks.sort_unstable();
-    let median = own.clamp(clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-    if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The time of a node that has only just heard its `peers` for the first time.
+    fn agreed(own: u64, peers: Vec<u64>) -> u64 {
+        let at = Instant::now();
+        let readings = peers.into_iter().map(|unix_ms| Reading { unix_ms, at });
+        let peers = (1_u64..).map(NodeName::from).zip(readings).collect();
+        Readings { peers, undisputed: None }.agreed(own, at)
+    }
 
     #[test]
     fn only_a_majority_outvotes_a_clock() {
@@ -77,6 +132,29 @@ mod tests {
         assert_eq!(agreed(now, vec![now + MAX_SKEW_MS, future]), now);
         for peers in [vec![], vec![future], vec![past, future], vec![future, future, now]] {
             assert_eq!(agreed(now, peers), now);
+        }
+    }
+
+    #[test]
+    fn of_two_halves_that_never_agreed_the_earlier_counts() {
+        let now = 1_000_000;
+        let future = 2_000_000;
+        assert_eq!(agreed(future, vec![now]), now);
+        assert_eq!(agreed(future, vec![now, future, now]), now);
+    }
+
+    #[test]
+    fn of_two_clocks_the_one_that_has_not_jumped_counts() {
+        let began = Instant::now();
+        let at = began + Duration::from_secs(1);
+        let right = 1_001_000;
+        for wrong in [0, 2_000_000] {
+            for [own, peer] in [[right, wrong], [wrong, right]] {
+                let mut readings = Readings::default();
+                readings.hear(1.into(), Reading { unix_ms: 1_000_000, at: began }, 1_000_000);
+                readings.hear(1.into(), Reading { unix_ms: peer, at }, own);
+                assert_eq!(readings.agreed(own, at), right, "{own} against {peer}");
+            }
         }
     }
 }

@@ -114,4 +114,6 @@ pub struct Stamp {
     pub run_id: u64,
     /// The leader's [`WallClock`](crate::WallClock), which may go back.
     pub unix_ms: u64,
+    /// The leader's monotonic clock. It compares only with other stamps of the same run.
+    pub steady_ms: u64,
 }

@@ -1,6 +1,7 @@
 //! Keeps this node's copy of the audit trail whole: scrubs its segments for damage, and repairs
 //! missing ones from peers or from a backup.
 
+mod copy;
 mod stamper;
 mod transfer;
 
@@ -15,6 +16,7 @@ use inforce_protocol::{NodeName, Position};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::copy::{CopyReport, TrailCopy};
 pub(crate) use self::stamper::Stamper;
 pub(crate) use self::transfer::serve_segments;
 pub use self::transfer::upload_segments;
@@ -33,6 +35,7 @@ pub(crate) struct Audit {
     pub(crate) trail: SharedTrail,
     /// The segments that this node should have and does not.
     pub(crate) missing: AtomicU64,
+    pub(crate) copy: Arc<CopyReport>,
 }
 
 impl Audit {
@@ -43,8 +46,10 @@ impl Audit {
             for segment in segments.into_iter().rev() {
                 let started = Instant::now();
                 let store = self.trail.store().clone();
-                if let Err(error) = blocking(move || store.scrub(&segment)).await {
-                    tracing::debug!(segment = segment.file_name(), %error, "cannot read an audit segment");
+                if let Err(error) = blocking(move || store.scrub(&segment)).await
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    tracing::warn!(segment = segment.file_name(), %error, "cannot read an audit segment");
                 }
                 sleep(started.elapsed() * RESTS_PER_SCRUB).await;
             }
@@ -57,10 +62,19 @@ impl Audit {
         loop {
             let started = Instant::now();
             let trail = self.trail.latest();
+            let position = trail.position();
             let looked = blocking(move || trail.missing()).await;
             let rest = POLL_INTERVAL.max(started.elapsed() * RESTS_PER_LOOK);
             match looked {
-                Ok(missing) => self.fetch_from_peers(own, state.clone(), &dialer, missing).await,
+                Ok(missing) => {
+                    self.missing.store(missing.len() as u64, Ordering::Relaxed);
+                    let mut copy = TrailCopy::Whole;
+                    if !missing.is_empty() {
+                        self.copy.note_look(position, TrailCopy::Fetching);
+                        copy = self.fetch_from_peers(own, state.clone(), &dialer, missing).await;
+                    }
+                    self.copy.note_look(position, copy);
+                }
                 Err(error) => tracing::warn!(%error, "cannot list the audit segments"),
             }
             sleep(rest).await;
@@ -73,11 +87,8 @@ impl Audit {
         state: SharedState,
         dialer: &Dialer,
         mut missing: Vec<SegmentMeta>,
-    ) {
-        self.missing.store(missing.len() as u64, Ordering::Relaxed);
-        if missing.is_empty() {
-            return;
-        }
+    ) -> TrailCopy {
+        let mut all_answered = true;
         let membership = with_state(state, |state| state.head.membership.clone()).await;
         for peer in membership.nodes.iter().filter(|peer| peer.name != own) {
             let fetching = async {
@@ -85,8 +96,10 @@ impl Audit {
             };
             if let Err(error) = fetching.await {
                 tracing::debug!(peer = %peer.name, %error, "cannot fetch audit segments");
+                all_answered = false;
             }
         }
+        if missing.is_empty() || all_answered { TrailCopy::Whole } else { TrailCopy::Lacking }
     }
 
     /// The node's end of [`upload_segments`].
@@ -107,11 +120,14 @@ impl Audit {
             let segment = missing[index];
             let store = self.trail.store().clone();
             let file = transfer::download(link, segment).await?;
-            if blocking(move || store.accept(&segment, &file)).await.is_ok() {
-                tracing::info!(segment = segment.file_name(), "fetched an audit segment");
-                missing.swap_remove(index);
-                self.missing.store(missing.len() as u64, Ordering::Relaxed);
+            match blocking(move || store.accept(&segment, &file)).await {
+                // The other end has no good copy.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
+                stored => stored?,
             }
+            tracing::info!(segment = segment.file_name(), "fetched an audit segment");
+            missing.swap_remove(index);
+            self.missing.store(missing.len() as u64, Ordering::Relaxed);
         }
         link.send(&None::<SegmentMeta>).await
     }

@@ -77,6 +77,8 @@ struct Api {
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
     lookups: FairQueue,
     searches: FairQueue,
+    /// The pages of watchers, which must not queue behind slow searches.
+    watches: FairQueue,
     /// OpenFGA's checks, which must not queue behind its lists.
     checks: FairQueue,
     last_survey: LastSurvey,
@@ -114,6 +116,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         lookups: FairQueue::new(QUEUE_TIMEOUT),
         checks: FairQueue::new(QUEUE_TIMEOUT),
         searches: FairQueue::new(QUEUE_TIMEOUT),
+        watches: FairQueue::new(QUEUE_TIMEOUT),
         last_survey: LastSurvey::default(),
         metrics: Metrics::new(),
         token_expiry: TokenExpiry::default(),

@@ -33,6 +33,14 @@ pub(crate) struct Services {
     pub(crate) snapshots: Snapshots,
 }
 
+impl Services {
+    /// Whether the node knows which servers are revoked. It may be far behind until it grants
+    /// leases, and a restore may have lost a revocation until the release (H2).
+    fn may_feed(&self) -> bool {
+        self.leases.is_granting() && !self.leases.membership().held
+    }
+}
+
 /// Accepts links for ever, and hands each to the runtime for its purpose.
 pub(crate) async fn listen(node: Arc<Services>, socket: TcpListener, limits: Limits) -> Infallible {
     let Runtimes { reception, arrivals, .. } = &node.runtimes;
@@ -88,8 +96,7 @@ async fn greet(
 async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let first = link.receive_within(HELLO_TIMEOUT).await?;
     match first {
-        // Until then the node may be far behind, and may not know that the certificate is revoked.
-        _ if !node.leases.is_granting() => {}
+        _ if !node.may_feed() => {}
         ToFeeder::Load => lend_snapshot(&node, name, async |it| it.send(link).await).await?,
         ToFeeder::Follow { incarnation, applied, relayed } => {
             let allowance = node.incarnations.admit(Instant::now(), name, incarnation)?.allowance;
@@ -109,7 +116,7 @@ async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Res
 
 async fn share_snapshot(node: &Services, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let offer = link.receive_within(HELLO_TIMEOUT).await?;
-    if node.leases.is_granting() {
+    if node.may_feed() {
         lend_snapshot(node, name, async |it| it.share(name, offer, link).await).await?;
     }
     Ok(())

@@ -8,7 +8,7 @@ use inforce_api::{Administration, Name};
 use inforce_enrol::{Reply, Request};
 use inforce_link::{Certificate, Identity, Issuer};
 use inforce_protocol::{CacheName, Position};
-use inforce_rights::{Act, Actor};
+use inforce_rights::{Act, Actor, Refusal};
 use parking_lot::Mutex;
 use rcgen::SubjectPublicKeyInfo;
 
@@ -51,7 +51,11 @@ impl Registrar {
         let act = Act::new(actor, action, None);
         let written =
             self.writer.write(Proposal::limited_act(&self.writer, act, None), |_| ()).await;
-        written.map_err(unavailable)?.0.map(|_| chain).map_err(refused)
+        match written.map_err(unavailable)?.0 {
+            Ok(_) => Ok(chain),
+            Err(held @ Refusal::Held) => Err(unavailable(held)),
+            Err(refusal) => Err(refused(refusal)),
+        }
     }
 
     fn action(&self, proof: &Certificate, request: &Request) -> Administration {

@@ -44,11 +44,6 @@ impl Replay {
         self.state.mode.sealed
     }
 
-    /// Whether the cluster was held at this position, and so will be again (H2).
-    pub fn is_held(&self) -> bool {
-        self.state.mode.held
-    }
-
     /// Applies the entry at the next position, exactly as the nodes did.
     pub fn apply(&mut self, entry: &Committed) -> io::Result<()> {
         let mut consequences = Consequences::default();
@@ -73,13 +68,13 @@ impl Replay {
         Ok(())
     }
 
-    /// Appends the entry that records the restore and begins any hold, and makes the backup to
-    /// found a cluster from, as a temporary file beside `path`.
-    pub fn finish(mut self, held: bool, path: &Path) -> io::Result<Backup> {
-        let action = Administration::Restore { held };
+    /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
+    /// to found a cluster from, as a temporary file beside `path`.
+    pub fn finish(mut self, path: &Path) -> io::Result<Backup> {
+        let action = Administration::Restore {};
         let act = Act::new(Actor::root(), action, None);
         let command = Some(Command::Act(Box::new(act), InForceStamp::default(), None).encode());
-        let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms() };
+        let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms(), steady_ms: 0 };
         let position = self.history().position().next();
         let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
         self.apply(&last)?;

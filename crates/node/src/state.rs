@@ -155,6 +155,7 @@ impl State {
             suspensions: self.ledger.suspensions(),
             accounts: self.accounts.clone(),
             size: self.size(),
+            mode: self.mode,
         }
     }
 
@@ -170,7 +171,6 @@ impl State {
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
         self.head.history = history;
-        self.mode.sealed = false;
         self.set_membership(nodes, roster);
     }
 
@@ -213,6 +213,7 @@ impl State {
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
+                self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
                     let at = At { position, unix_ms: stamp.unix_ms };
                     reply = self.execute(at, command, consequences)?;

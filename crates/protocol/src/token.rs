@@ -25,6 +25,13 @@ impl Origin {
     }
 }
 
+/// As the second half of a version token.
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
 /// A position together with the log that it is a position in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -42,7 +49,7 @@ pub struct BadToken;
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:016x}", self.position, self.origin.0)
+        write!(f, "{}-{}", self.position, self.origin)
     }
 }
 

@@ -116,6 +116,9 @@ pub enum Refusal {
     /// It may repeat an attempt that applied, and nothing can tell any more.
     #[error("this attempt was held up for so long that its id may have been forgotten")]
     HeldUp,
+    /// A restore may have brought back an administrator who had been dismissed (H2).
+    #[error("the cluster is held after a restore: until it is released, only root may do this")]
+    Held,
 }
 
 impl Refusal {
@@ -134,7 +137,7 @@ impl Refusal {
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::NoRoom(_) => ProblemKind::NoRoom,
-            Self::Sealed | Self::HeldUp => ProblemKind::Unavailable,
+            Self::Sealed | Self::Held | Self::HeldUp => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,
             Self::Invalid(_) => ProblemKind::BadRequest,

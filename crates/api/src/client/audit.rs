@@ -18,21 +18,28 @@ impl Client {
         let mut after = None;
         let mut entries = 0;
         let mut faults = Vec::new();
+        let mut shows_trim = false;
         loop {
             let part: Verification =
                 self.get("/v1/audit/verify", &VerifyQuery { after, through }).await?;
             entries += part.entries;
             faults.extend(part.faults);
+            shows_trim |= part.shows_trim;
             after = part.next;
             if after.is_none() {
-                return Ok(Verification { entries, faults, ..part });
+                return Ok(Verification { entries, faults, shows_trim, ..part });
             }
         }
     }
 
     /// Follows the changes after a position, or from now.
     pub async fn watch(&self, after: Option<Position>) -> Result<Watch, Error> {
-        let stream = self.download("/v1/watch", &WatchQuery { after }).await?;
+        self.resume_watch(&WatchQuery { after, origin: None }).await
+    }
+
+    /// The same, for a position that is of a known origin. It fails if there has been a restore.
+    pub async fn resume_watch(&self, query: &WatchQuery) -> Result<Watch, Error> {
+        let stream = self.download("/v1/watch", query).await?;
         let position = stream.position;
         Ok(Watch { client: self.clone(), position, stream, bytes: Vec::new(), read: 0, scanned: 0 })
     }
@@ -53,6 +60,11 @@ impl Watch {
     /// The last position that has been returned, or else the one that the watch started after.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Where to [resume](Client::resume_watch).
+    pub fn place(&self) -> WatchQuery {
+        WatchQuery { after: Some(self.position), origin: self.stream.origin.clone() }
     }
 
     /// Waits for the next change.
@@ -81,7 +93,7 @@ impl Watch {
             Ok(Ok(Some(chunk))) => self.bytes.extend_from_slice(&chunk),
             _ => {
                 self.client.pass_over(self.client.preferred());
-                *self = self.client.watch(Some(self.position)).await?;
+                *self = self.client.resume_watch(&self.place()).await?;
             }
         }
         Ok(())

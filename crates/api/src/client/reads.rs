@@ -8,12 +8,14 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::{Client, Error, send, within};
-use crate::{LogQuery, POSITION_HEADER, Problem, ProblemKind, SegmentQuery};
+use crate::{LogQuery, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind, SegmentQuery};
 
 /// A file that is arriving: the grants, a backup or an audit segment, as of one position.
 pub struct Export {
     /// The position.
     pub position: Position,
+    /// The history that the position is in, if this is an export or a watch.
+    pub origin: Option<String>,
     body: Response,
 }
 
@@ -22,7 +24,9 @@ impl Export {
         let header = body.headers().get(POSITION_HEADER);
         let position = header.and_then(|value| value.to_str().ok()?.parse().ok()).map(Position);
         let missing = || Problem::new(ProblemKind::Internal, "no position was named");
-        Ok(Self { position: position.ok_or_else(|| Error::Problem(missing()))?, body })
+        let origin =
+            body.headers().get(ORIGIN_HEADER).and_then(|it| Some(it.to_str().ok()?.into()));
+        Ok(Self { position: position.ok_or_else(|| Error::Problem(missing()))?, origin, body })
     }
 
     /// The next piece of the file, or none at its end. A file that is cut short is an error.

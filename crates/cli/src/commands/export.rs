@@ -35,7 +35,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     };
     let Some(path) = args.out else { return copy(&mut export, &mut crate::output::data()).await };
     let position = export.position;
+    let origin = export.origin.clone().unwrap_or_default();
     save(export, &path, |_| Ok(())).await?;
-    let text = format!("wrote {} as of position {position}", path.display());
-    output.show(&json!({"file": path, "position": position}), text)
+    let text = format!("wrote {} as of position {position} of origin {origin}", path.display());
+    output.show(&json!({"file": path, "position": position, "origin": origin}), text)
 }

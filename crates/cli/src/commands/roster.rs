@@ -76,6 +76,7 @@ pub(crate) struct DrainArgs {
 #[command(about = None, long_about = None)]
 pub(crate) struct Options {
     /// Settle for a bare majority of nodes, even if some caches do not reach them and will refuse.
+    /// A removal then also gives up any audit segments that only members which are down can have.
     #[arg(long)]
     force: bool,
     /// How long to wait for nodes and caches to be ready.

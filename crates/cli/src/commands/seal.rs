@@ -9,7 +9,7 @@ use crate::output::Output;
 /// Make a cluster refuse every further change, before moving it by a restore
 ///
 /// Checks go on, but nobody's access can be revoked until the restore is done. A seal is the only
-/// proof that an archive is complete, so `inforce restore --replay` then needs no release.
+/// proof that an archive has every change, so that none has to be repeated before `inforce release`.
 /// It needs the root token.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce seal --for-good --cluster demo")]
@@ -28,6 +28,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         return Err(anyhow!(advice).context(BadInput));
     }
     let reply = args.connection.client()?.seal().await?;
-    let next = "Take a backup, stop the nodes, and run `inforce restore --replay`.";
+    let next =
+        "Take a backup, stop the nodes, and run `inforce restore --replay` and `inforce release`.";
     output.show(&reply, format!("Sealed at position {}. {next}", reply.position))
 }

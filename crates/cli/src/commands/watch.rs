@@ -1,6 +1,7 @@
 //! `inforce watch`: the changes as they are made.
 
 use anyhow::{Context, Result};
+use inforce_api::{ProblemKind, WatchQuery};
 use inforce_protocol::Position;
 
 use super::audit::show::{self, CHANGES_SHOWN};
@@ -18,15 +19,25 @@ pub(crate) struct Args {
     /// Start right after this position, such as an export's, and not now.
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
+    /// The history that the position is in, as `export` or an earlier watch printed it. With this,
+    /// the command fails if the cluster has been restored since.
+    #[arg(long, requires = "after")]
+    origin: Option<String>,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let mut watch = args.connection.client()?.watch(args.after.map(Position)).await?;
+    let query = WatchQuery { after: args.after.map(Position), origin: args.origin };
+    let mut watch = args.connection.client()?.resume_watch(&query).await?;
     loop {
-        let entry = watch.next().await;
-        let entry = entry.with_context(|| format!("go on with --after {}", watch.position()))?;
+        let entry = match watch.next().await {
+            Err(error) if error.kind() == Some(ProblemKind::Gone) => return Err(error.into()),
+            entry => entry.with_context(|| {
+                let origin = watch.place().origin.unwrap_or_default();
+                format!("go on with --after {} --origin {origin}", watch.position())
+            })?,
+        };
         output.show(&entry, show::describe(&entry, CHANGES_SHOWN))?;
     }
 }

@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     /// Loses every disk, and restores from the backup at this index in `backups()`.
-    async fn restore_from(&self, backup: usize, flags: &str) -> Ran {
+    pub(crate) async fn restore_from(&self, backup: usize, flags: &str) -> Ran {
         self.lose_every_disk();
         let file = self.backups()[backup].display().to_string();
         restore(self, 0..3, &format!("{file} {flags} --old-nodes-are-stopped")).run().await
@@ -97,12 +97,14 @@ impl Cluster {
         tokio::join!(async { (events.await, done.set(true)).0 }, checks).0
     }
 
+    /// No server has the restored state, and so none can say why it refuses.
     async fn wait_until_held(&self) {
+        let status = async || self.inforce("status").run().await.stdout;
+        eventually("it is held", async || status().await.contains("held after a restore")).await;
         for server in 0..self.config().servers {
-            let mut worker = self.worker(server);
-            let question = json!(reader("ana")).to_string();
-            let is_held = async || worker.ask(&question).await["reason"] == "held";
-            eventually("the server says that it is held", is_held).await;
+            let mut question = json!(reader("ana"));
+            question["wait_ms"] = 500.into();
+            assert_eq!(self.worker(server).ask(&question.to_string()).await["decision"], "refused");
         }
     }
 }
@@ -137,7 +139,7 @@ async fn the_restore_in_the_runbook_prints_what_it_shows_and_lets_nobody_back_in
 }
 
 #[tokio::test]
-async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_counts_only_once() {
+async fn a_sealed_cluster_is_replayed_whole_and_a_failed_restore_keeps_what_it_replayed() {
     let cluster = Cluster::start(2).await;
     cluster.write([reader("ana").grant()]).await;
     cluster.inforce("admin appoint eve --operate --read").run().await.succeeded();
@@ -181,9 +183,14 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
     archiver.stop().await;
     assert_eq!(cluster.backups().len(), 1, "there was no gap");
 
-    let restoring = cluster.restore_from(0, "--replay --json");
+    let restoring = async {
+        let restored = cluster.restore_from(0, "--replay --json").await;
+        cluster.wait_until_held().await;
+        cluster.inforce("release").run().await.succeeded();
+        restored
+    };
     let restored = cluster.never_allows(&[reader("ana")], restoring).await.json();
-    assert_eq!((&restored["held"], &restored["gap"]), (&json!(false), &Value::Null));
+    assert_eq!((&restored["held"], &restored["gap"]), (&json!(true), &Value::Null));
     assert_eq!(restored["audit_volumes_missing"], 0);
     assert_eq!(cluster.client.verify_audit(Some(sealed_at)).await.unwrap(), trail);
     assert_eq!(cluster.client.write(&dismissal).await.unwrap().position, dismissed.position);
@@ -194,24 +201,12 @@ async fn a_sealed_cluster_is_replayed_whole_and_serves_at_once_but_its_seal_coun
     let question = json!({"subject": "ana", "action": "read", "resource": "x", "wait_ms": 2000});
     assert_eq!(revoked.ask(&question.to_string()).await["decision"], "refused");
 
-    // This cluster acknowledges changes that the seal knows nothing of.
-    cluster.write([reader("bo").grant()]).await;
-    cluster.restore_from(0, "--replay").await.ended(0, "may have gone on from the seal");
-}
-
-#[tokio::test]
-async fn a_restore_that_replays_nothing_uses_up_the_seal_too() {
-    let cluster = Cluster::start(1).await;
-    cluster.write([reader("ana").grant()]).await;
-    cluster.archiver().await.kill();
-    cluster.inforce("seal --for-good").run().await.succeeded();
-    cluster.inforce("backup sealed.backup").run().await.succeeded();
-    cluster.restore_from(1, "").await.succeeded();
-    cluster.inforce("release").run().await.succeeded();
-    cluster.write([reader("ana").revoke()]).await;
-
-    cluster.restore_from(1, "--replay").await.ended(0, "may have gone on from the seal");
-    cluster.wait_until_held().await;
+    // The command cannot always tell whether a failure has left a cluster that needs the segments.
+    let line = format!("{} --replay --old-nodes-are-stopped", cluster.backups()[0].display());
+    let failed = restore(&cluster, 0..3, &line).env("TMPDIR", cluster.dir()).run().await;
+    failed.ended(1, "still running");
+    let kept = failed.stderr.split_whitespace().find(|it| it.contains("inforce-replayed-"));
+    assert_ne!(files(Path::new(kept.unwrap().trim_end_matches('.')), "volume").len(), 0);
 }
 
 #[tokio::test]
@@ -424,18 +419,18 @@ async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
 }
 
 #[tokio::test]
-async fn a_seal_beside_an_empty_archive_is_used_up_too() {
+async fn every_restore_from_a_seal_is_held() {
     let cluster = Cluster::start(1).await;
     cluster.write([reader("ana").grant()]).await;
     cluster.inforce("seal --for-good").run().await.succeeded();
     cluster.inforce("backup sealed.backup").run().await.succeeded();
-    cluster.restore_from(0, "").await.succeeded();
-    cluster.inforce("release").run().await.succeeded();
-    cluster.write([reader("ana").revoke()]).await;
-
     fs::create_dir(cluster.dir().join("archive")).unwrap();
-    cluster.restore_from(0, "--replay").await.ended(0, "may have gone on from the seal");
-    cluster.wait_until_held().await;
+    for _ in 0..2 {
+        cluster.restore_from(0, "--replay").await.ended(0, "The old cluster was sealed");
+        cluster.wait_until_held().await;
+        cluster.inforce("release").run().await.succeeded();
+        cluster.write([reader("ana").revoke()]).await;
+    }
 }
 
 #[tokio::test]

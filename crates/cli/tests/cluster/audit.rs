@@ -383,3 +383,21 @@ async fn clients_that_do_not_read_hold_only_a_few_segments_and_keep_no_export_ou
     assert!(refusal.status() == 429 && unread.len() >= 4);
     assert_eq!(cluster.http(0, Method::GET, "/v1/export").send().await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+async fn watchers_pay_for_the_large_pages_that_they_have_not_read() {
+    let cluster = Cluster::start(0).await;
+    let large = cluster.write(vec![reader("x".repeat(1_000)).revoke(); 40_000]).await;
+    let path = format!("/v1/watch?after={}", large.position.previous());
+    let mut unread = Vec::new();
+    loop {
+        let watch = cluster.http(0, Method::GET, &path).send().await.unwrap();
+        if watch.status() == 429 {
+            break;
+        }
+        unread.push(watch.error_for_status().unwrap());
+        assert!(unread.len() < 20, "pages of 40 MB are held for nothing");
+    }
+    let mut first = unread.swap_remove(0);
+    while !first.chunk().await.unwrap().unwrap().contains(&b'\n') {}
+}

@@ -25,6 +25,7 @@ mod expiry;
 mod fallback;
 mod formats;
 mod harness;
+mod holds;
 mod idempotency;
 mod import;
 mod in_force;

@@ -31,8 +31,9 @@ async fn answers_as_before(release: &str) {
     assert_answers(&cluster).await;
 
     cluster.lose_every_disk();
+    let flags = "backup --replay --old-nodes-are-stopped --signed-by authority.pem";
     let renew = cluster.inforce("cert renew tls/operator --ca ca");
-    for command in [renew, restore(&cluster, 0..3, "backup --replay --old-nodes-are-stopped")] {
+    for command in [renew, restore(&cluster, 0..3, flags)] {
         let command = command.env("LD_PRELOAD", cluster.dir().join("clock.so"));
         command.env("AHEAD", cluster.dir().join("ahead")).run().await.succeeded();
     }

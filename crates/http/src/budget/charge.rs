@@ -75,7 +75,7 @@ impl Charge {
     }
 
     /// Another charge to the same payer.
-    pub(crate) fn sibling(&self, bytes: usize) -> Result<Self, Problem> {
+    pub fn sibling(&self, bytes: usize) -> Result<Self, Problem> {
         Self::new(&self.0.connection, self.payer(), bytes)
     }
 
@@ -92,12 +92,12 @@ impl Charge {
     }
 
     /// Runs `handler` with this as the current charge.
-    pub(crate) fn scope<F: Future>(self, handler: F) -> impl Future<Output = F::Output> {
+    pub fn scope<F: Future>(self, handler: F) -> impl Future<Output = F::Output> {
         CURRENT.scope(self, handler)
     }
 
     /// The same bytes, which keep this charge for as long as they wait in anybody's queue.
-    pub(crate) fn attach(self, bytes: Bytes) -> Bytes {
+    pub fn attach(self, bytes: Bytes) -> Bytes {
         struct Charged {
             bytes: Bytes,
             _charge: Charge,

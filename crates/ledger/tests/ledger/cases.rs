@@ -41,12 +41,27 @@ fn an_id_lasts_an_hour_whatever_the_leaders_clock_does_and_is_then_forgotten() {
     let mut retry_until = |seconds: std::ops::Range<u64>| {
         let outcomes = seconds.map(|second| {
             let step = [0, YEAR, 0][(second / 100 % 3) as usize];
+            ledger.tick(1, second * 1_000);
             send(&mut ledger, NOON + step + second * 1_000, "first", vec![grant(ANA)]).0
         });
         outcomes.filter(|&outcome| outcome == Outcome::Applied).count()
     };
     assert_eq!(retry_until(0..3_601), 0);
     assert_eq!(retry_until(3_601..4_000), 1);
+}
+
+#[test]
+fn a_wall_clock_that_flickers_or_races_ages_no_id() {
+    let flickering: fn(u64) -> u64 = |entry| entry % 2 * 20_000;
+    for wall_clock in [flickering, |entry| entry * 1_000] {
+        let mut ledger = Ledger::new().unwrap();
+        send(&mut ledger, NOON, "first", vec![grant(ANA)]);
+        for entry in 0..10_000 {
+            ledger.tick(1, entry);
+            let retry = send(&mut ledger, NOON + wall_clock(entry), "first", vec![grant(ANA)]);
+            assert_eq!(retry.0, Outcome::Repeated { first: Position(1) });
+        }
+    }
 }
 
 #[test]

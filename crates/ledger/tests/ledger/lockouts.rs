@@ -161,7 +161,7 @@ fn an_id_keeps_its_first_outcome_across_a_snapshot() {
     let mut ledger = Ledger::new().unwrap();
     let objection = Objection { hazard: Hazard::LiftsLockout, change: MAX_CHANGES as u32 - 1 };
     let [refused, applied] = ["refused", "applied"].map(|id| request(id, &[suspend("ana")]));
-    ledger.refuse(ledger.position().next(), 0, &refused, objection);
+    ledger.refuse(ledger.position().next(), &refused, objection);
     let first = ledger.position().next();
     ledger.apply(first, 0, &applied).unwrap();
 
@@ -170,7 +170,7 @@ fn an_id_keeps_its_first_outcome_across_a_snapshot() {
     let mut ledger = Ledger::restore(&snapshot[..]).unwrap();
     let late = ledger.apply(ledger.position().next(), 0, &refused).unwrap().0;
     assert_eq!(late, Outcome::Refused(objection));
-    let again = ledger.refuse(ledger.position().next(), 0, &applied, objection);
+    let again = ledger.refuse(ledger.position().next(), &applied, objection);
     assert_eq!(again, Outcome::Repeated { first });
 }
 

@@ -43,7 +43,7 @@ impl Node {
         let position = self.ledger.position().next();
         let request = Request::new(&request, "root");
         let outcome = match self.ledger.objection(&request.changes, &[], |_| false, |_| false) {
-            Some(objection) => self.ledger.refuse(position, self.now_ms, &request, objection),
+            Some(objection) => self.ledger.refuse(position, &request, objection),
             None => self.ledger.apply(position, self.now_ms, &request).unwrap().0,
         };
         match outcome {

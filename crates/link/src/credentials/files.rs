@@ -43,6 +43,7 @@ fn blame<E: Display>(path: &Path) -> impl Fn(E) -> CredentialsError {
 pub(super) struct Loaded {
     pub(super) identity: Identity,
     pub(super) certificate: CertificateDer<'static>,
+    pub(super) key: Arc<CertifiedKey>,
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
     pub(super) revoked: Vec<CertificateId>,
@@ -54,20 +55,29 @@ impl Loaded {
         let (identity, key) = read_own(dir, &provider)?;
         let roots = Arc::new(read_roots(&dir.join(CA_FILE))?);
         let crl_path = dir.join(CRL_FILE);
-        let lists: Vec<CertificateRevocationListDer> =
-            if crl_path.exists() { read_all(&crl_path)? } else { Vec::new() };
+        let lists = read_lists(&crl_path)?;
         let revoked = revoked_by(&lists).map_err(blame(&crl_path))?;
         let certificate = key.cert[0].clone();
-        let (client, mut server) = configure(provider, roots, lists, key).map_err(blame(dir))?;
+        let (client, mut server) =
+            configure(provider, roots, lists, key.clone()).map_err(blame(dir))?;
         server.alpn_protocols = Purpose::ALL.iter().flat_map(|it| it.protocols(newest)).collect();
         Ok(Self {
             identity,
             certificate,
+            key: Arc::new(key),
             client: Arc::new(client),
             server: Arc::new(server),
             revoked,
         })
     }
+}
+
+fn read_lists(path: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>, CredentialsError> {
+    if path.exists() { read_all(path) } else { Ok(Vec::new()) }
+}
+
+pub(super) fn read_revoked(path: &Path) -> Result<Vec<CertificateId>, CredentialsError> {
+    revoked_by(&read_lists(path)?).map_err(blame(path))
 }
 
 fn revoked_by(lists: &[CertificateRevocationListDer]) -> Result<Vec<CertificateId>, webpki::Error> {
@@ -83,7 +93,7 @@ fn revoked_by(lists: &[CertificateRevocationListDer]) -> Result<Vec<CertificateI
 
 /// Only inforce is ever at the other end, so one cipher and one key exchange will do: the fastest.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
-fn provider() -> CryptoProvider {
+pub(super) fn provider() -> CryptoProvider {
     use rustls::crypto::ring;
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let kx_groups = vec![ring::kx_group::X25519];
@@ -95,7 +105,7 @@ fn read_all<T: PemObject>(path: &Path) -> Result<Vec<T>, CredentialsError> {
     if items.is_empty() { Err(blame(path)("it holds no PEM of the right kind")) } else { Ok(items) }
 }
 
-fn read_roots(path: &Path) -> Result<RootCertStore, CredentialsError> {
+pub(super) fn read_roots(path: &Path) -> Result<RootCertStore, CredentialsError> {
     let mut roots = RootCertStore::empty();
     for certificate in read_all(path)? {
         roots.add(certificate).map_err(blame(path))?;

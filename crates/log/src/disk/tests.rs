@@ -29,7 +29,8 @@ fn open(dir: &Path) -> Disk {
 
 fn entry(term: u64, index: u64) -> Entry {
     let command = Some(format!("command {term}/{index}").into());
-    let proposal = Proposal { stamp: Stamp { run_id: term, unix_ms: index }, command };
+    let proposal =
+        Proposal { stamp: Stamp { run_id: term, unix_ms: index, steady_ms: 0 }, command };
     Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
 }
 

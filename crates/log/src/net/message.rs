@@ -157,8 +157,10 @@ mod tests {
     fn samples() -> [Vec<u8>; 2] {
         let vote = Vote::new(3, 1.into());
         let members = Addresses::from([(1.into(), "a:1".into())]);
-        let proposal =
-            Proposal { stamp: Stamp { run_id: 1, unix_ms: 2 }, command: Some("x".into()) };
+        let proposal = Proposal {
+            stamp: Stamp { run_id: 1, unix_ms: 2, steady_ms: 3 },
+            command: Some("x".into()),
+        };
         let membership = EntryPayload::Membership(Membership::from(members.clone()));
         let entries = vec![
             Entry { log_id: log_id(0, 0), payload: membership },

@@ -9,7 +9,7 @@ use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, W
 use inforce_archive::Batch;
 use inforce_http::{Failures, Query};
 use inforce_log::Phase;
-use inforce_rights::{Act, Need};
+use inforce_rights::{Act, Credential, Need, Refusal};
 use tokio::time::timeout;
 
 use super::Shared;
@@ -66,12 +66,14 @@ pub(super) async fn log(
     }
     let entries = reader.log.committed_after(after, history.position(), BATCH_BYTES);
     let gone = || Problem::new(ProblemKind::Gone, format!("the log does not go on from {after}"));
-    Ok(Batch::new(&history, entries).ok_or_else(gone)?.encode())
+    let mut batch = Batch::new(&history, entries).ok_or_else(gone)?;
+    batch.signature = api.node.credentials.sign(&batch.hash()).map_err(unavailable)?;
+    Ok(batch.encode())
 }
 
 /// Seal the cluster: it accepts no further change, ever
 ///
-/// Needs the root token. Checks go on. An archive that holds the seal is provably complete.
+/// Needs the root token. Checks go on. An archive that holds the seal has every change.
 #[utoipa::path(
     post,
     path = "/v1/seal",
@@ -102,7 +104,11 @@ pub(super) async fn seal(
 )]
 pub(super) async fn release(
     State(api): Shared,
-    Operator(actor): Operator,
+    caller: Caller,
 ) -> Result<Json<WriteReply>, Problem> {
-    api.act(Act::new(actor, Administration::Release {}, None)).await.map(Json)
+    if caller.0.credential != Credential::Root {
+        api.admit(&caller, Need::Nothing).await?;
+        return Err(Refusal::RootOnly.into());
+    }
+    api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }

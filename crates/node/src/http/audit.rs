@@ -1,5 +1,7 @@
 //! `/v1/audit`: search, explain, verify, download and trim the audit trail.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -14,11 +16,15 @@ use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
 use inforce_protocol::Position;
 use inforce_rights::Act;
+use tokio::time::timeout;
 
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::questions::{answer, under_model};
 use super::{Api, Shared};
+
+/// How often a wait for the trail looks at the disk. A watcher's heartbeat must take longer.
+const STALL_POLL: Duration = Duration::from_millis(250);
 
 /// Search the audit trail
 #[utoipa::path(
@@ -163,9 +169,18 @@ pub(super) async fn trim(
 }
 
 impl Api {
-    /// The trail, once it has been written up to `position`.
+    /// The trail, once it has been written up to `position`. On a disk that hangs it never is.
     pub(super) async fn trail(&self, position: Position) -> Result<Reader, Problem> {
-        self.node.audit.trail.through(position).await.map_err(unavailable)
+        loop {
+            if let Ok(trail) = timeout(STALL_POLL, self.node.audit.trail.through(position)).await {
+                return trail.map_err(unavailable);
+            }
+            if self.node.log().stalled_disk().is_some() {
+                return Err(unavailable(
+                    "this node's disk has stalled, so its trail may be behind",
+                ));
+            }
+        }
     }
 
     pub(super) async fn consult<T: Send + 'static>(

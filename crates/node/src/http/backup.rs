@@ -22,7 +22,7 @@ use super::problems::unavailable;
     responses(
         (
             status = OK,
-            description = "A file with a version and a checksum of its own.",
+            description = "A file with a version and a checksum of its own, signed by the node.",
             content_type = "application/octet-stream",
             body = String,
             headers(("Inforce-Position" = u64, description = "The position."))
@@ -39,6 +39,7 @@ pub(super) async fn backup(
     api.node.writer.announce(caller.0, Administration::Backup {}).await.map_err(unavailable)??;
     let backup = api.node.log().backup().await.map_err(unavailable)?;
     let position = [(POSITION_HEADER, backup.position().0)];
-    let file = download.start(move |pipe| backup.write_to(pipe));
+    let node = api.node.credentials.clone();
+    let file = download.start(move |pipe| backup.write_to(pipe, &node));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], position, file))
 }

@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use inforce_api::{ExportQuery, GrantsWriter, POSITION_HEADER, Problem};
+use inforce_api::{ExportQuery, GrantsWriter, ORIGIN_HEADER, POSITION_HEADER, Problem};
 use inforce_http::{Failures, Query};
 use inforce_rights::Need;
 
@@ -29,7 +29,10 @@ const BUFFER_BYTES: usize = 64 << 10;
             description = "CSV under the header `subject,action,resource`.",
             content_type = "text/csv",
             body = String,
-            headers(("Inforce-Position" = u64, description = "The position."))
+            headers(
+                ("Inforce-Position" = u64, description = "The position."),
+                ("Inforce-Origin" = String, description = "The history that it is in.")
+            )
         ),
         Failures
     )
@@ -41,7 +44,8 @@ pub(super) async fn export(
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
     let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin);
-    let position = [(POSITION_HEADER, pin.position().0)];
+    let origin = api.leases.origin().to_string();
+    let position = [(POSITION_HEADER, pin.position().to_string()), (ORIGIN_HEADER, origin)];
     if let Some(store) = store {
         let store = pin.store(&store)?.clone();
         let file = download.start(move |pipe| {

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
+use crate::audit::TrailCopy;
 use crate::clock;
 
 /// After a message, reports gather for this long before the next. A vouch or a probe never waits.
@@ -51,6 +52,7 @@ pub(crate) struct Service {
     pub(crate) caches: u32,
     /// Those of them that have a link of their own to it.
     pub(crate) linked: u32,
+    pub(crate) trail: TrailCopy,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! Decides the next step of a roster change or a drain, from a view of the cluster (R3).
 //!
 //! Nothing is remembered between steps, so any node can take over at any point. None of this bears
-//! on a right answer, which R1 and R2 see to. It is what keeps checks from being refused.
+//! on a right answer, which R1 and R2 see to. It is what keeps checks from being refused, and
+//! the audit trail from leaving with a node.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +10,7 @@ use inforce_api::{Drain, RosterChange};
 use inforce_log::Change;
 use inforce_protocol::{NodeAddress, NodeName, Roster};
 
+use crate::audit::TrailCopy;
 use crate::leases::Service;
 
 /// A lone voter could not tell that its disk had been rolled back.
@@ -67,7 +69,9 @@ impl View {
         Ok(match leaving {
             Some(name) if self.leader == Some(name) => Step::HandOver(name),
             _ if goal != self.roster => Step::Change(Change::SetVoters(goal.0)),
-            Some(name) => Step::Change(Change::RemoveLearner(name)),
+            // Until then it stays a member, so that the others can fetch from it.
+            Some(name) => (self.lack_of_trail(change.force))
+                .map_or(Step::Change(Change::RemoveLearner(name)), Step::Wait),
             None => Step::Done,
         })
     }
@@ -125,6 +129,22 @@ impl View {
         (!is_majority).then(|| first.unwrap_or("more nodes: the others are no majority".into()))
     }
 
+    /// What the voters still wait for, before a majority of them has the audit trail. Even `force`
+    /// gives up only the segments of members that do not answer.
+    fn lack_of_trail(&self, force: bool) -> Option<String> {
+        let lack = |node: &NodeName| match self.services.get(node).map(|it| it.trail) {
+            None => Some(format!("{node} to answer")),
+            Some(TrailCopy::Fetching) => Some(format!("{node} to fetch the audit trail")),
+            Some(TrailCopy::Lacking) if !force => Some(format!(
+                "{node} to get audit segments that only a member which does not answer can have"
+            )),
+            Some(TrailCopy::Lacking | TrailCopy::Whole) => None,
+        };
+        let lacks: Vec<_> = self.roster.0.iter().filter_map(lack).collect();
+        let is_majority = self.roster.0.len() - lacks.len() >= self.roster.majority();
+        lacks.into_iter().next().filter(|_| !is_majority)
+    }
+
     /// What `node` still has to do before the fleet can rely on it.
     ///
     /// The fleet is every cache that holds leases, by whatever way. Each must reach `node` by
@@ -159,6 +179,7 @@ mod tests {
         waiting: false,
         caches: 8,
         linked: 8,
+        trail: TrailCopy::Whole,
     };
 
     fn node(number: u64) -> NodeAddress {
@@ -240,5 +261,22 @@ mod tests {
             waits_for(view.step_to_drain(&drain(false)), "node-3");
             assert_eq!(view.step_to_drain(&drain(true)), Ok(forced));
         }
+    }
+
+    #[test]
+    fn no_node_leaves_before_a_majority_of_those_that_stay_has_the_audit_trail() {
+        let remove = |force| RosterChange { add: None, remove: Some(4.into()), force };
+        let leaves = Ok(Step::Change(Change::RemoveLearner(4.into())));
+        let mut view = view(3);
+        view.members.push(node(4));
+        view.services.insert(2.into(), Service { trail: TrailCopy::Fetching, ..FIT });
+        assert_eq!(view.step_towards(&remove(false)), leaves);
+        view.services.insert(3.into(), Service { trail: TrailCopy::Fetching, ..FIT });
+        for force in [false, true] {
+            waits_for(view.step_towards(&remove(force)), "node-2 to fetch the audit trail");
+        }
+        view.services.insert(2.into(), Service { trail: TrailCopy::Lacking, ..FIT });
+        waits_for(view.step_towards(&remove(false)), "does not answer");
+        assert_eq!(view.step_towards(&remove(true)), leaves);
     }
 }

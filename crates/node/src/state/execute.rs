@@ -48,13 +48,13 @@ impl State {
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force, first_sent } => {
-                let timely = self.admit_age(first_sent, unix_ms);
+                let timely = self.admit_age(first_sent);
                 let outcome = self.write(at, credential, timely, &rest, consequences)?;
                 let kind = EventKind::Write(rest, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force, first_sent) => {
-                let (done, kind) = match self.admit_age(first_sent, unix_ms) {
+                let (done, kind) = match self.admit_age(first_sent) {
                     Ok(()) => self.act(at, act, &rest, consequences)?,
                     Err(refusal) => (Err(refusal), EventKind::Act(act)),
                 };
@@ -98,9 +98,7 @@ impl State {
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
-    /// Moves the log's clock on first, since the keys that are forgotten here go by that.
-    fn admit_age(&mut self, first_sent: Option<FirstSent>, unix_ms: u64) -> Result<(), Refusal> {
-        self.ledger.observe(unix_ms);
+    fn admit_age(&self, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
         first_sent.map_or(Ok(()), |it| it.admit(self.ledger.log_seconds()))
     }
 
@@ -111,6 +109,9 @@ impl State {
         rest: &[u8],
         consequences: &mut Consequences,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
+        if let Err(refusal) = self.mode.admit_actor(&act) {
+            return Ok((Err(refusal), EventKind::Act(act)));
+        }
         if act.id.is_some() {
             Arc::make_mut(&mut self.administrators).attempts.forget_old(self.ledger.log_seconds());
         }
@@ -165,7 +166,7 @@ impl State {
                 return Ok(self.unless_applied(request, refusal));
             }
             Ok(Some(objection)) => {
-                return Ok(Ok(self.ledger.refuse(position, unix_ms, request, objection)));
+                return Ok(Ok(self.ledger.refuse(position, request, objection)));
             }
             Ok(None) => {}
         }
@@ -211,7 +212,7 @@ impl State {
         let locked_out = &|it: &str| self.ledger.locks_out(it);
         let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
-        self.mode.admit_change()?;
+        self.mode.admit_write(credential, request)?;
         self.admit_size(request, now_ms)?;
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
         Ok(self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it)))

@@ -40,13 +40,13 @@ impl State {
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =
             self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
-                self.mode.admit_change()?;
+                let part = self.mode.admit_operation(actor.credential, operation)?;
                 let arrived = *arrived;
                 let sender_may_change = rights.change;
                 let entry = LogEntry { arrived, position, unix_ms, sender_may_change };
                 let apply =
                     |it: &_| self.directory.apply(it, &self.ledger, is_administrator, entry);
-                self.within_ceiling(operation, apply)
+                self.within_ceiling(part.as_ref().unwrap_or(operation), apply)
             });
         let reason = operation.reason();
         // Only the last part takes the command's own idempotency key.

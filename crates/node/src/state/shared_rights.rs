@@ -9,6 +9,7 @@ use inforce_rights::Administrators;
 use tokio::sync::watch;
 
 use super::accounts::Accounts;
+use super::mode::Mode;
 
 /// All that an administrator's rights and allowances depend on, at the last position applied.
 /// Clones are cheap.
@@ -20,6 +21,7 @@ pub(crate) struct AppliedRights {
     pub(crate) suspensions: Suspensions,
     pub(crate) accounts: Accounts,
     pub(crate) size: StateSize,
+    pub(crate) mode: Mode,
 }
 
 /// Hands out copies, and never a guard. A reader that held one while it read again would deadlock

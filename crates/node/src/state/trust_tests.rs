@@ -31,7 +31,7 @@ impl Node {
 
     fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
         let position = self.state.ledger.position().next();
-        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms };
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(entry.to_vec().into()) };
         let reply =
             self.state.apply(&Committed { position, term: 1, body }, &mut Consequences::default());

@@ -35,10 +35,16 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         );
     }
     let first = intact(&client, 0, None).await?;
+    ensure_starts_at_a_trim(&first)?;
     for node in 1..client.urls().len() {
         let other = intact(&client, node, Some(first.position)).await?;
         let urls = client.urls();
         ensure!(other.hash == first.hash, "{} and {} have different trails", urls[0], urls[node]);
+        if other.trimmed_through != first.trimmed_through {
+            // A trim may have come in between.
+            let whole = intact(&client, node, None).await?;
+            ensure_starts_at_a_trim(&whole).with_context(|| format!("at {}", urls[node]))?;
+        }
     }
     let nodes = client.urls().len();
     let anchor = format!("{}:{}", first.position, first.hash);
@@ -62,11 +68,17 @@ async fn intact(client: &Client, node: usize, through: Option<Position>) -> Resu
     let found =
         client.only(node).verify_audit(through).await.with_context(|| format!("at {url}"))?;
     let faults = found.faults.join("\n");
-    ensure!(
-        faults.is_empty(),
-        "{url} is fetching these from its peers; verify again later:\n{faults}"
-    );
+    ensure!(faults.is_empty(), "the trail at {url} is not whole:\n{faults}");
     Ok(found)
+}
+
+fn ensure_starts_at_a_trim(whole: &Verification) -> Result<()> {
+    let last = whole.trimmed_through;
+    ensure!(
+        last == Position::ZERO || whole.shows_trim,
+        "the entries through position {last} have been removed, and no trim accounts for that"
+    );
+    Ok(())
 }
 
 fn anchor(text: &str) -> Result<(Position, String)> {

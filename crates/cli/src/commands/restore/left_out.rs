@@ -10,7 +10,7 @@ use inforce_files::AtomicFile;
 use inforce_node::Replay;
 use inforce_protocol::Position;
 
-use super::replay::Reach;
+use super::replay::{Archive, Reach};
 use crate::commands::audit::show::describe;
 
 /// A file of the changes that a restore leaves out, and what that file lacks.
@@ -28,7 +28,7 @@ impl LeftOut {
     pub(super) fn write(
         mut state: Replay,
         mut reach: Reach,
-        archive: &Path,
+        archive: &Archive,
         position: Position,
         file: &Path,
     ) -> Result<Self> {

@@ -1,16 +1,21 @@
 //! Brings a backup up to date from the archive, and decides whether that is provably everything.
 
-use std::fs::File;
-use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use inforce_api::{Timestamp, time, unix_ms};
 use inforce_archive::{End, Reader};
+use inforce_link::Signers;
 use inforce_log::Backup;
 use inforce_node::Replay;
-use inforce_protocol::{Origin, Position};
+use inforce_protocol::Position;
 use serde::Serialize;
+
+/// The archive beside a backup, and whose signatures count in it.
+pub(super) struct Archive {
+    pub(super) dir: PathBuf,
+    pub(super) signers: Signers,
+}
 
 /// How far a restore reaches.
 #[derive(Serialize)]
@@ -19,7 +24,7 @@ pub(super) struct Reach {
     pub(super) position: Position,
     /// Every change that was acknowledged before this time, by the leaders' clocks, is restored.
     pub(super) time: Timestamp,
-    /// Why later changes may be missing, unless it is proved that there are none.
+    /// Why later changes of the old cluster may be missing, unless a seal proves that it made none.
     pub(super) gap: Option<String>,
 }
 
@@ -33,12 +38,12 @@ impl Reach {
     pub(super) fn extend(
         &mut self,
         state: &mut Replay,
-        archive: &Path,
+        archive: &Archive,
         until: Option<Timestamp>,
     ) -> Result<()> {
         self.gap = match self.apply(state, archive, until)? {
             None => Some("--until leaves out the rest of the archive".to_owned()),
-            Some(End::Reached) if state.is_sealed() => use_seal(archive, state.history().origin()),
+            Some(End::Reached) if state.is_sealed() => None,
             Some(End::Reached) => Some("the archive ends there, with no seal".to_owned()),
             Some(end) => Some(end.to_string()),
         };
@@ -50,12 +55,14 @@ impl Reach {
     pub(super) fn apply(
         &mut self,
         state: &mut Replay,
-        archive: &Path,
+        archive: &Archive,
         until: Option<Timestamp>,
     ) -> Result<Option<End>> {
-        let cannot_read = || format!("cannot replay {}", archive.display());
-        let mut reader =
-            Reader::open(archive, state.history().clone()).with_context(cannot_read)?;
+        let cannot_read = || format!("cannot replay {}", archive.dir.display());
+        let mut signers = archive.signers.clone();
+        let verify = move |hash: &_, signature: &_| signers.verify(hash, signature);
+        let mut reader = Reader::open(&archive.dir, state.history().clone(), verify)
+            .with_context(cannot_read)?;
         loop {
             let entry = match reader.peek().with_context(cannot_read)? {
                 Ok(entry) if until.is_some_and(|it| entry.unix_ms() > Some(unix_ms(it))) => {
@@ -69,31 +76,5 @@ impl Reach {
             self.time = entry.unix_ms().map_or(self.time, time);
             reader.advance();
         }
-    }
-}
-
-/// H3: a seal proves nothing about a cluster that was restored from it, so it counts only once.
-/// Returns why it does not count, if it does not.
-fn use_seal(archive: &Path, origin: Origin) -> Option<String> {
-    // Beside the archive as well as in it, since an absent archive may be made later.
-    let name = format!("seal-{:016x}.used", origin.0);
-    let failures = [archive.with_file_name(&name), archive.join(&name)].map(|marker| {
-        let why = "an earlier restore may have gone on from the seal";
-        mark(&marker).err().map(|error| format!("{why} ({}: {error})", marker.display()))
-    });
-    failures.into_iter().flatten().next()
-}
-
-fn mark(marker: &Path) -> io::Result<()> {
-    File::create_new(marker)?;
-    inforce_files::sync_dir(&marker.with_file_name("."))
-}
-
-/// Any restore outdates every seal in `archive`, even one that it did not replay, and any seal of
-/// the `restored` history, which may lie in a backup alone. A read-only directory lets no seal count.
-pub(super) fn use_every_seal(archive: &Path, restored: Origin) {
-    let archived = inforce_archive::origins(archive).unwrap_or_default();
-    for origin in archived.into_iter().chain([restored]) {
-        use_seal(archive, origin);
     }
 }

@@ -7,7 +7,7 @@ use inforce_api::{NodeState, WriteRequest};
 use reqwest::Method;
 
 use super::syncs;
-use crate::harness::{Cluster, eventually, reader, reply};
+use crate::harness::{Cluster, TIMEOUT, eventually, reader, reply};
 
 #[tokio::test]
 async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
@@ -112,4 +112,33 @@ async fn writes_through_a_follower_do_not_wait_for_its_slow_disk() {
         waited += usize::from(reply.unwrap().waited_ms > 300);
     }
     assert!(waited < 4, "{waited} writes waited");
+}
+
+#[tokio::test]
+async fn a_follower_whose_disk_hangs_ends_its_watches_and_does_not_hold_the_leaders_log() {
+    let cluster = Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=20".into()]).await;
+    syncs::watch(&cluster).await;
+    let leader = cluster.leader().await.unwrap();
+    let leader = cluster.nodes().iter().position(|node| node.name == leader.name).unwrap();
+    let index = (leader + 1) % 3;
+    let hung = &cluster.nodes()[index];
+    let watch = cluster.http(index, Method::GET, "/v1/watch").timeout(2 * TIMEOUT);
+    let watch = watch.send().await.unwrap();
+
+    syncs::set_hanging(hung, Some(&hung.data));
+    let write = async || {
+        let request = WriteRequest::new(vec![reader("ana").grant()]);
+        cluster.client.only(leader).write(&request).await.unwrap().position
+    };
+    let unsynced = write().await;
+    let path = format!("/v1/log?after={unsynced}&unix_ms=0&after_gap=false");
+    eventually("the leader has dropped entries that the follower never synced", async || {
+        write().await;
+        cluster.http(leader, Method::GET, &path).send().await.unwrap().status() == 410
+    })
+    .await;
+    watch.bytes().await.expect("the stream ends, so that its client asks another node");
+
+    syncs::set_hanging(hung, None);
+    cluster.wait_for_node(index).await.unwrap();
 }

@@ -115,5 +115,6 @@ for path in "${audit[@]}" /v1/{administrators,break-glass{,?reviewed=true}} /sci
     echo "$path $(api GET "$path")"
 done >answers/replies.txt
 stop
-tar cJf "$fixture" --owner 0 --group 0 answers maria-?.token -C backups backup archive audit-volumes -C ../cluster data
+cp cluster/ca/ca.pem authority.pem
+tar cJf "$fixture" --owner 0 --group 0 answers authority.pem maria-?.token -C backups backup archive audit-volumes -C ../cluster data
 echo "recorded $fixture"

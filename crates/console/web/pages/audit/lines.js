@@ -83,7 +83,7 @@ function administered(action, { text, resource, time }) {
     const lost = action.skip.maybe_acknowledged ? ", and may have been acknowledged" : "";
     return [`Skip this entry, which crashed the nodes${lost}`];
   }
-  if (action.restore) return [`Restore the cluster${action.restore.held ? ", and hold it" : ""}`];
+  if (action.restore) return ["Restore the cluster, and hold it"];
   if (action.release) return ["Release the cluster, so that servers answer again"];
   if (action.seal) return ["Seal the cluster against every further change"];
   if (action.review) {

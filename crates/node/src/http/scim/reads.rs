@@ -104,6 +104,7 @@ async fn read(
     let directory =
         api.node.reader.read(|state| state.directory.clone()).await.map_err(unavailable)?;
     api.judge(&caller, Need::Provision).map_err(Problem::from)?;
+    api.node.reader.rights.get().mode.admit_root(caller.0.credential).map_err(Problem::from)?;
     api.lookups.run(move || found(look(&directory, &view))).await?
 }
 

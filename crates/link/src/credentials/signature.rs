@@ -1,0 +1,129 @@
+//! A node's signature on what it gives out to be kept, such as a backup, and the check of one.
+
+use std::io;
+use std::path::Path;
+
+use inforce_protocol::CertificateId;
+use rustls::RootCertStore;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
+use webpki::{EndEntityCert, KeyUsage};
+
+use super::files::{provider, read_revoked, read_roots};
+use super::{CA_FILE, CRL_FILE, CredentialsError};
+use crate::Identity;
+use crate::certificate::certificate_id;
+
+/// The key also signs TLS handshakes, whose messages begin with spaces.
+const CONTEXT: &[u8] = b"inforce signature 1\0";
+
+/// Enough tries to find a time at which each certificate of a chain was valid.
+const TIMES_TRIED: usize = 4;
+
+/// A node's signature on a hash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    /// The node's certificate and any intermediate ones, in DER.
+    pub chain: Vec<Vec<u8>>,
+    /// The signature itself.
+    pub bytes: Vec<u8>,
+}
+
+impl Signature {
+    pub(super) fn make(key: &CertifiedKey, hash: &[u8; 32]) -> io::Result<Self> {
+        let schemes = provider().signature_verification_algorithms.supported_schemes();
+        let signer = key.key.choose_scheme(&schemes).ok_or(io::ErrorKind::Unsupported)?;
+        let bytes = signer.sign(&[CONTEXT, hash].concat()).map_err(io::Error::other)?;
+        Ok(Self { chain: key.cert.iter().map(|it| it.to_vec()).collect(), bytes })
+    }
+}
+
+/// Why a signature is not believed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSignature {
+    /// The certificate does not lead to a trusted authority.
+    #[error("it was not signed under this cluster's authority")]
+    Stranger,
+    /// Only a node has seen the log.
+    #[error("it was signed by {0}, which is no node")]
+    NotANode(Identity),
+    /// The key may have been stolen.
+    #[error("it was signed by {0}, whose certificate has been revoked")]
+    Revoked(Identity),
+    /// The signature is of something else.
+    #[error("it has been altered since it was signed")]
+    Altered,
+}
+
+/// The nodes of some authorities, as those whose signatures are believed.
+#[derive(Clone, Debug)]
+pub struct Signers {
+    roots: RootCertStore,
+    revoked: Vec<CertificateId>,
+    /// The last chain that was good. An archive has millions of signatures, by a few nodes.
+    known: Option<Vec<Vec<u8>>>,
+}
+
+impl Signers {
+    /// Those that the credentials in `dir` trust, but for those in its list of revoked certificates.
+    pub fn trusted_by(dir: &Path) -> Result<Self, CredentialsError> {
+        Ok(Self { revoked: read_revoked(&dir.join(CRL_FILE))?, ..Self::under(&dir.join(CA_FILE))? })
+    }
+
+    /// All those of the authorities in a PEM `file`, revoked or not.
+    pub fn under(file: &Path) -> Result<Self, CredentialsError> {
+        Ok(Self { roots: read_roots(file)?, revoked: Vec::new(), known: None })
+    }
+
+    /// Checks that one of them has signed `hash`.
+    pub fn verify(&mut self, hash: &[u8; 32], signature: &Signature) -> Result<(), BadSignature> {
+        let chain = Vec::from_iter(signature.chain.iter().map(|it| CertificateDer::from(&it[..])));
+        let leaf = chain.first().and_then(|it| EndEntityCert::try_from(it).ok());
+        let leaf = leaf.ok_or(BadSignature::Stranger)?;
+        if self.known.as_ref() != Some(&signature.chain) {
+            self.admit(&leaf, &chain)?;
+            self.known = Some(signature.chain.clone());
+        }
+        let message = [CONTEXT, hash].concat();
+        let mut algorithms = provider().signature_verification_algorithms.all.iter();
+        let fits =
+            algorithms.any(|it| leaf.verify_signature(*it, &message, &signature.bytes).is_ok());
+        fits.then_some(()).ok_or(BadSignature::Altered)
+    }
+
+    fn admit(
+        &self,
+        leaf: &EndEntityCert<'_>,
+        chain: &[CertificateDer<'_>],
+    ) -> Result<(), BadSignature> {
+        let holder = Identity::of(leaf).filter(|_| self.was_issued(leaf, &chain[1..]));
+        let holder = holder.ok_or(BadSignature::Stranger)?;
+        let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
+        let mut ids = parsed.map(|it| certificate_id(it.issuer(), it.serial()));
+        match holder {
+            Identity::Node(_) if ids.any(|id| self.revoked.contains(&id)) => {
+                Err(BadSignature::Revoked(holder))
+            }
+            Identity::Node(_) => Ok(()),
+            _ => Err(BadSignature::NotANode(holder)),
+        }
+    }
+
+    /// Whether the chain was valid at any time. A backup outlives a certificate, and only the
+    /// signer could say when it signed.
+    fn was_issued(&self, leaf: &EndEntityCert<'_>, intermediates: &[CertificateDer<'_>]) -> bool {
+        let algorithms = provider().signature_verification_algorithms.all;
+        let roots = &self.roots.roots;
+        let mut time = UnixTime::now();
+        for _ in 0..TIMES_TRIED {
+            let usage = KeyUsage::server_auth();
+            match leaf.verify_for_usage(algorithms, roots, intermediates, time, usage, None, None) {
+                Err(webpki::Error::CertExpired { not_after, .. }) => time = not_after,
+                Err(webpki::Error::CertNotValidYet { not_before, .. }) => time = not_before,
+                outcome => return outcome.is_ok(),
+            }
+        }
+        false
+    }
+}

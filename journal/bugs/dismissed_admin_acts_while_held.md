@@ -1,0 +1,13 @@
+# A dismissed administrator and a revoked server were served while a restored cluster was held
+
+State: mended.
+
+**How it showed.** In the case `dismissed_admin_acts_while_held`, an administrator whose dismissal the restore had lost exported every grant, lifted a suspension and granted herself a chart. In the case `revoked_server_loads_while_held`, a revoked server loaded the whole state.
+
+**Cause.** A hold stopped only checks.
+
+**Fix.** While the cluster is held, only root may read or act. Others may still send `suspend` and `revoke_all` without preconditions, and the provider may delete or deactivate a user. No other removal counts as a lock-out, since it can end a block. Changes are judged at their own position. No server gets a snapshot, a range or a certificate.
+
+**Test.** The cluster test `holds::a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server`.
+
+**Cost.** Servers load the state only after the release, so they refuse for that much longer, and during the hold their reason is that of a cache which is loading, and not `held`. The archiver, the provider's other requests and other administrators get a 503 until the release.
