@@ -165,6 +165,9 @@ pub enum RightsChange {
     Dismiss { name: Name },
     /// Stops the token of `name` that has this `id` from working.
     RevokeToken { name: Name, id: Position },
+    /// Gives `name` exactly these `rights`, provided that they are appointed and have exactly those
+    /// in `from`. So an edit of what was read earlier undoes nothing that has happened since.
+    Amend { name: Name, from: Rights, rights: Rights },
 }
 
 /// Adds a node, removes one, or replaces one by another in a single step.

@@ -87,10 +87,10 @@ pub(crate) fn issuers(token: Option<ApiToken>) -> impl Iterator<Item = Name> {
 
 /// The administrator whom a record is about.
 pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
-    use RightsChange::{Appoint, Dismiss, RevokeToken};
+    use RightsChange::{Amend, Appoint, Dismiss, RevokeToken};
     match record.administration.as_ref()? {
         Administration::Rights(
-            Appoint { name, .. } | Dismiss { name } | RevokeToken { name, .. },
+            Appoint { name, .. } | Amend { name, .. } | Dismiss { name } | RevokeToken { name, .. },
         )
         | Administration::IssueToken { name, .. } => Some(name),
         Administration::BreakGlass { .. } => Some(record.request.actor),

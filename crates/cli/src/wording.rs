@@ -67,7 +67,9 @@ pub(crate) fn change(change: &Change) -> String {
 
 pub(crate) fn administration(action: &Administration) -> String {
     match action {
-        Administration::Rights(RightsChange::Appoint { name, rights }) => {
+        Administration::Rights(
+            RightsChange::Appoint { name, rights } | RightsChange::Amend { name, rights, .. },
+        ) => {
             format!("{}: {}", phrase("appoint", [name]), self::rights(rights))
         }
         Administration::Rights(RightsChange::Dismiss { name }) => phrase("dismiss", [name]),

@@ -145,3 +145,27 @@ test("revoking a token names those that may have been issued with it", async ({
   await expect(preview(page)).toContainText(`issued with it stayToken ${id} of mara`);
   await confirm(page, "Revoke");
 });
+
+test("an edit on a page that is out of date appoints nobody again", async ({ page, cluster }) => {
+  await cluster.administer({ appoint: { name: "stella", rights: { read: true, operate: true } } });
+  await visit(page, "administrators");
+  await press(page, "Edit the rights of stella");
+  await cluster.administer({ dismiss: { name: "stella" } });
+  await page.getByLabel("Operate").uncheck();
+  await confirm(page, "Save", {}, "Not applied");
+  const { administrators } = await cluster.api("administrators");
+  expect(administrators.map(({ name }) => name)).not.toContain("stella");
+});
+
+test("a write that is sent again says how old it is", async ({ page }) => {
+  const ages = [];
+  await page.route("**/v1/changes/follow", (route) => {
+    ages.push(Number(route.request().headers()["inforce-age"]));
+    return ages.length < 3 ? route.abort() : route.continue();
+  });
+  await visit(page, "subject", { name: "agnes" });
+  await press(page, "Grant");
+  await confirm(page, "Grant", { Resource: "lab/9", "Action or role": "read" });
+  // The console pauses for 1 s after each of the two attempts that failed.
+  expect(ages[2]).toBeGreaterThan(ages[0]);
+});

@@ -214,3 +214,37 @@ test("it stops retrying before the nodes can have forgotten the id", async ({ pa
   await expect(page.locator("main")).toHaveCount(0);
   expect(await page.evaluate(() => sessionStorage.getItem("token"))).toBeNull();
 });
+
+test("a suspension that is not verified is not shown in green", async ({ page, cluster }) => {
+  const store = "doubt";
+  const admits = (kind) => ({ directly_related_user_types: [kind] });
+  const type = (name, relation, kind) => ({
+    type: name,
+    relations: { [relation]: { this: {} } },
+    metadata: { relations: { [relation]: admits(kind) } },
+  });
+  const types = [
+    { type: "user" },
+    type("team", "member", { type: "user" }),
+    type("patient", "reader", { type: "team", relation: "member" }),
+  ];
+  const tuple = (user, relation, object) => ({ op: "write_tuple", store, user, relation, object });
+  await cluster.write([{ op: "create_store", name: store }]);
+  const definition = { schema_version: "1.1", type_definitions: types };
+  await cluster.write([{ op: "write_model", store, definition }]);
+  // Only the store knows that Una is in one of the firm's teams.
+  await cluster.write([
+    tuple("user:una", "member", "team:doubt"),
+    tuple("team:doubt#member", "reader", "patient:1"),
+    member("team/doubt", "doubtful"),
+    member("uri", "doubtful"),
+  ]);
+  await visit(page, "suspend", { group: "doubtful" });
+  await enter(page, { Reason: "Contract ended" });
+  await page.getByRole("button", { name: /^Suspend \d/ }).click();
+  await expect(headline(page)).toContainText(FELL_SHORT);
+  await press(page, "Close");
+  expect(cluster.answers("user:una", "reader", "patient:1", store)[0]).toBe("allow");
+  await expect(page.getByText("The suspension of doubtful is not verified")).toBeVisible();
+  await expect(page.locator("main .good")).toHaveCount(0);
+});

@@ -36,17 +36,17 @@ export function get(path, query = {}, signal = AbortSignal.timeout(REPLY_TIMEOUT
   return json(path + queryString(query), { signal });
 }
 
-export function post(path, body) {
-  return json(path, { ...posting(body), signal: AbortSignal.timeout(REPLY_TIMEOUT_MS) });
+export function post(path, body, headers) {
+  return json(path, { ...posting(body, headers), signal: AbortSignal.timeout(REPLY_TIMEOUT_MS) });
 }
 
 /** Posts `body`, and yields each whole line of the reply as it arrives. */
-export async function* stream(path, body, signal) {
+export async function* stream(path, body, headers, signal) {
   const silence = watchdog();
   try {
     silence.allow(REPLY_TIMEOUT_MS);
     const either = AbortSignal.any([signal, silence.signal]);
-    const reply = await send(path, { ...posting(body), signal: either });
+    const reply = await send(path, { ...posting(body, headers), signal: either });
     const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let rest = ""; ; ) {
       silence.allow(LINE_TIMEOUT_MS);
@@ -81,8 +81,8 @@ async function send(path, { headers, ...options }) {
   throw fromNode ? new Problem(await reply.json()) : new Unreachable(reply.status);
 }
 
-function posting(body) {
-  const headers = { "content-type": "application/json" };
+function posting(body, more) {
+  const headers = { ...more, "content-type": "application/json" };
   return { method: "POST", headers, body: JSON.stringify(body) };
 }
 

@@ -84,7 +84,7 @@ async function* attempt(write, signal) {
   const isFirst = write.attempts === 1;
   let wasRead = false;
   try {
-    for await (const line of stages(write.request, signal)) {
+    for await (const line of stages(write, signal)) {
       wasRead = true;
       if (line.stage === "failed") throw new Problem(line);
       // A node has timed only the last attempt.
@@ -94,6 +94,7 @@ async function* attempt(write, signal) {
     }
     throw new Unreachable();
   } catch (error) {
+    if (error.type === "gone") return { stage: "unknown", error };
     if (error.outcome === "not_applied" && !error.retryable) {
       const isCertain = isFirst && (wasRead || !TURNED_AWAY.includes(error.type));
       return { stage: isCertain ? "failed" : "unknown", error };
@@ -103,9 +104,11 @@ async function* attempt(write, signal) {
   }
 }
 
-async function* stages(request, signal) {
-  if (request.changes) yield* stream("changes/follow", request, signal);
-  else yield { stage: "in_force", ...(await post("administrators", request)) };
+/** A node refuses an attempt that is so old that it may have forgotten the id. */
+async function* stages({ request, startedAt }, signal) {
+  const age = { "inforce-age": Math.floor(Math.abs(Date.now() - startedAt) / 1_000) };
+  if (request.changes) yield* stream("changes/follow", request, age, signal);
+  else yield { stage: "in_force", ...(await post("administrators", request, age)) };
 }
 
 function remember(write) {

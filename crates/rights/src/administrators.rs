@@ -309,6 +309,13 @@ impl Administrators {
                 }
                 self.rights.insert(name.clone(), rights.clone().into());
             }
+            RightsChange::Amend { name, from, rights } => {
+                let held = self.rights.get_mut(name).ok_or_else(|| no_such("administrator"))?;
+                if **held != *from {
+                    return Err(invalid("their rights have changed since; look at them again"));
+                }
+                *held = rights.clone().into();
+            }
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;

@@ -44,5 +44,5 @@ async function follow(write) {
   fill(actions, again && button("Go ahead anyway", insist, { kind: "danger" }), close);
   close.focus();
   await new Promise((resolve) => dialog.addEventListener("close", resolve));
-  return dialog.returnValue === "insist" ? follow(again) : shown.stage;
+  return dialog.returnValue === "insist" ? follow(again) : shown;
 }

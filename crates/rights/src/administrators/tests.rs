@@ -38,3 +38,22 @@ fn a_token_issued_in_the_future_neither_lasts_until_then_nor_ends_the_others() {
     administrators.admit(&maria, Need::Change, now).unwrap();
     assert_eq!(administrators.admit(&otto, Need::Change, now), Err(Refusal::BadToken));
 }
+
+#[test]
+fn an_amendment_gives_back_nothing_that_was_taken_since_the_rights_were_read() {
+    let mut administrators = Administrators::default();
+    let name = appoint(&mut administrators, "maria", 1, context(NOW_MS)).name;
+    let amend = |rights: &Rights| RightsChange::Amend {
+        name: name.clone(),
+        from: EVERY_RIGHT.clone(),
+        rights: rights.clone(),
+    };
+    let stale = amend(&Rights { operate: false, ..EVERY_RIGHT.clone() });
+    let reader = Rights { read: true, ..Rights::default() };
+    administrators.change(&amend(&reader)).unwrap();
+    administrators.change(&stale).unwrap_err();
+    assert_eq!(administrators.rights("maria"), Some(&reader));
+    administrators.change(&RightsChange::Dismiss { name: name.clone() }).unwrap();
+    administrators.change(&stale).unwrap_err();
+    assert_eq!(administrators.rights("maria"), None);
+}

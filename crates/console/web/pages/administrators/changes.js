@@ -45,8 +45,11 @@ export function appoint(everyone, who) {
   const foresee = (values) => difference(everyone, appointment(values));
   const about = [who ? name(who.name) : "They", " will have exactly these rights."];
   const [title, verb] = who ? ["Change rights", "Save"] : ["Appoint an administrator", "Appoint"];
+  // The list may be out of date, and an edit must not give back what has been taken away since.
+  const change = (wanted) =>
+    who ? { amend: { ...wanted, from: who.rights } } : { appoint: wanted };
   offer({ title, verb, kind: "primary", about, fields, foresee }, (values) => ({
-    change: { appoint: appointment(values) },
+    change: change(appointment(values)),
   }));
 }
 

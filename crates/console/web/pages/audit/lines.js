@@ -117,7 +117,7 @@ function administered(action, { text, resource, time }) {
   }
   if (trim) return ["Trim the trail before ", time(trim.before)];
   if (issued) return ["Issue a token to ", text(issued.name), " until ", time(issued.expires_at)];
-  const { appoint, dismiss, revoke_token: revoked } = rights;
+  const { amend, appoint = amend, dismiss, revoke_token: revoked } = rights;
   if (dismiss) return ["Dismiss ", text(dismiss.name)];
   if (revoked) return [`Revoke token ${revoked.id} of `, text(revoked.name)];
   const names = ["read", "change", "operate", "provision"];

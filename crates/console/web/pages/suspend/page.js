@@ -49,7 +49,8 @@ async function preview(source, subjects, place) {
   const confirm = async ({ reason }) => {
     const changes = subjects.map((subject) => ({ op: "suspend", subject }));
     const outcome = await change(`Suspend ${who}`, { reason, changes });
-    if (outcome === "in_force") fill(place, suspended(source)).querySelector("a").focus();
+    if (outcome.stage !== "in_force") return;
+    fill(place, suspended(source, outcome)).querySelector("a").focus();
   };
   const fields = [reasonField(), button(`Suspend ${who}`, null, { kind: "danger" })];
   const confirmation = mayChangeAll()
@@ -58,8 +59,12 @@ async function preview(source, subjects, place) {
   return card(["Preview of ", name(source)], [impactOf(impact), confirmation]);
 }
 
-function suspended(source) {
+function suspended(source, reply) {
   const trail = h("a", { href: link("audit") }, "the audit trail");
+  if (reply.verdict !== "verified") {
+    const doubt = ["It is in force, and in ", trail, ", but somebody may still have access."];
+    return notice("warn", ["The suspension of ", name(source), " is not verified"], doubt);
+  }
   const more = ["It is in ", trail, ". Nothing was deleted: resuming a name restores its access."];
   return notice("good", [name(source), " is suspended"], more);
 }
