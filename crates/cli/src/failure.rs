@@ -20,6 +20,12 @@ pub(crate) const TRY_AGAIN: u8 = 75;
 #[error("bad input")]
 pub(crate) struct BadInput;
 
+/// The context of an error that stopped a command of many requests, some of which may be in force.
+/// What the last was told is then not true of the command.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unfinished(pub(crate) String);
+
 /// Prints `error` and returns the exit code that goes with it.
 pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
@@ -27,7 +33,8 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
         return ExitCode::FAILURE;
     }
     let call = error.downcast_ref::<client::Error>();
-    let advice = call.and_then(advice);
+    let is_unfinished = error.is::<Unfinished>();
+    let advice = call.filter(|e| !is_unfinished || e.is_retryable()).and_then(advice);
     match output {
         Output::Text => {
             warn(format_args!("error: {}", describe(error)));
@@ -35,7 +42,9 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
         }
         Output::Json => {
             let kind = call.and_then(|e| e.kind());
+            let may_have_changed = is_unfinished || kind == Some(ProblemKind::IdReused);
             let outcome = call.map(|e| e.outcome());
+            let outcome = outcome.filter(|&it| it == Outcome::Unknown || !may_have_changed);
             let error = describe(error);
             warn(json!({"error": error, "type": kind, "outcome": outcome}));
         }
@@ -43,6 +52,7 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let bad_request = |kind| matches!(kind, ProblemKind::BadRequest | ProblemKind::TooLarge);
     match call {
         Some(call) if call.is_retryable() || call.outcome() == Outcome::Unknown => TRY_AGAIN.into(),
+        _ if is_unfinished => ExitCode::FAILURE,
         Some(call) if call.kind().is_some_and(bad_request) => USAGE.into(),
         _ if error.is::<BadInput>() => USAGE.into(),
         _ => ExitCode::FAILURE,
@@ -63,7 +73,9 @@ fn advice(error: &client::Error) -> Option<&'static str> {
         Some(ProblemKind::Unavailable) => "`inforce status` shows which nodes are down.",
         Some(ProblemKind::Unauthenticated) => "Check --token-file, or INFORCE_TOKEN.",
         Some(ProblemKind::Forbidden) => "`inforce admin whoami` shows your rights.",
-        Some(ProblemKind::IdReused) => "Leave --id out, unless you are repeating the same change.",
+        Some(ProblemKind::IdReused) => {
+            "`inforce audit` shows what it did. A different change needs a new id."
+        }
         Some(ProblemKind::UnknownSubject) => "If you mean it, add --allow-unknown, under a new id.",
         Some(ProblemKind::LiftsLockout) => "If you mean it, add --lift-lockout, under a new id.",
         Some(_) => return None,

@@ -11,6 +11,7 @@ mod connection;
 mod download;
 mod failure;
 mod https;
+mod key;
 mod member;
 mod operator;
 mod output;

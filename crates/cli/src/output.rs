@@ -29,6 +29,13 @@ impl Output {
         };
         Ok(writeln!(io::stdout(), "{}", escaped(&line))?)
     }
+
+    /// Prints a result that stands whether or not it can be printed, as a change in force does.
+    pub(crate) fn confirm(self, value: &impl Serialize, text: impl Display) {
+        if let Err(error) = self.show(value, text) {
+            warn(format_args!("warning: cannot print the result: {error}"));
+        }
+    }
 }
 
 /// Prints a line that must not be overlooked.

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::builder::BoolishValueParser;
+use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
 use toml::{Table, Value};
@@ -18,7 +19,9 @@ pub(crate) const CONFIG_VARIABLE: &str = "INFORCE_CONFIG";
 
 /// Parses the command line, the variables and the config file. It exits on bad usage.
 pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
-    let Some(path) = config_path() else { return Ok(extend(grammar, &Table::new()).get_matches()) };
+    let Some(path) = config_path() else {
+        return matches(extend(grammar, &Table::new()), env::args_os().collect());
+    };
     let read = || {
         let file: Table = std::fs::read_to_string(&path)?.parse()?;
         reject_unknown_keys(&grammar, &file)?;
@@ -31,7 +34,33 @@ pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
         let end = line.iter().position(|arg| arg == "--").unwrap_or(line.len());
         line.splice(end..end, as_flags(&grammar, &given, &file));
     }
-    Ok(grammar.get_matches_from(line))
+    matches(grammar, line)
+}
+
+fn matches(grammar: Command, line: Vec<OsString>) -> Result<ArgMatches> {
+    let is_only_help = is_only_help(&grammar, &Vec::from_iter(env::args_os().skip(1)));
+    match grammar.try_get_matches_from(line) {
+        Ok(matches) => Ok(matches),
+        // Help exits with 0, which a script that passed on the name `-h` would take for "allowed".
+        Err(error) if error.kind() == ErrorKind::DisplayHelp && !is_only_help => {
+            bail!(
+                "ask for help with no other arguments, or put `--` before names that start with -"
+            )
+        }
+        Err(error) => error.exit(),
+    }
+}
+
+/// Whether `args` name a command and ask for its help, and do nothing else.
+fn is_only_help(command: &Command, args: &[OsString]) -> bool {
+    match args {
+        [flag] if flag == "-h" || flag == "--help" => true,
+        [first, ..] if first == "help" => command.has_subcommands(),
+        [first, rest @ ..] => {
+            command.find_subcommand(first).is_some_and(|it| is_only_help(it, rest))
+        }
+        [] => false,
+    }
 }
 
 /// The settings that nothing `given` overrides. A mere default would neither satisfy a flag that

@@ -1,5 +1,6 @@
 //! Reads the flags that are times.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,20 +13,40 @@ pub(crate) fn lease_length(text: &str) -> Result<LeaseLength> {
 
 /// A time in RFC 3339, or so long ago.
 pub(crate) fn past(text: &str) -> Result<Timestamp> {
-    moment(text, Timestamp::checked_sub)
+    match text.parse()? {
+        When::At(time) => Ok(time),
+        When::Span(span) => Ok(Timestamp::now().checked_sub(span)?),
+    }
 }
 
 /// A time in RFC 3339, or so long from now.
 pub(crate) fn future(text: &str) -> Result<Timestamp> {
-    moment(text, Timestamp::checked_add)
+    text.parse::<When>()?.after(Timestamp::now())
 }
 
-fn moment(
-    text: &str,
-    step: fn(Timestamp, Duration) -> Result<Timestamp, jiff::Error>,
-) -> Result<Timestamp> {
-    match humantime::parse_duration(text) {
-        Ok(span) => Ok(step(Timestamp::now(), span)?),
-        Err(_) => text.parse().context("give a time such as 12h or 7d, or 2030-01-31T17:00:00Z"),
+/// A time, or how far it is from another.
+#[derive(Clone, Copy)]
+pub(crate) enum When {
+    At(Timestamp),
+    Span(Duration),
+}
+
+impl When {
+    /// The time, if a span counts from `start`.
+    pub(crate) fn after(self, start: Timestamp) -> Result<Timestamp> {
+        match self {
+            Self::At(time) => Ok(time),
+            Self::Span(span) => Ok(start.checked_add(span)?),
+        }
+    }
+}
+
+impl FromStr for When {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let time = humantime::parse_duration(text).map(Self::Span);
+        let time = time.or_else(|_| text.parse().map(Self::At));
+        time.context("give a time such as 12h or 7d, or 2030-01-31T17:00:00Z")
     }
 }

@@ -44,9 +44,9 @@ impl Error {
 
     /// This error as the last of several attempts, one of which may have been applied. Only what
     /// the log itself decided about the id settles that doubt.
-    pub(super) fn after_doubt(self) -> Self {
+    pub fn after_doubt(self) -> Self {
         match (self.kind(), self) {
-            (Some(ProblemKind::IdReused | ProblemKind::PreconditionFailed), settled) => settled,
+            (Some(kind), settled) if is_remembered(kind) => settled,
             (_, Self::Problem(problem)) => {
                 Self::Problem(Problem { outcome: Outcome::Unknown, ..problem })
             }
@@ -54,6 +54,21 @@ impl Error {
             (_, unknown) => unknown,
         }
     }
+}
+
+/// Whether every attempt under one id gets this refusal, so that none of them has applied the request.
+fn is_remembered(kind: ProblemKind) -> bool {
+    matches!(
+        kind,
+        ProblemKind::IdReused
+            | ProblemKind::PreconditionFailed
+            | ProblemKind::UnknownSubject
+            | ProblemKind::LiftsLockout
+            | ProblemKind::NotAGroup
+            | ProblemKind::Conflict
+            | ProblemKind::InvalidTuple
+            | ProblemKind::InvalidModel
+    )
 }
 
 impl From<reqwest::Error> for Error {

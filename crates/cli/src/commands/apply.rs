@@ -33,11 +33,10 @@ pub(crate) struct Args {
 }
 
 /// A request whose id may be left out.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Draft {
-    #[serde(default = "RequestId::random")]
-    id: RequestId,
+    id: Option<RequestId>,
     reason: Option<Reason>,
     #[serde(default)]
     preconditions: Vec<Precondition>,
@@ -55,27 +54,29 @@ struct Glance {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
-    let request = read(&args.file).with_context(|| args.file.display().to_string());
-    args.write.send(request.context(BadInput)?, output).await
+    let draft = read(&args.file).with_context(|| args.file.display().to_string());
+    let Draft { id, reason, preconditions, refuse, dry_run, changes } = draft.context(BadInput)?;
+    let request =
+        WriteRequest { reason, preconditions, refuse, dry_run, ..WriteRequest::new(changes) };
+    args.write.or_id(id).send(request, output).await
 }
 
-fn read(file: &Path) -> Result<WriteRequest> {
+fn read(file: &Path) -> Result<Draft> {
     let stdin = || io::read_to_string(io::stdin());
     let request = parse(&if file == "-" { stdin() } else { std::fs::read_to_string(file) }?)?;
     ensure!(request.changes.len() <= MAX_CHANGES, "a request holds at most {MAX_CHANGES} changes");
     Ok(request)
 }
 
-fn parse(text: &str) -> Result<WriteRequest> {
+fn parse(text: &str) -> Result<Draft> {
     if text.trim_start().starts_with('[') {
-        return Ok(WriteRequest::new(serde_json::from_str(text)?));
+        return Ok(Draft { changes: serde_json::from_str(text)?, ..Draft::default() });
     }
     let first: Glance =
         Deserializer::from_str(text).into_iter().next().context("it is empty")??;
     if first.changes.is_some() {
-        let Draft { id, reason, preconditions, refuse, dry_run, changes } =
-            serde_json::from_str(text)?;
-        return Ok(WriteRequest { id, reason, preconditions, refuse, dry_run, changes });
+        return Ok(serde_json::from_str(text)?);
     }
-    Ok(WriteRequest::new(Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?))
+    let changes = Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?;
+    Ok(Draft { changes, ..Draft::default() })
 }

@@ -105,7 +105,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Some(Command::Verify(args)) => verify::run(args, output).await,
         Some(Command::Trim { before, reason, connection }) => {
             let reply = connection.client()?.trim_audit(&TrimRequest { before, reason }).await?;
-            output.show(&reply, format!("deleted the segments that end before {before:.0}"))
+            output.confirm(&reply, format!("deleted the segments that end before {before:.0}"));
+            Ok(())
         }
     }
 }

@@ -10,8 +10,9 @@ use inforce_api::{
 use inforce_protocol::Position;
 use serde_json::json;
 
-use super::change::{advise, describe};
+use super::change::describe;
 use crate::connection::Connection;
+use crate::key::Key;
 use crate::output::{Output, harmless, table};
 use crate::wording::emergency_flags;
 
@@ -78,9 +79,10 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Open { action, resource, store, via, reason, length, id, connection } => {
             let seconds = length.map(|it| it.as_secs().try_into().unwrap_or(u32::MAX));
-            let id = id.unwrap_or_else(RequestId::random);
+            let key = Key::new(id);
+            let id = key.id.clone();
             let request = BreakGlassRequest { id, action, resource, store, via, reason, seconds };
-            let reply = advise(connection.client()?.break_glass(&request).await, &request.id)?;
+            let reply = key.advise(connection.client()?.break_glass(&request).await)?;
             let heading = describe(&reply.write);
             let end = reply.expires_at;
             let place = reply
@@ -90,7 +92,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
                 .unwrap_or_default();
             let text =
                 format!("{heading}\nthe access{place} ends at {end:.0}, and will be reviewed");
-            output.show(&reply, text)
+            output.confirm(&reply, text);
+            Ok(())
         }
         Command::List { reviewed, connection } => {
             let client = connection.client()?;
@@ -108,7 +111,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
         Command::Review { position, unjustified, note, connection } => {
             let request = ReviewRequest { position: Position(position), unjustified, note };
             let reply = connection.client()?.review(&request).await?;
-            output.show(&reply, format!("reviewed at position {}", reply.position))
+            output.confirm(&reply, format!("reviewed at position {}", reply.position));
+            Ok(())
         }
     }
 }

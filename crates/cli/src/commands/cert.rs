@@ -207,10 +207,11 @@ fn revoke(args: Revoke, output: Output) -> Result<()> {
         None => "\nall others still accept it: repeat this with --cluster or --url".to_owned(),
     };
     let list = ca.map(|ca| ca.join(CRL_FILE));
-    output.show(
+    output.confirm(
         &json!({"id": id.to_string(), "list": list, "published": publish, "position": position}),
         text,
-    )
+    );
+    Ok(())
 }
 
 fn show(tls: &Path, output: Output) -> Result<()> {

@@ -1,20 +1,20 @@
 //! `inforce grant`, `revoke` and the other commands that make one change.
 
-mod receipt;
+pub(super) mod receipt;
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    CeilingRequest, Change, Name, OldCondition, Outcome, Reason, RequestId, RightsChange,
-    RightsRequest, Safeguard, StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest,
-    WriteVerdict, client,
+    CeilingRequest, Change, Name, OldCondition, Reason, RequestId, RightsChange, RightsRequest,
+    Safeguard, StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict,
 };
 
 use crate::connection::Connection;
-use crate::failure::NOT_VERIFIED;
+use crate::failure::{BadInput, NOT_VERIFIED};
+use crate::key::Key;
 use crate::output::{Output, count, warn};
-use crate::times::future;
+use crate::times::When;
 
 /// The commands that make one change.
 #[derive(clap::Subcommand)]
@@ -31,8 +31,8 @@ pub(crate) enum Command {
         #[arg(long)]
         store: Option<StoreName>,
         /// When the grant ends by itself: after a time such as 12h, or at one in RFC 3339.
-        #[arg(long, value_name = "WHEN", value_parser = future)]
-        expires: Option<Timestamp>,
+        #[arg(long, value_name = "WHEN")]
+        expires: Option<When>,
         /// The tuple counts only while this condition of the model holds.
         #[arg(long, value_name = "NAME", requires = "store")]
         condition: Option<String>,
@@ -140,6 +140,8 @@ pub(crate) struct Write {
     /// An idempotency key: a request that is sent again with it, within 1 hour, applies only once.
     #[arg(long)]
     id: Option<RequestId>,
+    #[arg(skip)]
+    key: Option<Key>,
     #[command(flatten)]
     pub(super) connection: Connection,
 }
@@ -176,8 +178,9 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             condition,
             context,
             remove_condition,
-            write,
+            mut write,
         } => {
+            let expires = write.write.expiry(expires)?;
             let names = [grant.subject, grant.action, grant.resource];
             let context = context.unwrap_or_default();
             let condition = condition.map(|name| TupleCondition { name, context });
@@ -188,8 +191,11 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             let Names { subject: user, action: relation, resource: object } = grant;
             (Change::DeleteTuple { store, user, relation, object, strict: false }, write.into())
         }
-        Command::Grant { grant: Names { subject, action, resource }, expires, write, .. } => {
-            (Change::Grant { subject, action, resource, expires_at: expires }, write.into())
+        Command::Grant {
+            grant: Names { subject, action, resource }, expires, mut write, ..
+        } => {
+            let expires_at = write.write.expiry(expires)?;
+            (Change::Grant { subject, action, resource, expires_at }, write.into())
         }
         Command::Revoke { grant: Names { subject, action, resource }, write, .. } => {
             (Change::Revoke { subject, action, resource }, write.into())
@@ -223,6 +229,12 @@ impl From<Previewable> for Guarded {
 }
 
 impl Guarded {
+    /// Takes `id` for the key, unless a flag gives one.
+    pub(super) fn or_id(mut self, id: Option<RequestId>) -> Self {
+        self.write.write.id = self.write.write.id.or(id);
+        self
+    }
+
     /// Sends `request` with every safeguard that no flag waives.
     pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
         request.refuse.extend((!self.allow_unknown).then_some(Safeguard::UnknownSubject));
@@ -232,10 +244,11 @@ impl Guarded {
 }
 
 impl Previewable {
-    /// Sends `request`, with the id and reason of the flags if given, and says what it did.
-    async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
-        let Write { reason, id, connection } = self.write;
-        request.id = id.unwrap_or(request.id);
+    /// Sends `request`, under the key of the flags and with any reason that they give, and says what it did.
+    async fn send(mut self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
+        let key = self.write.key();
+        let Write { reason, connection, .. } = self.write;
+        request.id = key.id.clone();
         request.reason = reason.or(request.reason);
         request.dry_run |= self.dry_run;
         let sent = connection.client()?.write_with_receipt(&request).await;
@@ -244,13 +257,13 @@ impl Previewable {
             let position = reply.write.position;
             (reply, format!("dry run at position {position}: nothing was applied"))
         } else {
-            let reply = advise(sent, &request.id)?;
+            let reply = key.advise(sent)?;
             let heading = describe(&reply.write);
             (reply, heading)
         };
         let created = reply.created.as_ref().map(|id| format!("its id is {id}"));
         let lines = receipt::summary(&reply, &request.changes).into_iter().chain(created);
-        output.show(&reply, lines.fold(heading, |text, it| format!("{text}\n{it}")))?;
+        output.confirm(&reply, lines.fold(heading, |text, it| format!("{text}\n{it}")));
         if output == Output::Text {
             for warning in receipt::warnings(&reply, &request.changes) {
                 warn(format_args!("warning: {warning}"));
@@ -264,31 +277,29 @@ impl Previewable {
 }
 
 impl Write {
-    pub(super) async fn send_ceiling(self, bytes: u64, output: Output) -> Result<()> {
-        let id = self.id.unwrap_or_else(RequestId::random);
-        let request = CeilingRequest { id, bytes, reason: self.reason };
-        let reply = advise(self.connection.client()?.set_ceiling(&request).await, &request.id)?;
-        output.show(&reply, describe(&reply))
+    fn key(&mut self) -> Key {
+        self.key.get_or_insert_with(|| Key::new(self.id.clone())).clone()
+    }
+
+    fn expiry(&mut self, expires: Option<When>) -> Result<Option<Timestamp>> {
+        expires.map(|it| it.after(self.key().first_used())).transpose().context(BadInput)
+    }
+
+    pub(super) async fn send_ceiling(mut self, bytes: u64, output: Output) -> Result<()> {
+        let key = self.key();
+        let request = CeilingRequest { id: key.id.clone(), bytes, reason: self.reason };
+        let reply = key.advise(self.connection.client()?.set_ceiling(&request).await)?;
+        output.confirm(&reply, describe(&reply));
+        Ok(())
     }
 
     /// Sends a change to who may administer, and says that it is in force.
-    pub(super) async fn send_rights(self, change: RightsChange, output: Output) -> Result<()> {
-        let id = self.id.unwrap_or_else(RequestId::random);
-        let request = RightsRequest { id, reason: self.reason, change };
-        let reply = advise(self.connection.client()?.change_rights(&request).await, &request.id)?;
-        output.show(&reply, describe(&reply))
-    }
-}
-
-/// Adds to a failure whether anything may have changed.
-pub(super) fn advise<T>(sent: Result<T, client::Error>, id: &RequestId) -> Result<T> {
-    match sent {
-        Err(error) if error.outcome() == Outcome::NotApplied => {
-            Err(error).context("nothing was changed")
-        }
-        sent => sent.with_context(|| {
-            format!("the change may or may not have been made; repeat it with --id {id} to be sure")
-        }),
+    pub(super) async fn send_rights(mut self, change: RightsChange, output: Output) -> Result<()> {
+        let key = self.key();
+        let request = RightsRequest { id: key.id.clone(), reason: self.reason, change };
+        let reply = key.advise(self.connection.client()?.change_rights(&request).await)?;
+        output.confirm(&reply, describe(&reply));
+        Ok(())
     }
 }
 

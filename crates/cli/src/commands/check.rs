@@ -34,6 +34,7 @@ const MAX_LINE_BYTES: u64 = 32 << 10;
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   inforce check ana read ward/4 --cache /dev/shm/inforce/cache
+  inforce check --cache /dev/shm/inforce/cache -- "$user" read "$resource"
   inforce check user:ana can_read chart:17 --store hospital --cache /dev/shm/inforce/cache
   echo '{"subject": "ana", "action": "read", "resource": "ward/4"}' |
     inforce check --stdin --cache /dev/shm/inforce/cache"#)]
@@ -197,7 +198,7 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     let names = Grant { subject, action, resource }.into();
     let answer = worker.answer(CheckRequest { context, contextual_tuples, ..names });
     let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
-    output.show(&answer, word(answer.decision) + &detail)?;
+    output.confirm(&answer, word(answer.decision) + &detail);
     Ok(match answer.decision {
         Verdict::Allow => ExitCode::SUCCESS,
         Verdict::Deny => DENIED.into(),

@@ -18,5 +18,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let reply = args.connection.client()?.release().await?;
-    output.show(&reply, format!("Released at position {}. Servers answer again.", reply.position))
+    output
+        .confirm(&reply, format!("Released at position {}. Servers answer again.", reply.position));
+    Ok(())
 }

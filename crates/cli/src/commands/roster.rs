@@ -110,7 +110,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     if names.len().is_multiple_of(2) {
         text += "\nAn even number of nodes survives no more failures than one node fewer.";
     }
-    output.show(&done, text)
+    output.confirm(&done, text);
+    Ok(())
 }
 
 pub(crate) async fn drain(DrainArgs { node, options }: DrainArgs, output: Output) -> Result<()> {

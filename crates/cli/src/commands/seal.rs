@@ -30,5 +30,6 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let reply = args.connection.client()?.seal().await?;
     let next =
         "Take a backup, stop the nodes, and run `inforce restore --replay` and `inforce release`.";
-    output.show(&reply, format!("Sealed at position {}. {next}", reply.position))
+    output.confirm(&reply, format!("Sealed at position {}. {next}", reply.position));
+    Ok(())
 }

@@ -168,3 +168,36 @@ async fn init_is_refused_where_there_is_a_cluster() {
     let init = format!("init --tls tls/operator --peer {}", peers.join(","));
     cluster.inforce(&init).run().await.ended(1, "has a log already");
 }
+
+#[tokio::test]
+async fn a_name_that_looks_like_a_request_for_help_does_not_exit_with_0() {
+    for line in [
+        "check mallory read -h --cache nowhere",
+        "check --help read chart --cache nowhere",
+        "check help read -h",
+        "revoke -h read chart",
+        "suspend -hugo",
+    ] {
+        inforce(line).run().await.ended(2, "put `--` before names");
+    }
+    inforce("check --cache nowhere -- mallory read -h").run().await.ended(75, "refused");
+    for line in ["-h", "check -h", "store create --help", "help check", "store help create"] {
+        inforce(line).run().await.ended(0, "Usage");
+    }
+}
+
+#[tokio::test]
+async fn output_that_cannot_be_written_changes_no_exit_code() {
+    let cluster = Cluster::start(1).await;
+    let allowed =
+        format!("check ana read ward/4 --wait 30s --cache {}", cluster.server(0).cache.display());
+    for (line, code) in [
+        ("grant ana read ward/4", 0),
+        ("admin appoint ana", 0),
+        (&allowed, 0),
+        ("check ana read ward/4 --cache nowhere", 75),
+    ] {
+        let full = fs::File::create("/dev/full").unwrap();
+        cluster.inforce(line).stdout(full).run().await.ended(code, "cannot print the result");
+    }
+}

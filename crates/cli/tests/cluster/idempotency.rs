@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::harness::Answer::{Deny, Refused};
-use crate::harness::{Cluster, reader, reply};
+use crate::harness::{Cluster, Ran, inforce, reader, reply};
 
 #[tokio::test]
 async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
@@ -78,7 +78,9 @@ async fn the_command_line_retries_under_a_given_id() {
     let first = grant().await;
     cluster.inforce("revoke ana read ward/4").run().await.ended(0, "in force");
     assert_eq!(grant().await["position"], first["position"]);
-    cluster.inforce("grant bo read ward/4 --id one").run().await.ended(1, "nothing was changed");
+    let other = cluster.inforce("grant bo read ward/4 --id one --json").run().await;
+    other.ended(1, "an earlier request with this id may be in force");
+    other.ended(1, r#""outcome":null"#);
     assert!(cluster.export().await.is_empty());
 }
 
@@ -102,4 +104,34 @@ async fn every_route_with_a_key_refuses_a_request_that_is_an_hour_old() {
     assert_eq!(post("/stores/any/write", 3_600).await.1["code"], "outcome_unknown");
     assert!(cluster.export().await.is_empty());
     assert_eq!(post("/v1/changes", 3_599).await.0, 200);
+}
+
+/// A command that reaches no node.
+async fn unheard(line: &str) -> Ran {
+    let line = format!("{line} --url http://127.0.0.1:1 --timeout 100ms --json");
+    inforce(&line).env("INFORCE_TOKEN", "t").feed(r#"{"id": "one", "changes": []}"#).await
+}
+
+#[tokio::test]
+async fn a_repeat_that_reaches_no_node_does_not_say_that_nothing_was_changed() {
+    for line in [
+        "grant ana read ward/4 --id one",
+        "admin appoint ana --id one",
+        "break-glass open read ward/4 --reason x --id one",
+        "apply -",
+    ] {
+        let ran = unheard(line).await;
+        ran.ended(75, "may or may not have been made");
+        ran.ended(75, r#""outcome":"unknown""#);
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_counts_its_expiry_from_the_first_attempt() {
+    let cluster = Cluster::start(0).await;
+    let grant = "grant locum read ward/4 --expires 12h --json";
+    let first = cluster.inforce(grant).run().await.json();
+    let trail = cluster.inforce("audit --subject locum --json").run().await.json();
+    let repeat = format!("{grant} --id {}", trail["id"].as_str().unwrap());
+    assert_eq!(cluster.inforce(&repeat).run().await.json()["position"], first["position"]);
 }

@@ -125,7 +125,8 @@ async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
          has yet to enrol, add --allow-unknown"
     );
     let reply = client.revoke_server(&RevokeServerRequest { server, reason }).await?;
-    output.show(&reply, format!("revoked {server}, in force at position {}", reply.position))
+    output.confirm(&reply, format!("revoked {server}, in force at position {}", reply.position));
+    Ok(())
 }
 
 async fn tokens(args: Tokens, output: Output) -> Result<()> {

@@ -26,7 +26,7 @@ pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String
 }
 
 /// All that the administrator may not have expected.
-pub(super) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
+pub(crate) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     let Some(receipt) = &reply.receipt else {
         return Vec::from_iter(no_receipt(reply).map(str::to_owned));
     };

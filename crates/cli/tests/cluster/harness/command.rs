@@ -1,6 +1,7 @@
 //! Running the binary as a person or a script would.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::path::Path;
 use std::process::Stdio;
 
@@ -38,6 +39,11 @@ impl Inforce {
 
     pub(crate) fn env(mut self, name: &str, value: impl AsRef<OsStr>) -> Self {
         self.0.env(name, value);
+        self
+    }
+
+    pub(crate) fn stdout(mut self, file: File) -> Self {
+        self.0.stdout(file);
         self
     }
 

@@ -1,0 +1,48 @@
+//! A command's idempotency key, and what the command may say of a write that failed under it.
+
+use anyhow::{Context, Result};
+use inforce_api::{Outcome, ProblemKind, RequestId, Timestamp, client};
+
+/// A key of our own making is this, random digits, `@`, and the time at which it was made.
+const PREFIX: &str = "cli-";
+
+/// The key that a write is sent under.
+#[derive(Clone)]
+pub(crate) struct Key {
+    pub(crate) id: RequestId,
+    /// A key that the user gave may have been sent before.
+    is_given: bool,
+}
+
+impl Key {
+    pub(crate) fn new(given: Option<RequestId>) -> Self {
+        let fresh = || format!("{PREFIX}{}@{:.3}", RequestId::random(), Timestamp::now());
+        let is_given = given.is_some();
+        Self { id: given.unwrap_or_else(|| fresh().parse().expect("it is short")), is_given }
+    }
+
+    /// When the command was first run, if the key says so, or else now. A repeat must count
+    /// `--expires 12h` from the same moment, or it would be another request.
+    pub(crate) fn first_used(&self) -> Timestamp {
+        let made = || self.id.strip_prefix(PREFIX)?.split_once('@')?.1.parse().ok();
+        made().unwrap_or_else(Timestamp::now)
+    }
+
+    /// Adds to a failure whether anything may have changed under this key.
+    pub(crate) fn advise<T>(&self, sent: Result<T, client::Error>) -> Result<T> {
+        match sent.map_err(|error| if self.is_given { error.after_doubt() } else { error }) {
+            Err(error) if error.kind() == Some(ProblemKind::IdReused) => {
+                Err(error).context("an earlier request with this id may be in force")
+            }
+            Err(error) if error.outcome() == Outcome::NotApplied => {
+                Err(error).context("nothing was changed")
+            }
+            sent => sent.with_context(|| {
+                let id = &self.id;
+                format!(
+                    "the change may or may not have been made; repeat it with --id {id} to be sure"
+                )
+            }),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# The advised repeat said "nothing was changed" of a grant that was in force
+
+State: mended.
+
+**How it showed.** A grant was applied, and its node died before replying. The repeat with `--id` reached no node, and gave `not_applied`.
+
+**Cause.** A call began with no doubt, even under a key that its caller had used before.
+
+**Fix.** Under a key that the user gives, a command begins in doubt. Only a success, or a refusal that the log remembers under the key, settles that.
+
+**Test.** `idempotency::a_repeat_that_reaches_no_node_does_not_say_that_nothing_was_changed`.
+
+**Cost.** With `--id`, a first attempt that fails in another way, as for want of a right, also exits with 75 and the outcome `unknown`.
