@@ -187,6 +187,17 @@ pub struct BoundGroups {
 pub struct ExportQuery {
     /// Export the store that has this id or name, in place of the grants.
     pub store: Option<StoreName>,
+    /// Leave out nothing that denies access. Unless three columns say it all, the reply is then
+    /// one change to a line, between the lines `{"export":"begin"}` and `{"export":"end"}`.
+    #[serde(default)]
+    pub for_import: bool,
+}
+
+impl ExportQuery {
+    /// The first line of changes that were exported for an import.
+    pub const BEGIN: &str = r#"{"export":"begin"}"#;
+    /// Their last line.
+    pub const END: &str = r#"{"export":"end"}"#;
 }
 
 /// `GET /v1/model`.

@@ -88,7 +88,7 @@ impl Command {
             Self::Up(args) => block_on(up::run(args, output))?,
             Self::Change(command) => return block_on(change::run(command, output)),
             Self::Apply(args) => return block_on(apply::run(args, output)),
-            Self::Import(args) => block_on(import::run(args, output))?,
+            Self::Import(args) => return block_on(import::run(args, output)),
             Self::Export(args) => block_on(export::run(args, output))?,
             Self::Ask(command) => block_on(query::run(command, output))?,
             Self::Store(command) => return block_on(store::store(command, output)),

@@ -8,6 +8,7 @@
 mod ancestry;
 mod batch;
 mod clock;
+mod copy;
 mod crowding;
 mod effects;
 mod emergency;

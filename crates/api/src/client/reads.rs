@@ -8,7 +8,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::{Client, Error, send, within};
-use crate::{LogQuery, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind, SegmentQuery};
+use crate::{
+    ExportQuery, LogQuery, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind, SegmentQuery,
+    StoreName,
+};
 
 /// A file that is arriving: the grants, a backup or an audit segment, as of one position.
 pub struct Export {
@@ -41,9 +44,9 @@ impl Client {
         self.download("/v1/export", &()).await
     }
 
-    /// Starts to download the changes that make up a store.
-    pub async fn export_store(&self, store: crate::StoreName) -> Result<Export, Error> {
-        self.download("/v1/export", &crate::ExportQuery { store: Some(store) }).await
+    /// Starts to download the grants or a store, with all that denies access to them.
+    pub async fn export_for_import(&self, store: Option<StoreName>) -> Result<Export, Error> {
+        self.download("/v1/export", &ExportQuery { store, for_import: true }).await
     }
 
     /// Starts to download a backup.

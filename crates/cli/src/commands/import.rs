@@ -3,30 +3,36 @@
 mod bookmark;
 mod source;
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::Client;
-use inforce_api::{Change, Reason, StoreName, StoresQuery, WriteRequest};
+use inforce_api::{
+    Change, ChangesReply, Reason, Safeguard, StoreName, StoresQuery, WriteRequest, WriteVerdict,
+};
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
 
 use self::bookmark::Bookmark;
+use self::source::Batch;
 pub(super) use self::source::Source;
+use super::change::receipt::warnings;
 use crate::connection::Connection;
-use crate::failure::BadInput;
-use crate::output::{Output, count};
+use crate::failure::{BadInput, NOT_VERIFIED, Unfinished};
+use crate::output::{Output, count, warn};
 
 /// Enough to keep parsing, replication and applying all busy, and too few to crowd out other writers.
 const BATCHES_IN_FLIGHT: usize = 4;
 
-/// Add the grants in a CSV file, or a store that was exported
+/// Add the grants in a CSV file, or what `inforce export` wrote
 ///
 /// The file has the header subject,action,resource, or else a change in JSON on each line. All of it is checked before anything is
-/// changed. It is then sent in batches, each of which comes into force by itself.
+/// changed. It is then sent in batches, each of which comes into force by itself. Removals and lock-outs are for `inforce apply`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce import grants.csv --cluster demo
@@ -35,7 +41,7 @@ pub(crate) struct Args {
     /// The grants, or - for standard input.
     file: PathBuf,
     /// Go on where an interrupted import of this very file stopped, so that what has been revoked
-    /// since is not granted again.
+    /// since is not granted again. It refuses if that is no longer certain, as after 1 hour.
     #[arg(long)]
     resume: bool,
     /// Why, for the audit trail.
@@ -51,9 +57,12 @@ pub(super) struct Imported {
     grants: u64,
     position: Position,
     token: Token,
+    /// Whether a change that restricts access, such as a block, may have left some.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unverified: bool,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let started = Instant::now();
     let client = args.connection.client()?;
     let source = check(&args.file)?;
@@ -62,7 +71,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let grants = count(imported.grants, noun);
     let seconds = started.elapsed().as_secs_f64();
     let position = imported.position;
-    output.show(&imported, format!("{grants} in force after {seconds:.1} s (position {position})"))
+    let text = format!("{grants} in force after {seconds:.1} s (position {position})");
+    output.confirm(&imported, text);
+    Ok(if imported.unverified { NOT_VERIFIED.into() } else { ExitCode::SUCCESS })
 }
 
 /// Reads the whole file once, to find a bad row before anything is changed.
@@ -80,7 +91,8 @@ pub(super) async fn send(
 ) -> Result<Imported> {
     // An empty write names the cluster's history, which a bookmark is only good for.
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
-    let mut bookmark = Bookmark::open(source.digest, last.token.origin, resume)?;
+    let sender = client.whoami().await?.name;
+    let bookmark = Bookmark::open(source.digest, last.token.origin, sender, resume)?;
     let grants = source.grants;
     let skipped = bookmark.grants_done;
     let bar = progress_bar("importing {wide_bar} {human_pos}/{human_len} grants, {eta} left");
@@ -88,35 +100,63 @@ pub(super) async fn send(
     bar.set_position(skipped);
     // Unlike grants, changes depend on their order: a model before its tuples, and blocks first.
     let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
+    let is_judged = source.has_changes && !source.is_export;
+    let run = Run { client, reason, is_judged, bookmark: RefCell::new(bookmark) };
     let mut batches = source.batches(skipped);
-    let run = bookmark.run.clone();
     let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
-        .map(async |batch| {
-            let batch = batch.context("the file changed during the import")?;
-            let id = format!("import-{run}-{}", batch.end).parse()?;
-            let request = WriteRequest::new(batch.changes);
-            let request = WriteRequest { id, reason: reason.clone(), ..request };
-            let reply = client.write(&request).await?;
-            if let [Change::BindGroups { store, .. }] = &request.changes[..] {
-                wait_for_copy(client, store).await?;
-            }
-            anyhow::Ok((batch.end, reply))
-        })
+        .map(async |batch| run.send(batch.context("the file changed during the import")?).await)
         .buffered(in_flight);
     while let Some(reply) = replies.next().await {
+        let mut bookmark = run.bookmark.borrow_mut();
         let done = bookmark.grants_done;
         let (end, reply) = reply.with_context(|| {
-            format!(
+            Unfinished(format!(
                 "stopped with the first {done} of {grants} grants in force; go on with --resume"
-            )
+            ))
         })?;
+        bookmark.fell_short |= is_judged && reply.verdict != WriteVerdict::Verified;
         bookmark.advance(end);
         bar.set_position(end);
-        last = std::cmp::max_by_key(last, reply, |reply| reply.position);
+        last = std::cmp::max_by_key(last, reply.write, |reply| reply.position);
     }
+    let mut bookmark = run.bookmark.borrow_mut();
     anyhow::ensure!(bookmark.grants_done == grants, "the file changed during the import");
-    bookmark.finish();
-    Ok(Imported { grants, position: last.position, token: last.token })
+    bookmark.discard();
+    let unverified = bookmark.fell_short;
+    Ok(Imported { grants, position: last.position, token: last.token, unverified })
+}
+
+/// What the batches of one import share.
+struct Run<'a> {
+    client: &'a Client,
+    reason: Option<Reason>,
+    /// Changes that somebody wrote by hand get the safeguard and the verdict of `inforce apply`.
+    is_judged: bool,
+    bookmark: RefCell<Bookmark>,
+}
+
+impl Run<'_> {
+    /// Returns the batch's end, once it is in force.
+    async fn send(&self, batch: Batch) -> Result<(u64, ChangesReply)> {
+        let id = format!("import-{}-{}", self.bookmark.borrow().run, batch.end).parse()?;
+        let request = WriteRequest {
+            id,
+            reason: self.reason.clone(),
+            refuse: self.is_judged.then_some(Safeguard::LiftsLockout).into_iter().collect(),
+            ..WriteRequest::new(batch.changes)
+        };
+        let _first_sent = self.bookmark.borrow_mut().begin(batch.end);
+        let reply = self.client.write_with_receipt(&request).await?;
+        if self.is_judged && reply.verdict != WriteVerdict::Verified {
+            for warning in warnings(&reply, &request.changes) {
+                warn(format_args!("warning: {warning}"));
+            }
+        }
+        if let [Change::BindGroups { store, .. }] = &request.changes[..] {
+            wait_for_copy(self.client, store).await?;
+        }
+        Ok((batch.end, reply))
+    }
 }
 
 /// A block may reach people through a bound group, so no tuple may grant before they are all in it.

@@ -133,7 +133,7 @@ impl Cluster {
 
     /// The rows of an export, without its header, sorted.
     pub(crate) async fn export(&self) -> Vec<String> {
-        let file = self.inforce("export").run().await.succeeded();
+        let file = self.inforce("export --csv").run().await.succeeded();
         let mut rows: Vec<String> = file.lines().skip(1).map(str::to_owned).collect();
         rows.sort();
         rows

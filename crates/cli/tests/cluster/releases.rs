@@ -96,7 +96,7 @@ async fn assert_answers(cluster: &Cluster) {
 async fn assert_recorded_answers(cluster: &Cluster) {
     let recorded = |name| fs::read_to_string(cluster.dir().join("answers").join(name)).unwrap();
     for (file, export) in [
-        ("grants.csv", "export"),
+        ("grants.csv", "export --csv"),
         ("store-1.jsonl", "export --store store-1"),
         ("store-2.jsonl", "export --store store-2"),
     ] {

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, eventually, http, inforce, reply};
 use crate::scim::patch;
 
 /// A patient's readers are those who treat them, unless `blocks` and they are blocked.
-fn model(blocks: bool) -> Value {
+pub(crate) fn model(blocks: bool) -> Value {
     let computed = |relation| json!({"computedUserset": {"relation": relation}});
     let kinds = json!([{"type": "user"}, {"type": "user", "wildcard": {}}, {"type": "group", "relation": "member"}]);
     let this = json!({"this": {}});
@@ -450,12 +450,10 @@ async fn a_store_is_exported_and_imported_whole_and_watched() {
     });
     old.write(many.map(|it| serde_json::from_value(it).unwrap())).await;
     let export = old.inforce("export --store h").run().await.succeeded();
-    assert!(export.lines().nth(3).unwrap().contains("bind_groups"), "the binding precedes tuples");
-    assert!(
-        export.lines().nth(4).unwrap().contains(r#""relation":"blocked""#),
-        "blocks come first"
-    );
-    new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25008");
+    let line = |number: usize| export.lines().nth(number - 1).unwrap();
+    assert!(line(5).contains(r#""relation":"blocked""#), "blocks come first");
+    assert!(line(6).contains("bind_groups"), "the binding precedes the other tuples");
+    new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25010");
     new.inforce("import -").feed(&export).await.ended(0, "changes in force");
     assert!(new.export_store().await == old.export_store().await);
     assert!(!new.reads("ana", 1).await && new.reads("bo", 2).await && new.reads("24999", 3).await);

@@ -1,15 +1,40 @@
 //! A store as the changes that would make it again.
 
 use foldhash::HashSet;
-use inforce_api::Change;
-use inforce_index::{Id, Space};
+use inforce_api::{Change, TypedId};
+use inforce_index::{Edge, Id, Relation, Space};
 
-use super::{HOMES, Model, Store, StoredTuple};
+use super::{Binding, HOMES, Model, Store, StoredTuple};
 use crate::Pin;
-use crate::reads::prefetched;
+use crate::reads::{name_of, prefetched};
 
 impl Pin {
-    /// Creates `store`, writes the models that answer and any binding, and then the tuples and
+    /// [`export`](Self::export), with what denies from outside the store: the lock-outs, and the
+    /// memberships through which a block may reach somebody.
+    pub fn copy_of_store<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
+        let view = self.index.view();
+        let is_bound = move |membership: &Edge| {
+            let group = name_of(view, Space::Subject, membership.to);
+            TypedId::of_subject(&group).is_some_and(|it| it.kind == "group")
+        };
+        let can_deny = self.bound_labels(store).iter().any(|it| self.stores.labels[it].can_deny);
+        let memberships = can_deny.then(|| view.all_edges(Relation::Groups)).into_iter().flatten();
+        let joins = memberships.filter(is_bound).map(|it| self.join(it));
+        let mut export = self.export(store);
+        // The store comes first, so that an import which finds it there already applies nothing.
+        export.next().into_iter().chain(self.lockouts()).chain(joins).chain(export)
+    }
+
+    /// Whether the changes have an order in which no block is ever lifted. They have none if a
+    /// tombstone of the bound relation may overrule a membership: it can be written only after the
+    /// binding, which brings the memberships. This may read the whole store.
+    pub fn can_copy(&self, store: &Store) -> bool {
+        let bound = self.bound_labels(store);
+        let is_blockable = store.models().flat_map(blockable_labels).any(|it| bound.contains(&it));
+        !is_blockable || !self.tuples_with(bound).any(|(_, tuple)| tuple.can_deny)
+    }
+
+    /// Creates `store`, writes the models that answer and any binding, and the tuples and
     /// tombstones that any of those models admits. Bound memberships are the directory's to give.
     ///
     /// A tuple that can deny is there even if no model admits it: an import must stop at it, since
@@ -25,29 +50,40 @@ impl Pin {
             let definition = model.json.parse().expect("it has been compiled");
             Change::WriteModel { store: id(), definition, id: Some(model.id()) }
         }));
-        let binding = self.stores.bindings.get(&store.id).filter(|it| !it.is_ending());
-        heading.extend(
-            binding
-                .map(|it| Change::BindGroups { store: id(), relation: it.relation.parse().ok() }),
-        );
-        let tuples = self.blocks_first(store).filter_map(|tuple| self.write(store, tuple));
-        heading.into_iter().chain(tuples)
-    }
-
-    /// The tuples that can deny come first, so that half an import lifts no block. Those that can
-    /// also be blocked must not grant until all of them are there, so they come twice: first as
-    /// tombstones, and later as they are.
-    fn blocks_first(&self, store: &Store) -> impl Iterator<Item = (Id, StoredTuple)> + use<'_> {
+        let bind =
+            |it: &Binding| Change::BindGroups { store: id(), relation: it.relation.parse().ok() };
+        let binding = self.binding(store).map(bind);
+        let bound = self.bound_labels(store);
         let blockable = HashSet::from_iter(store.models().flat_map(blockable_labels));
         let can_deny = |label: &u32| self.stores.labels[label].can_deny;
         let labels = || store.labels.iter().copied();
-        let early = labels().filter(can_deny).collect();
+        // The tuples that can deny come first, so that half an import lifts no block. Those that can
+        // also be blocked must not grant until all of them are there, so they come twice: first as
+        // tombstones, and later as they are. A binding brings tuples too, but needs an empty relation.
+        let early = |is_bound: bool| {
+            let early = labels().filter(|it| can_deny(it) && bound.contains(it) == is_bound);
+            let blockable = blockable.clone();
+            self.tuples_with(early.collect()).filter_map(move |(label, mut tuple)| {
+                tuple.is_tombstone |= blockable.contains(&label.0);
+                self.write(store, (label, tuple))
+            })
+        };
         let late = labels().filter(|it| !can_deny(it) || blockable.contains(it)).collect();
-        let blocks = self.tuples_with(early).map(move |(label, mut tuple)| {
-            tuple.is_tombstone |= blockable.contains(&label.0);
-            (label, tuple)
-        });
-        blocks.chain(self.tuples_with(late).filter(|(_, tuple)| !tuple.is_tombstone))
+        let late = self.tuples_with(late).filter(|(_, tuple)| !tuple.is_tombstone);
+        let late = late.filter_map(|tuple| self.write(store, tuple));
+        heading.into_iter().chain(early(false)).chain(binding).chain(early(true)).chain(late)
+    }
+
+    fn binding(&self, store: &Store) -> Option<&Binding> {
+        self.stores.bindings.get(&store.id).filter(|it| !it.is_ending())
+    }
+
+    /// The labels of the relation that is bound, if one is.
+    fn bound_labels(&self, store: &Store) -> HashSet<u32> {
+        let Some(binding) = self.binding(store) else { return HashSet::default() };
+        let prefix = format!("group#{}@", binding.relation);
+        let labels = store.labels.iter().copied();
+        labels.filter(|it| self.stores.labels[it].name.starts_with(&prefix)).collect()
     }
 
     fn tuples_with(&self, labels: HashSet<u32>) -> impl Iterator<Item = (Id, StoredTuple)> {

@@ -1,24 +1,31 @@
 //! `GET /v1/export`: streams the grants, or one store, at one position.
 
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use inforce_api::{ExportQuery, GrantsWriter, ORIGIN_HEADER, POSITION_HEADER, Problem};
-use inforce_http::{Failures, Query};
+use inforce_api::{
+    Change, ExportQuery, GrantsWriter, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind,
+};
+use inforce_http::{Charge, Failures, Query};
+use inforce_ledger::{Pin, Store};
 use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
-use super::download::Download;
+use super::download::{Download, Pipe};
+use super::problems::unavailable;
 
 const BUFFER_BYTES: usize = 64 << 10;
+
+const JSON_LINES: &str = "application/x-ndjson";
 
 /// Download every grant, or one store, at one position
 ///
 /// Needs the right `read`. A store comes as `application/x-ndjson`: the changes that would make it
-/// again, one to a line.
+/// again, one to a line. Neither has the lock-outs, and the CSV has no expiries, so ask `for_import`
+/// to fill another cluster. The grants then come as `text/plain`, since they may take either form.
 #[utoipa::path(
     get,
     path = "/v1/export",
@@ -40,28 +47,65 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub(super) async fn export(
     State(api): Shared,
     caller: Caller,
-    Query(ExportQuery { store }): Query<ExportQuery>,
+    Query(ExportQuery { store, for_import }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
     let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin);
     let origin = api.leases.origin().to_string();
     let position = [(POSITION_HEADER, pin.position().to_string()), (ORIGIN_HEADER, origin)];
-    if let Some(store) = store {
-        let store = pin.store(&store)?.clone();
-        let file = download.start(move |pipe| {
-            let mut file = BufWriter::with_capacity(BUFFER_BYTES, pipe);
-            for change in pin.export(&store) {
-                serde_json::to_writer(&mut file, &change)?;
-                file.write_all(b"\n")?;
-            }
-            file.flush()
-        });
-        return Ok(([(CONTENT_TYPE, "application/x-ndjson")], position, file));
+    let store = store.map(|store| pin.store(&store).cloned()).transpose()?;
+    let (content_type, file) = match (store, for_import) {
+        (None, false) => ("text/csv; charset=utf-8", download.start(move |it| write_csv(&pin, it))),
+        (None, true) => {
+            ("text/plain; charset=utf-8", download.start(move |it| write_grants(&pin, it)))
+        }
+        (Some(store), false) => {
+            (JSON_LINES, download.start(move |it| write_changes(pin.export(&store), it)))
+        }
+        (Some(store), true) => {
+            ensure_copy_is_safe(pin.clone(), store.clone()).await?;
+            (JSON_LINES, download.start(move |it| write_copy(pin.copy_of_store(&store), it)))
+        }
+    };
+    Ok(([(CONTENT_TYPE, content_type)], position, file))
+}
+
+async fn ensure_copy_is_safe(pin: Pin, store: Store) -> Result<(), Problem> {
+    let charge = Charge::current();
+    let can_copy = tokio::task::spawn_blocking(move || (pin.can_copy(&store), charge).0).await;
+    if can_copy.map_err(|_| unavailable("the download was given up"))? {
+        return Ok(());
     }
-    let file = download.start(move |pipe| {
-        let mut file = GrantsWriter::new(pipe)?;
-        pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;
-        file.finish().map(drop)
-    });
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], position, file))
+    let detail = "this store's bound relation can be blocked, and has tombstones that can block it, \
+                  which an import would lift for a while; delete them, or restore a backup instead";
+    Err(Problem::new(ProblemKind::Conflict, detail))
+}
+
+fn write_grants(pin: &Pin, pipe: &mut Pipe) -> io::Result<()> {
+    if pin.has_only_plain_grants() {
+        write_csv(pin, pipe)
+    } else {
+        write_copy(pin.copy_of_grants(), pipe)
+    }
+}
+
+fn write_csv(pin: &Pin, pipe: &mut Pipe) -> io::Result<()> {
+    let mut file = GrantsWriter::new(pipe)?;
+    pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;
+    file.finish().map(drop)
+}
+
+fn write_copy(changes: impl Iterator<Item = Change>, pipe: &mut Pipe) -> io::Result<()> {
+    writeln!(pipe, "{}", ExportQuery::BEGIN)?;
+    write_changes(changes, pipe)?;
+    writeln!(pipe, "{}", ExportQuery::END)
+}
+
+fn write_changes(changes: impl Iterator<Item = Change>, pipe: &mut Pipe) -> io::Result<()> {
+    let mut file = BufWriter::with_capacity(BUFFER_BYTES, pipe);
+    for change in changes {
+        serde_json::to_writer(&mut file, &change)?;
+        file.write_all(b"\n")?;
+    }
+    file.flush()
 }

@@ -1,65 +1,124 @@
 //! Saves an import's progress, for `inforce import --resume`.
 //!
-//! The bookmark is in the user's state directory, since the file's own may be read-only. It may lag
-//! by the batches in flight: those are resent under the same idempotency keys, and apply once.
+//! The bookmark is in the user's state directory, since the file's own may be read-only. A batch is
+//! noted there before it is sent. One whose reply never came is resent under the same idempotency
+//! key, and so applies once, but only while the nodes know that key: for an hour, and from its sender.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-use anyhow::{Context, Result};
-use inforce_api::RequestId;
+use anyhow::{Context, Result, bail};
+use inforce_api::{Name, RequestId, Timestamp};
 use inforce_files::AtomicFile;
 use inforce_protocol::Origin;
+use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadInput;
-use crate::output::warn;
+use crate::output::{harmless, warn};
+
+const KEYS_LAST: SignedDuration = SignedDuration::from_hours(1);
 
 /// How far an import has come.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Bookmark {
+    /// None, once it could not be written.
     #[serde(skip)]
-    path: PathBuf,
+    path: Option<PathBuf>,
     /// Shared by the ids of all batches of this import.
     pub(super) run: RequestId,
     pub(super) grants_done: u64,
+    /// Whether the verdict of a batch so far was other than `verified`.
+    pub(super) fell_short: bool,
+    /// When each batch that has had no reply was first sent, by the batch's end.
+    in_doubt: BTreeMap<u64, Timestamp>,
+    /// Who sent those.
+    sender: Name,
 }
 
 impl Bookmark {
-    pub(super) fn open(file: blake3::Hash, cluster: Origin, resume: bool) -> Result<Self> {
+    pub(super) fn open(
+        file: blake3::Hash,
+        cluster: Origin,
+        sender: Name,
+        resume: bool,
+    ) -> Result<Self> {
         let path = state_dir().join(format!("import-{:.32}-{:016x}", file.to_hex(), cluster.0));
         if resume {
             let saved = fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
             let missing =
                 "no import of this file into this cluster is unfinished: leave --resume out";
-            return Ok(Self { path, ..saved.context(missing).context(BadInput)? });
+            let saved: Self = saved.context(missing).context(BadInput)?;
+            saved.may_resend(&sender)?;
+            return Ok(Self { path: Some(path), sender, ..saved });
         }
-        let bookmark = Self { path, run: RequestId::random(), grants_done: 0 };
-        if let Err(error) = bookmark.save() {
-            warn(format_args!(
-                "warning: this import cannot be resumed: {}: {error}",
-                bookmark.path.display()
-            ));
-        }
+        let mut bookmark = Self {
+            path: Some(path),
+            run: RequestId::random(),
+            grants_done: 0,
+            fell_short: false,
+            in_doubt: BTreeMap::new(),
+            sender,
+        };
+        bookmark.save();
         Ok(bookmark)
     }
 
-    /// A bookmark that cannot be written is no reason to stop importing.
+    /// Fails if a batch in doubt could apply a second time.
+    fn may_resend(&self, sender: &Name) -> Result<()> {
+        let Some(last) = self.in_doubt.keys().last() else { return Ok(()) };
+        let is_old = |sent: &Timestamp| Timestamp::now().duration_since(*sent).abs() >= KEYS_LAST;
+        let why = if self.in_doubt.values().any(is_old) {
+            "it stopped over 1 hour ago".to_owned()
+        } else if *sender != self.sender {
+            format!("only {} can, who began it", harmless(&self.sender))
+        } else {
+            return Ok(());
+        };
+        let done = self.grants_done;
+        bail!(
+            "cannot resume the import without granting again what may have been revoked: {why}. \
+             The file's first {done} grants were applied, those up to number {last} may have been, \
+             and the rest were never sent. Import those that are still wanted from a new file"
+        )
+    }
+
+    /// Notes that the batch which ends at `end` is about to be sent, and says when it first was.
+    pub(super) fn begin(&mut self, end: u64) -> Timestamp {
+        let first_sent = *self.in_doubt.entry(end).or_insert_with(Timestamp::now);
+        self.save();
+        first_sent
+    }
+
     pub(super) fn advance(&mut self, grants_done: u64) {
         self.grants_done = grants_done;
-        let _ = self.save();
+        self.in_doubt.remove(&grants_done);
+        self.save();
     }
 
-    pub(super) fn finish(self) {
-        let _ = fs::remove_file(self.path);
+    pub(super) fn discard(&mut self) {
+        if let Some(path) = self.path.take() {
+            let _ = fs::remove_file(path);
+        }
     }
 
-    fn save(&self) -> io::Result<()> {
-        inforce_files::create_dir(&state_dir())?;
-        let mut file = AtomicFile::create(&self.path)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.commit_unsynced()
+    /// A bookmark that cannot be written is no reason to stop importing, but one that is out of
+    /// date must not be resumed from.
+    fn save(&mut self) {
+        let Some(path) = &self.path else { return };
+        let write = || -> io::Result<()> {
+            inforce_files::create_dir(&state_dir())?;
+            let mut file = AtomicFile::create(path)?;
+            file.write_all(&serde_json::to_vec(self)?)?;
+            file.commit()
+        };
+        if let Err(error) = write() {
+            let path = path.display();
+            warn(format_args!("warning: this import cannot be resumed: {path}: {error}"));
+            self.discard();
+        }
     }
 }
 

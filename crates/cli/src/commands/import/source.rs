@@ -2,11 +2,12 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use inforce_api::{Change, GrantsReader, MAX_REQUEST_BYTES};
+use inforce_api::{Change, ExportQuery, GrantsReader, MAX_REQUEST_BYTES};
 use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
@@ -27,6 +28,8 @@ type Row = Result<(Change, usize)>;
 pub(crate) struct Source {
     file: File,
     pub(super) has_changes: bool,
+    /// Whether an export wrote its changes. They then copy a state, and mean to take nothing away.
+    pub(super) is_export: bool,
     pub(super) grants: u64,
     /// Tells this file's contents from any other's.
     pub(crate) digest: blake3::Hash,
@@ -46,14 +49,17 @@ impl Source {
         let has_changes = BufReader::new(&file).fill_buf()?.starts_with(b"{");
         file.rewind()?;
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
+        let mut is_export = false;
         let grants = if has_changes {
-            changes(&mut digesting).try_fold(0, |rows, row| row.map(|_| rows + 1))?
+            let mut lines = BufReader::new(&mut digesting);
+            is_export = lines.fill_buf()?.starts_with(ExportQuery::BEGIN.as_bytes());
+            check_changes(lines, is_export)?
         } else {
             GrantsReader::new(&mut digesting)?.pass_over(u64::MAX)?
         };
         let digest = digesting.1.finalize();
         file.rewind()?;
-        Ok(Self { file, has_changes, grants, digest })
+        Ok(Self { file, has_changes, is_export, grants, digest })
     }
 
     /// The batches after the first `skipped` grants, read ahead on a thread of their own.
@@ -71,7 +77,9 @@ impl Source {
 
     fn rows(self, skipped: u64) -> Result<Box<dyn Iterator<Item = Row>>> {
         if self.has_changes {
-            return Ok(Box::new(changes(self.file).skip(skipped.try_into()?)));
+            let lines = BufReader::new(self.file).lines();
+            let lines = lines.skip(self.is_export.into()).take(self.grants.try_into()?);
+            return Ok(Box::new(lines.skip(skipped.try_into()?).map(|line| change(&line?))));
         }
         let mut grants = GrantsReader::new(self.file)?;
         grants.pass_over(skipped)?;
@@ -83,16 +91,47 @@ impl Source {
     }
 }
 
-fn changes(file: impl Read) -> impl Iterator<Item = Row> {
-    (1_u64..).zip(BufReader::new(file).lines()).map(|(number, line)| {
+/// Says how many changes there are.
+fn check_changes(file: impl BufRead, is_export: bool) -> Result<u64> {
+    let mut lines = (1_u64..).zip(file.lines()).skip(is_export.into());
+    let mut changes = 0;
+    while let Some((number, line)) = lines.next() {
         let line = line?;
-        let change = serde_json::from_str(&line).with_context(|| format!("line {number}"))?;
-        let context = match &change {
-            Change::WriteTuple { condition: Some(it), .. } => condition_bytes(&it.context),
-            _ => 0,
-        };
-        Ok((change, line.len() + CONTEXT_WEIGHT * context))
-    })
+        if is_export && line == ExportQuery::END {
+            ensure!(lines.next().is_none(), "line {}: the export has ended", number + 1);
+            return Ok(changes);
+        }
+        let checked = change(&line).and_then(|(change, _)| may_import(&change, is_export));
+        checked.with_context(|| format!("line {number}"))?;
+        changes += 1;
+    }
+    ensure!(!is_export, "the export is incomplete");
+    Ok(changes)
+}
+
+/// A change that takes access away, or ends a lock-out, must be judged over a whole request.
+fn may_import(change: &Change, is_export: bool) -> Result<()> {
+    match change {
+        Change::Suspend { .. } if is_export => Ok(()),
+        Change::Grant { .. }
+        | Change::Join { .. }
+        | Change::SetParent { .. }
+        | Change::DefineRole { .. }
+        | Change::CreateStore { .. }
+        | Change::WriteModel { .. }
+        | Change::WriteTuple { .. }
+        | Change::BindGroups { relation: Some(_), .. } => Ok(()),
+        _ => bail!("an import only adds; make this change with `inforce apply`, which verifies it"),
+    }
+}
+
+fn change(line: &str) -> Row {
+    let change = serde_json::from_str(line)?;
+    let context = match &change {
+        Change::WriteTuple { condition: Some(it), .. } => condition_bytes(&it.context),
+        _ => 0,
+    };
+    Ok((change, line.len() + CONTEXT_WEIGHT * context))
 }
 
 fn cut(
@@ -118,16 +157,21 @@ fn cut(
 }
 
 /// The file is read twice, so a pipe is first copied to disk.
-fn open_seekable(path: &Path) -> io::Result<File> {
+fn open_seekable(path: &Path) -> Result<File> {
     let mut pipe: Box<dyn Read> = if path == "-" {
         Box::new(io::stdin())
     } else if path.metadata()?.is_file() {
-        return File::open(path);
+        return Ok(File::open(path)?);
     } else {
         Box::new(File::open(path)?)
     };
     let mut copy = tempfile::tempfile()?;
-    io::copy(&mut pipe, &mut copy)?;
+    let mut last = [b'\n'];
+    if let Some(offset) = io::copy(&mut pipe, &mut copy)?.checked_sub(1) {
+        copy.read_exact_at(&mut last, offset)?;
+    }
+    // Whoever wrote to the pipe may have died in the middle of a name, and half a name is another.
+    ensure!(last == *b"\n", "the last line has no line break, so it may have been cut short");
     copy.rewind()?;
     Ok(copy)
 }

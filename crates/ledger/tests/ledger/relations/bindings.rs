@@ -50,6 +50,24 @@ impl Node {
         self.check(&format!("user:{user} reader patient:1")).unwrap()
     }
 
+    /// Copies the store a change at a time, after none of which may one of `questions` be allowed.
+    fn copy_denying(&self, questions: &[&str]) -> Self {
+        let pin = self.ledger.pin();
+        let store = pin.store("s").unwrap();
+        assert!(pin.can_copy(store));
+        let mut copy = Self::new();
+        copy.send(json!([{"op": "delete_store", "store": "s"}])).unwrap();
+        copy.settle();
+        for change in pin.copy_of_store(store) {
+            copy.send(json!([change])).unwrap();
+            copy.settle();
+            for question in questions {
+                assert_ne!(copy.check(question), Ok(true), "{question} after {change:?}");
+            }
+        }
+        copy
+    }
+
     pub(super) fn exported(&self) -> Vec<Value> {
         let pin = self.ledger.pin();
         pin.export(pin.store("s").unwrap()).map(|it| json!(it)).collect()
@@ -237,4 +255,40 @@ fn a_model_waits_while_somebody_is_half_copied() {
     assert_eq!(node.try_model(&Model::parse(&MODEL).json()), Err(Hazard::Copying));
     node.settle();
     node.try_model(&Model::parse(&MODEL).json()).unwrap();
+}
+
+#[test]
+fn no_part_of_a_copy_lifts_a_block_on_the_bound_relation_itself() {
+    let model = [
+        "group#member: [user,group#member]",
+        "group#banned: [user,group#member]",
+        "group#active: member but banned",
+    ];
+    let mut node = Node::new();
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.bind_to(Some("member")).unwrap();
+    let joins = [join("ana", "group/ward"), join("bo", "group/ward"), join("bo", "group/agency")];
+    node.send(json!([joins[0], joins[1], joins[2], join("cy", "group/ward")])).unwrap();
+    node.settle();
+    node.write(["user:ana banned group:ward", "group:agency#member banned group:ward"]).unwrap();
+
+    let copy = node.copy_denying(&["user:ana active group:ward", "user:bo active group:ward"]);
+    assert_eq!(copy.check("user:cy active group:ward"), Ok(true));
+
+    // Bo's tombstone in the agency now blocks him, and could only follow the binding.
+    node.send(json!([{"op": "revoke_all", "subject": "bo"}, joins[1]])).unwrap();
+    assert_eq!(node.check("user:bo active group:ward"), Ok(false));
+    let pin = node.ledger.pin();
+    assert!(!pin.can_copy(pin.store("s").unwrap()));
+}
+
+#[test]
+fn no_part_of_a_copy_lifts_a_block_on_a_tuple_that_can_also_deny() {
+    let more = ["patient#auditor: [user]", "patient#reviewer: auditor but treats"];
+    let mut node = Node::new();
+    node.model(&Model::parse(&[&MODEL[..], &more].concat()).json()).unwrap();
+    node.write(["user:ana treats patient:1", "user:bo treats patient:1"]).unwrap();
+    node.write(["user:ana member group:night", "group:night#member blocked patient:1"]).unwrap();
+    let copy = node.copy_denying(&["user:ana reader patient:1"]);
+    assert!(copy.reads("bo"));
 }
