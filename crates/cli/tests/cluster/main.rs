@@ -32,6 +32,7 @@ mod in_force;
 mod limits;
 mod lockouts;
 mod metrics;
+mod migration;
 mod model;
 mod monitoring;
 mod oidc;

@@ -1,25 +1,32 @@
 //! `inforce store migrate`: copies a store from a running OpenFGA, with its ids.
 //!
-//! Pages of tuples are no snapshot. So the changes made since before the first page are replayed
-//! afterwards, in order, which leaves each tuple as its last change did. A deletion can
-//! also make later pages pass over other tuples, so after one the whole history is replayed.
+//! Pages of tuples are no snapshot, so each tuple that has changed since before the first page is
+//! read again. A change says only which tuple that is: the history may lack its end, which would
+//! undo it. A deletion can also make later pages pass over other tuples, so after one the whole
+//! history is searched for those.
+//!
+//! Only then are tuples written, and those that can deny first. So half a copy lifts no block.
 
 mod source;
+mod spool;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::client::Client;
-use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Timestamp, Ulid, WriteRequest};
+use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteRequest};
 use inforce_model::{Plan, Tuple};
-use inforce_openfga::{Model, Operation, TupleKey};
+use inforce_openfga::{Model, Operation, ReadChanges, TupleKey};
 use serde::Serialize;
 
-use self::source::Source;
+use self::source::{Current, Source, changes_from, names};
+use self::spool::Spool;
 use crate::connection::Connection;
 use crate::failure::BadInput;
 use crate::output::{Output, count, warn};
+use crate::runtime::interrupted;
 
 /// The changes of one request to the cluster.
 const BATCH: usize = 5_000;
@@ -31,7 +38,7 @@ const POLL: Duration = Duration::from_millis(500);
 
 /// Copy a store from a running OpenFGA: its id, its newest 64 models and its tuples
 ///
-/// The source is only read. Its token, if it needs one, is taken from FGA_API_TOKEN.
+/// The source is only read. Its tuples are kept in a temporary file until all have been. Its token, if it needs one, is taken from FGA_API_TOKEN.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce store migrate 01JQ5X8Z3M7Q2ZK5T9HCV1W8E3 --from http://localhost:8080 --cluster demo")]
@@ -62,8 +69,16 @@ struct Tally {
     left_out: u64,
 }
 
+/// What a tuple may do under any of the models.
+struct Traits {
+    can_deny: bool,
+    can_be_blocked: bool,
+}
+
 struct Migration {
     source: Source,
+    /// How far the source's changes have been followed.
+    place: ReadChanges,
     client: Client,
     store: StoreName,
     /// The models that have been copied, the oldest first.
@@ -87,6 +102,7 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     let store = args.store.parse()?;
     let mut migration = Migration {
         source,
+        place: changes_from(Some(now - CLOCK_MARGIN))?,
         client,
         store,
         plans: Vec::new(),
@@ -94,27 +110,33 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         batch: Vec::new(),
         tally: Tally::default(),
     };
+    let interrupted = interrupted()?;
+    let mut interrupted = pin!(async {
+        interrupted.await;
+        Err(anyhow!("interrupted"))
+    });
     migration
         .send(vec![Change::CreateStore { name, id: Some(args.store), allow_same_name: true }])
         .await?;
-    if let Err(error) = migration.copy(now - CLOCK_MARGIN).await {
-        // A part of a store may have a grant without the block that overrules it.
+    let copied = tokio::select! {
+        copied = migration.copy() => copied,
+        interrupted = &mut interrupted => interrupted,
+    };
+    if let Err(error) = copied {
         let undone =
             migration.send(vec![Change::DeleteStore { store: migration.store.clone() }]).await;
         let fate = if undone.is_ok() { "has been deleted" } else { "must be deleted" };
         return Err(error.context(format!("the unfinished copy {fate}")));
     }
-    loop {
-        let shown = migration.tally;
-        output.show(&shown, describe(shown))?;
-        if !args.follow {
-            return Ok(());
-        }
-        while migration.tally == shown {
-            tokio::time::sleep(POLL).await;
-            migration.catch_up().await.context("the copy no longer follows its source")?;
-        }
+    output.confirm(&migration.tally, describe(migration.tally));
+    if !args.follow {
+        return Ok(());
     }
+    tokio::select! {
+        failed = migration.follow(output) => failed,
+        interrupted = interrupted => interrupted,
+    }
+    .context("the copy no longer follows its source")
 }
 
 fn describe(Tally { models, tuples, changes, left_out }: Tally) -> String {
@@ -128,37 +150,113 @@ fn describe(Tally { models, tuples, changes, left_out }: Tally) -> String {
 }
 
 impl Migration {
-    async fn copy(&mut self, since: Timestamp) -> Result<()> {
-        self.source.start_changes_at(Some(since));
+    async fn copy(&mut self) -> Result<()> {
         self.copy_models().await?;
-        while let Some(tuples) = self.source.next_tuples().await? {
-            for tuple in tuples {
-                self.tally.tuples += u64::from(self.queue(Operation::Write, tuple).await?);
+        let mut spool = self.read_all().await?;
+        // After the tuples, so that the models which admit them are among these.
+        self.copy_models().await?;
+        for key in spool.tuples()? {
+            let key = key?;
+            let Traits { can_deny, can_be_blocked } = self.traits(&key)?;
+            // Until all blocks are there, a tuple that one of them may overrule must only block.
+            if can_deny && can_be_blocked {
+                self.queue_write(key, true).await?;
+            } else if can_deny {
+                self.copy_tuple(key).await?;
             }
         }
-        if self.catch_up().await? {
-            self.source.start_changes_at(None);
-            self.catch_up().await?;
+        for key in spool.tuples()? {
+            let key = key?;
+            let Traits { can_deny, can_be_blocked } = self.traits(&key)?;
+            if !can_deny || can_be_blocked {
+                self.copy_tuple(key).await?;
+            }
         }
-        Ok(())
+        self.catch_up().await
     }
 
-    /// Replays the changes so far, and says whether any was a deletion.
-    async fn catch_up(&mut self) -> Result<bool> {
+    async fn read_all(&mut self) -> Result<Spool> {
+        let mut spool = Spool::new()?;
+        while let Some(tuples) = self.source.next_tuples().await? {
+            tuples.iter().try_for_each(|tuple| spool.add(tuple))?;
+        }
         let mut has_deleted = false;
+        while let changes @ [_, ..] = &*self.source.next_changes(&mut self.place).await? {
+            has_deleted |= changes.iter().any(|it| it.operation == Operation::Delete);
+            self.source.current(changes).await?.into_iter().for_each(|it| spool.correct(it));
+            self.tally.changes += changes.len() as u64;
+        }
+        if has_deleted {
+            self.find_unlisted(&mut spool).await?;
+        }
+        Ok(spool)
+    }
+
+    async fn find_unlisted(&self, spool: &mut Spool) -> Result<()> {
+        let mut place = changes_from(None)?;
         loop {
-            let changes = self.source.next_changes().await?;
-            // After the changes, so that the models which admit them are among these.
-            self.copy_models().await?;
+            let mut changes = self.source.next_changes(&mut place).await?;
             if changes.is_empty() {
-                return self.flush().await.map(|()| has_deleted);
+                return Ok(());
             }
-            for change in changes {
-                has_deleted |= change.operation == Operation::Delete;
-                self.tally.changes +=
-                    u64::from(self.queue(change.operation, change.tuple_key).await?);
+            changes.retain(|it| {
+                it.operation == Operation::Write && !spool.lists(&names(&it.tuple_key))
+            });
+            self.source.current(&changes).await?.into_iter().for_each(|it| spool.correct(it));
+        }
+    }
+
+    /// Returns only if it fails.
+    async fn follow(&mut self, output: Output) -> Result<()> {
+        loop {
+            let shown = self.tally;
+            tokio::time::sleep(POLL).await;
+            self.catch_up().await?;
+            if self.tally != shown {
+                output.confirm(&self.tally, describe(self.tally));
             }
         }
+    }
+
+    /// Copies the tuples that have changed since the last time.
+    async fn catch_up(&mut self) -> Result<()> {
+        loop {
+            let changes = self.source.next_changes(&mut self.place).await?;
+            let tuples = self.source.current(&changes).await?;
+            self.copy_models().await?;
+            if changes.is_empty() {
+                return self.flush().await;
+            }
+            // They are not in the order of their changes, so they must apply together.
+            if self.batch.len() + tuples.len() >= BATCH {
+                self.flush().await?;
+            }
+            for current in tuples {
+                self.update(current).await?;
+            }
+            self.tally.changes += changes.len() as u64;
+        }
+    }
+
+    async fn update(&mut self, Current { names, tuple }: Current) -> Result<()> {
+        if let Some(tuple) = tuple {
+            if self.queue_write(tuple, false).await? {
+                return Ok(());
+            }
+            self.tally.left_out += 1;
+        }
+        let [user, relation, object] = names;
+        let key = TupleKey { user, relation, object, condition: None };
+        self.queue(Operation::Delete.on(key, &self.store, None, false, OldCondition::Remove)?).await
+    }
+
+    async fn copy_tuple(&mut self, key: TupleKey) -> Result<()> {
+        if self.queue_write(key, false).await? {
+            self.tally.tuples += 1;
+        } else {
+            self.tally.left_out += 1;
+        }
+        Ok(())
     }
 
     /// An old model that is invalid here is passed over: checks that are pinned to it are errors.
@@ -189,12 +287,19 @@ impl Migration {
         Ok(())
     }
 
-    /// Says whether the change will be made. A tuple may be one that only an older model admits.
-    async fn queue(&mut self, operation: Operation, key: TupleKey) -> Result<bool> {
-        let Ok(tuple) = Tuple::parse(&key.user, &key.relation, &key.object) else {
-            anyhow::bail!("the tuple {key:?} cannot be spelled here");
-        };
-        let label = tuple.label();
+    fn traits(&self, key: &TupleKey) -> Result<Traits> {
+        let name = label(key)?;
+        let plans = self.plans.iter().map(|(_, plan)| plan);
+        let mut labels = plans.filter_map(|plan| Some(&plan.labels[plan.label(&name)?]));
+        Ok(Traits {
+            can_deny: labels.clone().any(|it| it.can_deny),
+            can_be_blocked: labels.any(|it| it.can_be_blocked),
+        })
+    }
+
+    /// Says whether any model admits the tuple. It may be that only an older one does.
+    async fn queue_write(&mut self, key: TupleKey, as_tombstone: bool) -> Result<bool> {
+        let label = label(&key)?;
         let admits = |plan: &Plan| {
             plan.label(&label).map(|at| &plan.labels[at]).is_some_and(|label| {
                 match &key.condition {
@@ -203,17 +308,21 @@ impl Migration {
                 }
             })
         };
-        let model = self.plans.iter().rev().find(|(_, plan)| admits(plan)).map(|(id, _)| id);
-        if operation == Operation::Write && model.is_none() {
-            self.tally.left_out += 1;
+        let Some((model, _)) = self.plans.iter().rev().find(|(_, plan)| admits(plan)) else {
             return Ok(false);
-        }
+        };
         // The copy follows the source, whatever that has done to a condition.
-        self.batch.push(operation.on(key, &self.store, model, false, OldCondition::Remove)?);
-        if self.batch.len() == BATCH {
-            self.flush().await?;
+        let mut change =
+            Operation::Write.on(key, &self.store, Some(model), false, OldCondition::Remove)?;
+        if let Change::WriteTuple { tombstone, .. } = &mut change {
+            *tombstone = as_tombstone;
         }
-        Ok(true)
+        self.queue(change).await.map(|()| true)
+    }
+
+    async fn queue(&mut self, change: Change) -> Result<()> {
+        self.batch.push(change);
+        if self.batch.len() == BATCH { self.flush().await } else { Ok(()) }
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -226,6 +335,11 @@ impl Migration {
         self.client.write(&WriteRequest { reason, ..WriteRequest::new(changes) }).await?;
         Ok(())
     }
+}
+
+fn label(key: &TupleKey) -> Result<String> {
+    let tuple = Tuple::parse(&key.user, &key.relation, &key.object);
+    Ok(tuple.map_err(|_| anyhow!("the tuple {key:?} cannot be spelled here"))?.label())
 }
 
 fn is_invalid(error: &anyhow::Error) -> bool {

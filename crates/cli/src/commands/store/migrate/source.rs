@@ -1,9 +1,11 @@
 //! Reads one store of a running OpenFGA, a page at a time.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::client::{secure_url, trusting};
 use inforce_api::{StoreName, Timestamp, TuplesPage, Ulid};
 use inforce_ledger::MAX_MODELS;
@@ -23,6 +25,27 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// A large store takes 600,000 requests, so a few will fail. These are the pauses before each retry.
 const PAUSES_MS: [u64; 4] = [100, 1_000, 5_000, 20_000];
 
+/// The tuples that are read one by one at the same time.
+const READS_IN_FLIGHT: usize = 16;
+
+/// A tuple's user, relation and object.
+pub(super) type Names = [String; 3];
+
+pub(super) fn names(tuple: &TupleKey) -> Names {
+    [&tuple.user, &tuple.relation, &tuple.object].map(String::clone)
+}
+
+/// The tuple that the source has under these names, if it has one.
+pub(super) struct Current {
+    pub(super) names: Names,
+    pub(super) tuple: Option<TupleKey>,
+}
+
+/// A place in the store's history: at `time`, or else at the first change of all.
+pub(super) fn changes_from(time: Option<Timestamp>) -> Result<ReadChanges> {
+    Ok(ReadChanges { page_size: PAGE.try_into()?, start_time: time, ..ReadChanges::default() })
+}
+
 pub(super) struct Source {
     http: reqwest::Client,
     url: String,
@@ -31,7 +54,6 @@ pub(super) struct Source {
     /// The token for the next page of tuples, until the last has been read.
     tuples: Option<String>,
     last_page: Vec<TupleKey>,
-    changes: ReadChanges,
 }
 
 impl Source {
@@ -45,7 +67,6 @@ impl Source {
             native_url: format!("{base}/v1/tuples?store={store}&limit=1"),
             tuples: Some(String::new()),
             last_page: Vec::new(),
-            changes: ReadChanges { page_size: PAGE.try_into()?, ..ReadChanges::default() },
         })
     }
 
@@ -94,21 +115,32 @@ impl Source {
         Ok(Some(keys))
     }
 
-    /// Without a `time`, at the first change of all.
-    pub(super) fn start_changes_at(&mut self, time: Option<Timestamp>) {
-        self.changes.continuation_token = None;
-        self.changes.start_time = time;
-    }
-
-    /// None, once all so far have been read.
-    pub(super) async fn next_changes(&mut self) -> Result<Vec<TupleChange>> {
-        let request = self.request(Method::GET, "/changes").query(&self.changes);
+    /// The changes from `place` on, which it moves past them. None, once all so far have been read.
+    pub(super) async fn next_changes(&self, place: &mut ReadChanges) -> Result<Vec<TupleChange>> {
+        let request = self.request(Method::GET, "/changes").query(place);
         let Changes { changes, continuation_token } = send(request).await?.json().await?;
         if !changes.is_empty() {
-            self.changes.continuation_token = Some(continuation_token);
-            self.changes.start_time = None;
+            place.continuation_token = Some(continuation_token);
+            place.start_time = None;
         }
         Ok(changes)
+    }
+
+    /// What has become of the tuples that these changes were made to.
+    pub(super) async fn current(&self, changes: &[TupleChange]) -> Result<Vec<Current>> {
+        let wanted = BTreeSet::from_iter(changes.iter().map(|change| names(&change.tuple_key)));
+        stream::iter(wanted).map(|it| self.read(it)).buffered(READS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn read(&self, wanted: Names) -> Result<Current> {
+        let [user, relation, object] = &wanted;
+        let key = json!({"user": user, "relation": relation, "object": object});
+        let read =
+            json!({"tuple_key": key, "page_size": PAGE, "consistency": "HIGHER_CONSISTENCY"});
+        let page: Tuples =
+            send(self.request(Method::POST, "/read").json(&read)).await?.json().await?;
+        let tuple = page.tuples.into_iter().map(|it| it.key).find(|it| names(it) == wanted);
+        Ok(Current { names: wanted, tuple })
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -1,0 +1,147 @@
+//! `inforce store migrate` gives nobody access, however it ends. Its source here is a stand-in.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, Uri};
+use axum::{Json, Router};
+use bytes::Bytes;
+use inforce_api::{AuditQuery, Change};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::Notify;
+
+use crate::harness::{Cluster, Ran};
+use crate::openfga::key;
+use crate::stores::model;
+
+const STORE: &str = "01JQ5X8Z3M7Q2ZK5T9HCV1W8E3";
+const MODEL: &str = "01JQ5X8Z3M7Q2ZK5T9HCV1W8E4";
+const THEN: &str = "2020-01-01T00:00:00Z";
+
+/// One store of OpenFGA.
+#[derive(Default)]
+struct Source {
+    tuples: Vec<&'static str>,
+    /// Tuples that the pages pass over.
+    unlisted: Vec<&'static str>,
+    /// The operations and tuples that ReadChanges has, of which the first `old` precede the copy.
+    changes: Vec<(&'static str, &'static str)>,
+    old: usize,
+    /// Is told of the first request for changes, which then gets no reply.
+    stalled: Option<Notify>,
+}
+
+impl Source {
+    async fn answer(
+        State(this): State<Arc<Self>>,
+        uri: Uri,
+        body: Bytes,
+    ) -> (StatusCode, Json<Value>) {
+        let reply = match uri.path().rsplit('/').next().unwrap() {
+            STORE => json!({"id": STORE, "name": "h", "created_at": THEN, "updated_at": THEN}),
+            "authorization-models" => {
+                let mut model = model(true);
+                model["id"] = MODEL.into();
+                json!({"authorization_models": [model]})
+            }
+            "read" => this.read(&serde_json::from_slice::<Value>(&body).unwrap()["tuple_key"]),
+            "changes" => this.changes(uri.query().unwrap()).await,
+            _ => return (StatusCode::NOT_FOUND, Json(Value::Null)),
+        };
+        (StatusCode::OK, Json(reply))
+    }
+
+    fn read(&self, wanted: &Value) -> Value {
+        let unlisted = self.unlisted.iter().filter(|_| !wanted.is_null());
+        let keys = self.tuples.iter().chain(unlisted).map(|it| key(it));
+        let keys = keys.filter(|it| wanted.is_null() || it == wanted);
+        json!({"tuples": Vec::from_iter(keys.map(|it| json!({"key": it, "timestamp": THEN})))})
+    }
+
+    async fn changes(&self, query: &str) -> Value {
+        if let Some(stalled) = &self.stalled {
+            stalled.notify_one();
+            std::future::pending::<()>().await;
+        }
+        let first = match query {
+            _ if query.contains("continuation_token=end") => self.changes.len(),
+            _ if query.contains("start_time=2") => self.old,
+            _ => 0,
+        };
+        let changes = self.changes[first..].iter().map(|(operation, tuple)| {
+            let operation = format!("TUPLE_OPERATION_{operation}");
+            json!({"operation": operation, "tuple_key": key(tuple), "timestamp": THEN})
+        });
+        json!({"changes": Vec::from_iter(changes), "continuation_token": "end"})
+    }
+
+    /// The command that migrates it.
+    async fn serve(self: Arc<Self>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let routes = Router::new().fallback(Self::answer).with_state(self);
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        format!("store migrate {STORE} --from http://{address}")
+    }
+}
+
+#[tokio::test]
+async fn a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block() {
+    let cluster = Cluster::start(1).await;
+    let source = Source {
+        tuples: vec!["user:* treats patient:2", "user:bo blocked patient:2"],
+        unlisted: vec!["user:cy blocked patient:2"],
+        // Dee's and Ana's tuples have since been deleted, and Bo's block has been written again.
+        changes: vec![
+            ("WRITE", "user:dee treats patient:1"),
+            ("WRITE", "user:cy blocked patient:2"),
+            ("WRITE", "user:ana treats patient:1"),
+            ("DELETE", "user:bo blocked patient:2"),
+        ],
+        old: 2,
+        stalled: None,
+    };
+    cluster.inforce(&Arc::new(source).serve().await).run().await.ended(0, "caught up");
+    for (user, patient) in [("ana", 1), ("dee", 1), ("bo", 2), ("cy", 2)] {
+        assert!(!cluster.reads(user, patient).await, "{user}");
+    }
+    assert!(cluster.reads("ana", 2).await);
+}
+
+/// So it does not matter where a command that is killed has got to.
+#[tokio::test]
+async fn a_block_is_written_before_what_it_overrules() {
+    let cluster = Cluster::start(0).await;
+    let tuples = vec!["user:ana treats patient:1", "user:ana blocked patient:1"];
+    let source = Arc::new(Source { tuples, ..Source::default() });
+    cluster.inforce(&source.serve().await).run().await.ended(0, "2 tuples");
+    let mut entries = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+    entries.sort_by_key(|entry| entry.position);
+    let changes = entries.into_iter().flat_map(|entry| entry.changes);
+    let relations = changes.filter_map(|change| match change {
+        Change::WriteTuple { relation, .. } => Some(relation.to_string()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(relations), ["blocked", "treats"]);
+}
+
+#[tokio::test]
+async fn an_interrupted_copy_is_deleted() {
+    let cluster = Cluster::start(0).await;
+    let source = Arc::new(Source { stalled: Some(Notify::new()), ..Source::default() });
+    let command = cluster.inforce(&source.clone().serve().await).spawn();
+    let pid = Pid::from_raw(command.id().unwrap().try_into().unwrap()).unwrap();
+    let interrupt = async {
+        source.stalled.as_ref().unwrap().notified().await;
+        kill_process(pid, Signal::TERM).unwrap();
+        std::future::pending().await
+    };
+    let ran = tokio::select! {
+        ran = Ran::wait(command) => ran,
+        () = interrupt => unreachable!(),
+    };
+    ran.ended(1, "has been deleted");
+    assert_eq!(cluster.inforce("store list --json").run().await.json(), json!([]));
+}
