@@ -1,7 +1,11 @@
 //! A command's idempotency key, and what the command may say of a write that failed under it.
 
 use anyhow::{Context, Result};
-use inforce_api::{Outcome, ProblemKind, RequestId, Timestamp, client};
+use inforce_api::client::{self, Client};
+use inforce_api::{Outcome, ProblemKind, RequestId, Timestamp};
+
+use crate::connection::Connection;
+use crate::times::system_time;
 
 /// A key of our own making is this, random digits, `@`, and the time at which it was made.
 const PREFIX: &str = "cli-";
@@ -28,12 +32,20 @@ impl Key {
         made().unwrap_or_else(Timestamp::now)
     }
 
+    /// A client that tells the nodes how old the request is.
+    pub(crate) fn client(&self, connection: &Connection) -> Result<Client> {
+        Ok(connection.client()?.first_sent_at(system_time(self.first_used())))
+    }
+
     /// Adds to a failure whether anything may have changed under this key.
     pub(crate) fn advise<T>(&self, sent: Result<T, client::Error>) -> Result<T> {
         match sent.map_err(|error| if self.is_given { error.after_doubt() } else { error }) {
             Err(error) if error.kind() == Some(ProblemKind::IdReused) => {
                 Err(error).context("an earlier request with this id may be in force")
             }
+            Err(error) if error.kind() == Some(ProblemKind::Gone) => Err(error).context(
+                "it is too late to repeat the change; `inforce audit` shows if it was made",
+            ),
             Err(error) if error.outcome() == Outcome::NotApplied => {
                 Err(error).context("nothing was changed")
             }

@@ -1,10 +1,10 @@
 //! Reads the flags that are times.
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use inforce_api::Timestamp;
+use inforce_api::{Timestamp, unix_ms};
 use inforce_protocol::LeaseLength;
 
 pub(crate) fn lease_length(text: &str) -> Result<LeaseLength> {
@@ -22,6 +22,10 @@ pub(crate) fn past(text: &str) -> Result<Timestamp> {
 /// A time in RFC 3339, or so long from now.
 pub(crate) fn future(text: &str) -> Result<Timestamp> {
     text.parse::<When>()?.after(Timestamp::now())
+}
+
+pub(crate) fn system_time(time: Timestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms(time))
 }
 
 /// A time, or how far it is from another.

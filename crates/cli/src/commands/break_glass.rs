@@ -82,7 +82,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             let key = Key::new(id);
             let id = key.id.clone();
             let request = BreakGlassRequest { id, action, resource, store, via, reason, seconds };
-            let reply = key.advise(connection.client()?.break_glass(&request).await)?;
+            let reply = key.advise(key.client(&connection)?.break_glass(&request).await)?;
             let heading = describe(&reply.write);
             let end = reply.expires_at;
             let place = reply

@@ -251,7 +251,7 @@ impl Previewable {
         request.id = key.id.clone();
         request.reason = reason.or(request.reason);
         request.dry_run |= self.dry_run;
-        let sent = connection.client()?.write_with_receipt(&request).await;
+        let sent = key.client(&connection)?.write_with_receipt(&request).await;
         let (reply, heading) = if request.dry_run {
             let reply = sent.context("dry run")?;
             let position = reply.write.position;
@@ -288,7 +288,7 @@ impl Write {
     pub(super) async fn send_ceiling(mut self, bytes: u64, output: Output) -> Result<()> {
         let key = self.key();
         let request = CeilingRequest { id: key.id.clone(), bytes, reason: self.reason };
-        let reply = key.advise(self.connection.client()?.set_ceiling(&request).await)?;
+        let reply = key.advise(key.client(&self.connection)?.set_ceiling(&request).await)?;
         output.confirm(&reply, describe(&reply));
         Ok(())
     }
@@ -297,7 +297,7 @@ impl Write {
     pub(super) async fn send_rights(mut self, change: RightsChange, output: Output) -> Result<()> {
         let key = self.key();
         let request = RightsRequest { id: key.id.clone(), reason: self.reason, change };
-        let reply = key.advise(self.connection.client()?.change_rights(&request).await)?;
+        let reply = key.advise(key.client(&self.connection)?.change_rights(&request).await)?;
         output.confirm(&reply, describe(&reply));
         Ok(())
     }

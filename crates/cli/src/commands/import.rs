@@ -25,6 +25,7 @@ use super::change::receipt::warnings;
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED, Unfinished};
 use crate::output::{Output, count, warn};
+use crate::times::system_time;
 
 /// Enough to keep parsing, replication and applying all busy, and too few to crowd out other writers.
 const BATCHES_IN_FLIGHT: usize = 4;
@@ -145,8 +146,9 @@ impl Run<'_> {
             refuse: self.is_judged.then_some(Safeguard::LiftsLockout).into_iter().collect(),
             ..WriteRequest::new(batch.changes)
         };
-        let _first_sent = self.bookmark.borrow_mut().begin(batch.end);
-        let reply = self.client.write_with_receipt(&request).await?;
+        let first_sent = self.bookmark.borrow_mut().begin(batch.end);
+        let reply =
+            self.client.first_sent_at(system_time(first_sent)).write_with_receipt(&request).await?;
         if self.is_judged && reply.verdict != WriteVerdict::Verified {
             for warning in warnings(&reply, &request.changes) {
                 warn(format_args!("warning: {warning}"));

@@ -135,3 +135,11 @@ async fn a_repeat_counts_its_expiry_from_the_first_attempt() {
     let repeat = format!("{grant} --id {}", trail["id"].as_str().unwrap());
     assert_eq!(cluster.inforce(&repeat).run().await.json()["position"], first["position"]);
 }
+
+#[tokio::test]
+async fn a_repeat_under_a_key_that_the_command_made_over_an_hour_ago_is_refused() {
+    let cluster = Cluster::start(0).await;
+    let late = cluster.inforce("grant ana read ward/4 --id cli-0@2020-01-01T00:00:00Z");
+    late.run().await.ended(75, "too late to repeat");
+    assert!(cluster.export().await.is_empty());
+}

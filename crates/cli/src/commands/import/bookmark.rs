@@ -10,16 +10,13 @@ use std::path::PathBuf;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail};
-use inforce_api::{Name, RequestId, Timestamp};
+use inforce_api::{MAX_AGE, Name, RequestId, Timestamp};
 use inforce_files::AtomicFile;
 use inforce_protocol::Origin;
-use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadInput;
 use crate::output::{harmless, warn};
-
-const KEYS_LAST: SignedDuration = SignedDuration::from_hours(1);
 
 /// How far an import has come.
 #[derive(Serialize, Deserialize)]
@@ -69,7 +66,8 @@ impl Bookmark {
     /// Fails if a batch in doubt could apply a second time.
     fn may_resend(&self, sender: &Name) -> Result<()> {
         let Some(last) = self.in_doubt.keys().last() else { return Ok(()) };
-        let is_old = |sent: &Timestamp| Timestamp::now().duration_since(*sent).abs() >= KEYS_LAST;
+        let is_old =
+            |sent: &Timestamp| Timestamp::now().duration_since(*sent).unsigned_abs() >= MAX_AGE;
         let why = if self.in_doubt.values().any(is_old) {
             "it stopped over 1 hour ago".to_owned()
         } else if *sender != self.sender {
