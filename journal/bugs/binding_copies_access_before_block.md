@@ -12,4 +12,4 @@ A `join` during the copy revives all the member's groups, and one during the rem
 
 **Test.** `somebody_who_is_copied_or_removed_in_pieces_has_no_access_without_the_block`, `a_join_between_the_pieces_is_in_force_and_lifts_no_block` and `a_model_waits_while_somebody_is_half_copied`, in the ledger.
 
-**Cost.** Such a person takes twice as many entries. The audit trail shows the tombstones, and so does an export that is taken between those entries. A binding's cursor, in snapshots, has a new field.
+**Cost.** Such a person takes twice as many entries. The audit trail shows the tombstones. A binding's cursor, in snapshots, has a new field.

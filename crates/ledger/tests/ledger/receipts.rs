@@ -234,6 +234,9 @@ fn a_receipt_lists_only_so_much_of_what_an_offboarding_takes() {
     for first in [0, 130_000] {
         write(&mut ledger, (first..first + 130_000).map(|it| join("ana", &format!("group-{it}"))));
     }
-    let receipt = write(&mut ledger, [Change::RevokeAll { subject: reader("ana").subject }]);
-    assert_eq!((receipt.changed, receipt.unverified), (1, vec![0]));
+    let Grant { subject, resource, .. } = reader("ana");
+    // It needs no search, and so is unchecked only if the request was not previewed at all.
+    let link = Change::SetParent { resource, parent: "hospital".parse().unwrap() };
+    let receipt = write(&mut ledger, [Change::RevokeAll { subject }, link]);
+    assert_eq!((receipt.changed, receipt.unverified), (2, vec![0, 1]));
 }

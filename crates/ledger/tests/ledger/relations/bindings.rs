@@ -1,7 +1,7 @@
 //! A bound relation is a view of the directory, even while it is being filled or emptied.
 
 use inforce_api::Safeguard::LiftsLockout;
-use inforce_ledger::{Hazard, MAX_COPIED_AHEAD, Op};
+use inforce_ledger::{Hazard, MAX_COPIED_AHEAD, Op, Selection, TupleCursor};
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -229,15 +229,25 @@ fn somebody_who_is_copied_or_removed_in_pieces_has_no_access_without_the_block()
     }
 }
 
+fn has_tombstones(node: &Node) -> bool {
+    let pin = node.ledger.pin();
+    !pin.tombstones(pin.store("s").unwrap(), Selection::All, TupleCursor::default(), 1).0.is_empty()
+}
+
 #[test]
 fn a_join_between_the_pieces_is_in_force_and_lifts_no_block() {
     let mut node = crowded("group/agency", "group/ward");
     for relation in [Some("member"), None] {
         node.bind_to(relation).unwrap();
+        // The copy has made its first tombstones before the first `join`.
+        while relation.is_some() && !has_tombstones(&node) {
+            node.sweep();
+        }
         while node.ledger.needs_sweep() {
             node.sweep();
             node.send(json!([join("ana", "group/ward")])).unwrap();
             assert!(relation.is_none() || node.check("user:ana treats patient:1") == Ok(true));
+            assert!(relation.is_none() || node.check("user:ana member group:0") == Ok(true));
             assert!(!node.reads("ana"), "on the way to {relation:?}");
         }
     }
