@@ -1,8 +1,9 @@
 //! An administrator's HTTP client: failover, and retries with backoff under one idempotency key.
 //!
 //! A write may rightly wait for a whole lease, so a late reply says nothing about its node. Small
-//! writes share one HTTP/2 connection to it, and leave it by its [`liveness`]. All other requests
-//! share a second, and leave a frozen node within 1 s because it answers no HTTP/2 ping.
+//! writes share one HTTP/2 connection to it, and leave it by its [`liveness`]. Large writes share a
+//! second, and leave a node that answers no probe for 3 s. All other requests share a third, and
+//! leave a frozen node within 1 s because it answers no HTTP/2 ping.
 //! The [`budget`] bounds what the client sends. Every SDK follows the same rules.
 
 mod age;
@@ -32,9 +33,9 @@ use self::age::FirstSent;
 pub use self::audit::Watch;
 use self::budget::{RetryBudget, WINDOW};
 pub use self::error::{BadConfig, Error};
-use self::liveness::Liveness;
+use self::liveness::{Liveness, until_unanswered};
 pub use self::reads::Export;
-use self::transport::{SILENCE, SILENCE_BEHIND_WRITES, to_nodes};
+use self::transport::{SILENCE, SILENCE_BEHIND_UPLOADS, SILENCE_BEHIND_WRITES, node_url, to_nodes};
 pub use self::transport::{secure_url, trusting};
 use crate::{
     AGE_HEADER, ChangesReply, Outcome, Problem, ProblemKind, SLOW_HEADER, WriteReply, WriteRequest,
@@ -53,6 +54,10 @@ pub struct Client {
     http: reqwest::Client,
     /// For the writes that are small enough to be hedged.
     hedged_http: reqwest::Client,
+    /// For the other writes.
+    upload_http: reqwest::Client,
+    /// With connections on which no probe queues behind writes.
+    probes: reqwest::Client,
     nodes: Arc<[Url]>,
     /// The node to try first. Requests that saw it fail agree on the next one.
     preferred: Arc<AtomicUsize>,
@@ -73,6 +78,8 @@ struct Call {
     deadline: Instant,
     /// Whether an attempt may leave a silent node before the connection has failed.
     hedges: bool,
+    /// Whether it is a large write, which leaves a node that answers no probe.
+    is_upload: bool,
 }
 
 /// An attempt that did not succeed.
@@ -95,7 +102,7 @@ impl Client {
         pem: Option<&[u8]>,
     ) -> Result<Self, BadConfig> {
         let nodes: Arc<[Url]> =
-            urls.into_iter().map(|url| secure_url(url.as_ref())).collect::<Result<_, _>>()?;
+            urls.into_iter().map(|url| node_url(url.as_ref())).collect::<Result<_, _>>()?;
         if nodes.is_empty() {
             return Err(BadConfig::NoNodes);
         }
@@ -103,9 +110,12 @@ impl Client {
         Ok(Self {
             http: to_nodes(trusting(&nodes, pem)?, token, SILENCE)?.build()?,
             hedged_http: to_nodes(trusting(&nodes, pem)?, token, SILENCE_BEHIND_WRITES)?.build()?,
+            upload_http: to_nodes(trusting(&nodes, pem)?, token, SILENCE_BEHIND_UPLOADS)?
+                .build()?,
             preferred: Arc::default(),
             silent: watch::Sender::default(),
             liveness: Liveness::of(&nodes, &probes).collect(),
+            probes,
             nodes,
             window: Arc::new(Semaphore::new(WINDOW)),
             budget: Arc::new(RetryBudget::full()),
@@ -176,8 +186,9 @@ impl Client {
             return Err(Error::Problem(Problem::new(ProblemKind::Overloaded, detail)));
         };
         let is_small = body.len() <= MAX_HEDGED_BYTES;
-        let http = if is_small { &self.hedged_http } else { &self.http };
-        let call = Call { deadline, hedges: is_small && self.nodes.len() > 1 };
+        let http = if is_small { &self.hedged_http } else { &self.upload_http };
+        let call =
+            Call { deadline, hedges: is_small && self.nodes.len() > 1, is_upload: !is_small };
         let sent = FirstSent::new(self.first_sent_at);
         self.carry_out(call, |node| self.post_to(http, node, "/v1/changes", body.clone(), sent))
             .await
@@ -214,7 +225,8 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let call = Call { deadline: Instant::now() + self.timeout, hedges: false };
+        let call =
+            Call { deadline: Instant::now() + self.timeout, hedges: false, is_upload: false };
         self.carry_out(call, attempt).await
     }
 
@@ -228,14 +240,15 @@ impl Client {
         let mut failures = 0;
         let error = 'attempts: loop {
             let node = self.preferred();
-            let Failure { error, is_paid_for } = match self.hedge(&call, node, attempt(node)).await
-            {
-                Ok(reply) => {
-                    self.budget.deposit(waited_for_token);
-                    return Ok(reply);
-                }
-                Err(failure) => failure,
-            };
+            let rounds = failures / self.nodes.len();
+            let Failure { error, is_paid_for } =
+                match self.hedge(&call, node, rounds, attempt(node)).await {
+                    Ok(reply) => {
+                        self.budget.deposit(waited_for_token);
+                        return Ok(reply);
+                    }
+                    Err(failure) => failure,
+                };
             in_doubt |= error.outcome() == Outcome::Unknown;
             failures += 1;
             let backoffs = usize::checked_sub(failures, self.nodes.len());
@@ -261,10 +274,15 @@ impl Client {
         &self,
         call: &Call,
         node: usize,
+        rounds: usize,
         attempt: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
         let liveness = self.liveness.get(node % self.nodes.len());
         let leave = async {
+            if call.is_upload {
+                until_unanswered(&self.probes, self.node(node), rounds).await;
+                return Failure { error: Error::TimedOut, is_paid_for: false };
+            }
             let Some(liveness) = liveness.filter(|_| call.hedges) else { return pending().await };
             loop {
                 liveness.until_silent().await;

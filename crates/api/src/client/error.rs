@@ -86,6 +86,9 @@ pub enum BadConfig {
     /// A node's address is not a URL.
     #[error("{0:?} is not a URL such as https://node-1.example:7400")]
     Url(String),
+    /// Requests would go to the host's root, which behind a gateway could be another cluster.
+    #[error("{0} must have no path and no query")]
+    Path(String),
     /// The token would cross the network in the clear.
     #[error("{0} is not encrypted: use https, except on loopback")]
     Unencrypted(String),

@@ -15,8 +15,12 @@ const PROBE_AFTER: Duration = Duration::from_millis(100);
 
 /// A probe gets about 150 ms. They are counted in ticks, so that a stall of the client's own, which
 /// holds up the probe too, uses only one.
-const PROBE_TICKS: u32 = 10;
+const PROBE_TICKS: usize = 10;
 const TICK: Duration = Duration::from_millis(14);
+
+/// During an upload a probe may queue behind it on a slow link, and so the node gets about 3 s.
+const UPLOAD_TICKS: usize = 20 * PROBE_TICKS;
+const UPLOAD_PROBE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a client knows about one node.
 pub(super) struct Liveness {
@@ -86,17 +90,43 @@ impl Liveness {
     }
 
     async fn answers(&self, node: &Url) -> bool {
-        let mut url = node.clone();
-        url.set_path("/healthz");
-        let ticks = async {
-            for _ in 0..PROBE_TICKS {
-                sleep(TICK).await;
-            }
-        };
         tokio::select! {
             biased;
-            reply = self.http.head(url).send() => reply.is_ok(),
-            () = ticks => false,
+            is_answered = probe(&self.http, node) => is_answered,
+            () = ticks(PROBE_TICKS) => false,
         }
+    }
+}
+
+/// Returns once `node` has answered no probe for 3 s, and as long again for each of the earlier
+/// `rounds`. No reply can come before the end of an upload, and a ping waits behind it, so only
+/// probes tell a slow link from a silent node.
+pub(super) async fn until_unanswered(http: &reqwest::Client, node: &Url, rounds: usize) {
+    let next_answer = || async move {
+        loop {
+            sleep(UPLOAD_PROBE_EVERY).await;
+            if probe(http, node).await {
+                return;
+            }
+        }
+    };
+    loop {
+        tokio::select! {
+            biased;
+            () = next_answer() => {}
+            () = ticks((rounds + 1) * UPLOAD_TICKS) => return,
+        }
+    }
+}
+
+async fn probe(http: &reqwest::Client, node: &Url) -> bool {
+    let mut url = node.clone();
+    url.set_path("/healthz");
+    http.head(url).send().await.is_ok()
+}
+
+async fn ticks(count: usize) {
+    for _ in 0..count {
+        sleep(TICK).await;
     }
 }

@@ -18,6 +18,16 @@ pub(super) const SILENCE: Duration = Duration::from_millis(600);
 /// so this only ends a connection that has broken by itself.
 pub(super) const SILENCE_BEHIND_WRITES: Duration = Duration::from_secs(3);
 
+/// The same for a ping that may queue behind megabytes of an upload, on the slowest link.
+pub(super) const SILENCE_BEHIND_UPLOADS: Duration = Duration::from_secs(120);
+
+/// Reads the URL of a node.
+pub(super) fn node_url(text: &str) -> Result<Url, BadConfig> {
+    let url = secure_url(text)?;
+    let is_root = url.path() == "/" && url.query().is_none();
+    if is_root { Ok(url) } else { Err(BadConfig::Path(text.to_owned())) }
+}
+
 /// Reads a URL that is either https or on loopback.
 pub fn secure_url(text: &str) -> Result<Url, BadConfig> {
     let url = Url::parse(text).map_err(|_| BadConfig::Url(text.to_owned()))?;
