@@ -6,6 +6,8 @@
 mod admin;
 mod fake;
 mod receipt;
+#[cfg(all(feature = "admin", target_os = "linux"))]
+mod sigpipe;
 
 use std::ffi::{CStr, c_char, c_int};
 use std::{ptr, slice};
