@@ -4,6 +4,7 @@ use inforce_edge::fake::{self, Fake};
 use jni_sys::{jbyteArray, jclass, jlong, jstring};
 
 use crate::env::Env;
+use crate::with_stack;
 
 /// A fake's address, as a `long`. Only Java makes one, from what `fakeNew` returned.
 #[derive(Clone, Copy)]
@@ -19,7 +20,7 @@ impl Handle {
 
 #[unsafe(no_mangle)]
 extern "system" fn Java_inforce_Native_fakeNew(env: Env, _: jclass) -> jlong {
-    env.throwing(|| Ok(Box::into_raw(Box::new(fake::new()?)) as jlong))
+    env.throwing(|| Ok(Box::into_raw(Box::new(with_stack(fake::new)?)) as jlong))
 }
 
 #[unsafe(no_mangle)]
@@ -40,7 +41,10 @@ extern "system" fn Java_inforce_Native_fakePost(
     fake: Handle,
     request: jbyteArray,
 ) -> jbyteArray {
-    env.throwing(|| Ok(env.array(fake::post(fake.get(), &env.bytes(request)).as_bytes())))
+    env.throwing(|| {
+        let request = env.bytes(request);
+        Ok(env.array(with_stack(|| fake::post(fake.get(), &request)).as_bytes()))
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -60,5 +64,5 @@ extern "system" fn Java_inforce_Native_fakeRecover(_: Env, _: jclass, fake: Hand
 
 #[unsafe(no_mangle)]
 extern "system" fn Java_inforce_Native_fakeAdvance(env: Env, _: jclass, fake: Handle, ms: jlong) {
-    env.throwing(|| fake::advance(fake.get(), ms));
+    env.throwing(|| with_stack(|| fake::advance(fake.get(), ms)));
 }

@@ -10,6 +10,15 @@ use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jobjectArray, jstr
 
 use crate::env::Env;
 
+/// The JVM keeps only 80 KiB of stack for native code, and ends if that is not enough. A check in a
+/// store takes up to 96 KiB, and more if it asks a neighbour.
+const STACK_BYTES: usize = 256 << 10;
+
+/// Runs `work` on this stack if it has room, or else on a new one. So `work` must not call the JVM.
+fn with_stack<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(STACK_BYTES, 4 * STACK_BYTES, work)
+}
+
 /// An empty array stands for a setting that was not given.
 #[unsafe(no_mangle)]
 extern "system" fn Java_inforce_Native_open(
@@ -26,7 +35,7 @@ extern "system" fn Java_inforce_Native_open(
     env.throwing(|| {
         let given = |array| Some(env.bytes(array)).filter(|bytes| !bytes.is_empty());
         let file = |array| given(array).map(|bytes| inforce_edge::path(&bytes));
-        let cache = open(Options {
+        let options = Options {
             path: file(path),
             grace_ms: grace_ms.cast_unsigned(),
             fallback: env.strings(fallback).ok_or_else(|| Failure::bad_setting("a bad URL"))?,
@@ -34,7 +43,8 @@ extern "system" fn Java_inforce_Native_open(
             ca_file: file(ca_file),
             timeout_ms: timeout_ms.cast_unsigned(),
             decision_log: file(decision_log),
-        })?;
+        };
+        let cache = with_stack(|| open(options))?;
         Ok(Box::into_raw(Box::new(cache)) as jlong)
     })
 }
@@ -53,7 +63,9 @@ unsafe extern "system" fn Java_inforce_Native_store(
     let name = |string| env.string(string).unwrap_or_default();
     env.throwing(|| {
         let model = (!model.is_null()).then(|| name(model));
-        let handle = cache.store(name(store), model, Some(&env.bytes(given)))?;
+        let store = name(store);
+        let given = env.bytes(given);
+        let handle = with_stack(|| cache.store(store, model, Some(&given)))?;
         Ok(Box::into_raw(Box::new(handle)) as jlong)
     })
 }
@@ -86,8 +98,9 @@ unsafe extern "system" fn Java_inforce_Native_check(
         }
         let at_least = token(env, at_least)?;
         let wait = wait_ms.cast_unsigned();
-        let position =
-            check(cache, &mut [question(&names)], &mut allowed, at_least.as_deref(), wait)?;
+        let position = with_stack(|| {
+            check(cache, &mut [question(&names)], &mut allowed, at_least.as_deref(), wait)
+        })?;
         Ok(pack(position, allowed[0]) as jlong)
     })
 }
@@ -111,7 +124,8 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
         let mut allowed = vec![false; questions.len()];
         let at_least = token(env, at_least)?;
         let wait = wait_ms.cast_unsigned();
-        let position = check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait)?;
+        let position =
+            with_stack(|| check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait))?;
         env.fill(answers, &allowed);
         Ok(position as jlong)
     })

@@ -3,6 +3,7 @@ package inforce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +27,8 @@ public final class Cache {
   /** A wait of the caller's choice polls from Java, so that an interrupt can end it. */
   private static final long POLL_INTERVAL_MS = 2;
 
-  private static final Gson JSON = new Gson();
+  /** A null in a context is passed on, for a tuple without that value would take the check's. */
+  private static final Gson JSON = new GsonBuilder().serializeNulls().create();
 
   private final long handle;
 

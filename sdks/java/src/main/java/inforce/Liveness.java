@@ -6,11 +6,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells a silent node from a busy one, for all of a client's writes at once.
@@ -36,6 +42,9 @@ final class Liveness {
    */
   private static final int PATIENCE = 4;
 
+  /** The slowest upload that a node accepts. */
+  private static final int MIN_BYTES_PER_SECOND = 64 << 10;
+
   private final HttpClient probes;
   private final URI node;
   private final List<URI> others;
@@ -43,7 +52,7 @@ final class Liveness {
   // By System.nanoTime.
   private final long createdAt = System.nanoTime();
   private volatile long heardAt = createdAt;
-  private volatile long takenAt = createdAt;
+  private volatile long progressedAt = createdAt;
   private volatile long probedAt = createdAt;
   private volatile long silentAt = createdAt;
 
@@ -61,9 +70,9 @@ final class Liveness {
     heardAt = System.nanoTime();
   }
 
-  /** Notes that a connection to the node has taken a write. */
-  void taken() {
-    takenAt = System.nanoTime();
+  /** Notes that the HTTP client has begun a write to the node, or that a connection has taken one. */
+  void progressed() {
+    progressedAt = System.nanoTime();
   }
 
   /** Whether the node has been found silent since a request was sent to it. */
@@ -73,10 +82,10 @@ final class Liveness {
 
   /**
    * How much longer to wait for a reply. The timeout starts again at every other reply, and while
-   * the HTTP client is still sending a burst, for its one thread may not get to the replies.
+   * the HTTP client is still sending a burst, for its threads may not get to the replies.
    */
   long nanosLeft(long sentAt, long timeoutNanos) {
-    long busyAt = Math.max(sentAt, Math.max(heardAt, takenAt));
+    long busyAt = Math.max(sentAt, Math.max(heardAt, progressedAt));
     long due = Math.min(busyAt + timeoutNanos, sentAt + PATIENCE * timeoutNanos);
     return due - System.nanoTime();
   }
@@ -87,6 +96,29 @@ final class Liveness {
       checking = CompletableFuture.runAsync(this::probeUnlessHeard, Liveness::inBackground);
     }
     return checking;
+  }
+
+  /**
+   * Probes once a second while an upload may be under way, since no reply can come before its end.
+   * The result holds the time of the last answer, from which the attempt's timeout starts again.
+   */
+  AtomicLong followUpload(int bytes, long timeoutMs, BooleanSupplier awaitsReply) {
+    var answeredAt = new AtomicLong(System.nanoTime());
+    if (bytes >= MIN_BYTES_PER_SECOND) {
+      inBackground(
+          () -> {
+            for (int seconds = bytes / MIN_BYTES_PER_SECOND; seconds > 0; seconds--) {
+              LockSupport.parkNanos(MILLISECONDS.toNanos(1000));
+              if (!awaitsReply.getAsBoolean()) {
+                return;
+              }
+              if (answers(node, timeoutMs / TICK_MS)) {
+                answeredAt.set(System.nanoTime());
+              }
+            }
+          });
+    }
+    return answeredAt;
   }
 
   private void probeUnlessHeard() {
@@ -107,31 +139,40 @@ final class Liveness {
     var reply = probe(node);
     boolean isSilent =
         !arrives(reply, PROBE_TICKS)
-            && others.stream().anyMatch(this::answers)
+            && others.stream().anyMatch(it -> answers(it, PROBE_TICKS))
             && !arrives(reply, EXTRA_TICKS);
     reply.cancel(true);
     return isSilent;
   }
 
-  private boolean answers(URI url) {
+  private boolean answers(URI url, long ticks) {
     var reply = probe(url);
-    boolean hasArrived = arrives(reply, PROBE_TICKS);
+    boolean hasArrived = arrives(reply, ticks);
     reply.cancel(true);
     return hasArrived;
   }
 
-  private CompletableFuture<?> probe(URI url) {
+  /** It blocks a thread of its own, because {@code sendAsync} needs one of the common pool's. */
+  private Future<?> probe(URI url) {
     var probe = HttpRequest.newBuilder(url.resolve("/healthz"));
     probe.method("HEAD", HttpRequest.BodyPublishers.noBody());
-    return probes.sendAsync(probe.build(), HttpResponse.BodyHandlers.discarding());
+    var reply = new FutureTask<>(() -> probes.send(probe.build(), BodyHandlers.discarding()));
+    inBackground(reply);
+    return reply;
   }
 
-  private static boolean arrives(CompletableFuture<?> reply, int ticks) {
-    var answered = reply.handle((response, error) -> error == null);
-    for (int tick = 0; tick < ticks && !answered.isDone(); tick++) {
-      answered.copy().completeOnTimeout(false, TICK_MS, MILLISECONDS).join();
+  private static boolean arrives(Future<?> reply, long ticks) {
+    for (long tick = 0; tick < ticks; tick++) {
+      try {
+        reply.get(TICK_MS, MILLISECONDS);
+        return true;
+      } catch (TimeoutException late) {
+        // There may be another tick.
+      } catch (ExecutionException | InterruptedException failure) {
+        break;
+      }
     }
-    return answered.getNow(false);
+    return false;
   }
 
   private static void inBackground(Runnable work) {
