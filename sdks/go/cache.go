@@ -43,6 +43,11 @@ var blocking = make(chan struct{}, 128)
 
 // Cache answers checks. It is safe for concurrent use, and the garbage collector frees it.
 type Cache struct {
+	*nativeCache
+}
+
+// nativeCache is what the collector watches, so that a copy of a [Cache] keeps the handle open too.
+type nativeCache struct {
 	handle *C.inforce_cache
 }
 
@@ -116,9 +121,9 @@ func Flush() {
 }
 
 func own(handle *C.inforce_cache) *Cache {
-	cache := &Cache{handle}
-	runtime.AddCleanup(cache, func(handle *C.inforce_cache) { C.inforce_close(handle) }, handle)
-	return cache
+	native := &nativeCache{handle}
+	runtime.AddCleanup(native, func(handle *C.inforce_cache) { C.inforce_close(handle) }, handle)
+	return &Cache{native}
 }
 
 func milliseconds(length time.Duration) C.uint32_t {

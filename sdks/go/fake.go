@@ -20,7 +20,12 @@ type Fake struct {
 	// Cache is for the code under test.
 	Cache *Cache
 	// Admin is for the code under test, and for any change but a plain grant or revocation.
-	Admin  *Admin
+	Admin *Admin
+	*nativeFake
+}
+
+// nativeFake is what the collector watches, so that a copy of a [Fake] keeps the handle open too.
+type nativeFake struct {
 	handle *C.inforce_fake
 }
 
@@ -30,9 +35,9 @@ func NewFake() *Fake {
 	if handle == nil {
 		panic("inforce: no memory for a fake")
 	}
-	fake := &Fake{Cache: own(C.inforce_fake_cache(handle)), handle: handle}
+	fake := &Fake{Cache: own(C.inforce_fake_cache(handle)), nativeFake: &nativeFake{handle}}
 	fake.Admin = &Admin{deliver: fake.deliver}
-	runtime.AddCleanup(fake, func(handle *C.inforce_fake) { C.inforce_fake_free(handle) }, handle)
+	runtime.AddCleanup(fake.nativeFake, func(handle *C.inforce_fake) { C.inforce_fake_free(handle) }, handle)
 	return fake
 }
 
@@ -74,13 +79,13 @@ func (f *Fake) Advance(by time.Duration) error {
 	return nil
 }
 
-func (f *Fake) deliver(_ context.Context, body []byte) (receipt Receipt, _ *Error) {
+func (f *Fake) deliver(_ context.Context, write write) (receipt Receipt, _ *Error) {
 	defer runtime.KeepAlive(f)
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
 	var findings C.inforce_findings
 	var failure C.inforce_error
-	if status := C.inforce_fake_write(f.handle, pin(&pinner, string(body)), nil, &findings, &failure); status != C.INFORCE_OK {
+	if status := C.inforce_fake_write(f.handle, pin(&pinner, string(write.body)), nil, &findings, &failure); status != C.INFORCE_OK {
 		return Receipt{}, failed(status, failure)
 	}
 	defer C.inforce_free_findings(&findings)

@@ -21,6 +21,9 @@ const (
 	// An attempt is given this many times its timeout while its node answers other writes. No longer,
 	// because its own connection may have broken.
 	patience = 4
+
+	// The slowest upload that a node accepts.
+	minBytesPerSecond = 64 << 10
 )
 
 // liveness tells a silent node from a busy one, for all of a client's writes at once.
@@ -75,6 +78,16 @@ func (l *liveness) check() <-chan struct{} {
 	return l.checked
 }
 
+// followUpload probes once a second while an upload may be under way, since no reply can come before
+// its end. It calls answered for each answer, from which the attempt's timeout starts again.
+func (l *liveness) followUpload(ctx context.Context, bytes int, timeout time.Duration, answered func()) {
+	for seconds := bytes / minBytesPerSecond; seconds > 0 && sleep(ctx, time.Second); seconds-- {
+		if l.answersWithin(ctx, l.node, int(timeout/tick)) {
+			answered()
+		}
+	}
+}
+
 func (l *liveness) probeUnlessHeard(since time.Time) {
 	l.mutex.Lock()
 	isQuiet := l.heardAt.Equal(since)
@@ -95,11 +108,15 @@ func (l *liveness) probeUnlessHeard(since time.Time) {
 }
 
 func (l *liveness) answers(node string) bool {
-	ctx, cancel := context.WithCancel(context.Background())
+	return l.answersWithin(context.Background(), node, probeTicks)
+}
+
+func (l *liveness) answersWithin(ctx context.Context, node string, ticks int) bool {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for range probeTicks {
-			time.Sleep(tick)
+		for ticks > 0 && sleep(ctx, tick) {
+			ticks--
 		}
 		cancel()
 	}()

@@ -241,7 +241,10 @@ export interface Names {
 }
 
 export interface WriteOptions {
-  /** The idempotency key: a repeat within 1 hour returns the first position and applies nothing. */
+  /**
+   * The idempotency key: a repeat within 1 hour returns the first position and applies nothing. It may
+   * have been sent before, so a failure is unknown unless it shows that no attempt was applied.
+   */
   id?: string;
   /** Kept in the audit trail. */
   reason?: string;

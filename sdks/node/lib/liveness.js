@@ -17,6 +17,9 @@ const TICK_MS = 14;
 // because its own connection may have broken.
 const PATIENCE = 4;
 
+// The slowest upload that a node accepts.
+const MIN_BYTES_PER_SECOND = 64 << 10;
+
 class Liveness {
   #node;
   #others;
@@ -52,6 +55,16 @@ class Liveness {
     return (this.#checking ??= this.#probeUnlessHeard().finally(() => (this.#checking = undefined)));
   }
 
+  // Probes once a second while an upload may be under way, since no reply can come before its end.
+  // It calls `answered` for each answer, from which the attempt's timeout starts again.
+  async followUpload(bytes, timeoutMs, awaitsReply, answered) {
+    for (let seconds = Math.floor(bytes / MIN_BYTES_PER_SECOND); seconds > 0; seconds--) {
+      await sleep(1000, undefined, { ref: false });
+      if (!awaitsReply()) return;
+      if (await answers(this.#node, timeoutMs / TICK_MS)) answered();
+    }
+  }
+
   async #probeUnlessHeard() {
     const since = this.#heardAt;
     await sleep(Math.max(0, Math.max(since, this.#probedAt) + PROBE_AFTER_MS - performance.now()));
@@ -67,10 +80,10 @@ async function anyAnswers(nodes) {
   return false;
 }
 
-async function answers(node) {
+async function answers(node, ticks = PROBE_TICKS) {
   const { reply, abandon } = node.send("HEAD", "/healthz");
   const answered = reply.then(Boolean, () => false);
-  for (let tick = 0; tick < PROBE_TICKS; tick++) {
+  for (let tick = 0; tick < ticks; tick++) {
     if ((await Promise.race([answered, sleep(TICK_MS)])) !== undefined) return answered;
   }
   abandon("timed out");

@@ -7,22 +7,21 @@ import os
 import random
 import re
 import ssl
-import threading
 import time
 import uuid
 from collections.abc import Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from ipaddress import ip_address
 from typing import Any, Literal
 from urllib.parse import SplitResult, urlsplit
 
-from inforce._budget import WINDOW, RetryBudget
+from inforce._budget import RetryBudget, Window
 from inforce._errors import BadArgument, WriteError
-from inforce._liveness import PATIENCE, PROBE_AFTER, Liveness, Probe, in_background
+from inforce._liveness import PATIENCE, PROBE_AFTER, Liveness, Probe, Upload, in_background
 from inforce._receipt import Receipt, read_receipt
 from inforce.change import Change
 
@@ -41,7 +40,21 @@ MAX_HEDGED_BYTES = 64 << 10
 # A node that knows itself to be much slower than the others says so in every reply.
 SLOW_HEADER = "inforce-slow"
 
+# The seconds since a write's first attempt. A node refuses one whose id it may have forgotten.
+AGE_HEADER = "inforce-age"
+
 RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
+
+# Every attempt under one id gets the same of these refusals, so only they settle a doubt.
+SETTLING = {
+    "id_reused",
+    "unknown_subject",
+    "lifts_lockout",
+    "not_a_group",
+    "conflict",
+    "invalid_tuple",
+    "invalid_model",
+}
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
 Safeguard = Literal["unknown_subject", "lifts_lockout"]
@@ -55,6 +68,12 @@ class _Write:
     # Whether a token has been taken for the next attempt already.
     has_token: bool = False
     waited_for_token: bool = False
+    first_sent: float = field(default_factory=time.monotonic)
+    first_sent_by_wall: float = field(default_factory=time.time)
+
+    def age(self) -> int:
+        # The monotonic clock stops while the machine sleeps, and the wall clock can be set back.
+        return int(max(time.monotonic() - self.first_sent, time.time() - self.first_sent_by_wall))
 
     def time_left(self) -> float:
         return self.deadline - time.monotonic()
@@ -73,7 +92,7 @@ class _Shared:
 
     def __init__(self, probes: list[Probe]) -> None:
         self.pid = os.getpid()
-        self.window = threading.Semaphore(WINDOW)
+        self.window = Window()
         self.budget = RetryBudget()
         self.liveness = [
             Liveness(it, probes[at + 1 :] + probes[:at]) for at, it in enumerate(probes)
@@ -119,13 +138,16 @@ class Admin:
         """Makes the changes at one position, and returns once they are in force everywhere.
 
         `id` is the idempotency key: a repeat within 1 hour only returns the first position.
+        It may have been sent before, so a failure is unknown unless it shows that none applied.
         `refuse` names the mistakes for which the whole write fails, with that `reason`.
         `dry_run` gives the same receipt or error, applies nothing and uses up no id.
         """
+        may_be_repeat = id is not None and not dry_run
         id = uuid.uuid4().hex if id is None else id
         request = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
         try:
-            return self._deliver(_encode(request | {"dry_run": True} if dry_run else request))
+            body = _encode(request | {"dry_run": True} if dry_run else request)
+            return self._deliver(body, may_be_repeat)
         except WriteError as error:
             error.id = id
             raise
@@ -144,17 +166,18 @@ class Admin:
             self.write, changes, id=id, reason=reason, refuse=refuse, dry_run=dry_run
         )
 
-    def _deliver(self, body: bytes) -> Receipt:
-        write = _Write(body, time.monotonic() + self._timeout)
+    def _deliver(self, body: bytes, may_be_repeat: bool) -> Receipt:
+        deadline = time.monotonic() + self._timeout
         if self._shared.pid != os.getpid():
             self._shared = _Shared(self._probes)
         window = self._shared.window
-        if not window.acquire(timeout=self._timeout):
-            raise WriteError("it was not sent in time", "overloaded", "not_applied")
+        if not window.enter(self._timeout):
+            unsent = WriteError("it was not sent in time", "overloaded", "not_applied")
+            raise _settle(unsent, may_be_repeat)
         try:
-            return self._retry(write)
+            return self._retry(_Write(body, deadline, in_doubt=may_be_repeat))
         finally:
-            window.release()
+            window.leave()
 
     def _retry(self, write: _Write) -> Receipt:
         attempts = itertools.count()
@@ -163,7 +186,8 @@ class Admin:
             turn = self._turn
             timeout = ATTEMPT_TIMEOUT * (attempt // len(self._nodes) + 1)
             try:
-                receipt = self._hedge(turn, write, timeout)
+                with closing(Upload(len(write.body))) as upload:
+                    receipt = self._hedge(turn, write, upload, timeout)
                 self._shared.budget.deposit(write.waited_for_token)
                 return receipt
             except WriteError as error:
@@ -174,9 +198,7 @@ class Admin:
                     has_time = write.time_left() > 0 and (is_first_round or write.back_off())
                     if has_time and (write.has_token or self._wait_for_token(write)):
                         continue
-                # Only id_reused, which comes from the log, settles an earlier attempt's outcome.
-                if write.in_doubt and error.reason != "id_reused":
-                    error.outcome = "unknown"
+                _settle(error, write.in_doubt)
                 raise
 
     def _wait_for_token(self, write: _Write) -> bool:
@@ -190,20 +212,23 @@ class Admin:
         """Moves the client to the next node, once for all the writes that failed in this turn."""
         self._turn = max(self._turn, turn + 1)
 
-    def _hedge(self, turn: int, write: _Write, timeout: float) -> Receipt:
+    def _hedge(self, turn: int, write: _Write, upload: Upload, timeout: float) -> Receipt:
         """One attempt, which is abandoned if the node falls silent and there is a token."""
         node = self._nodes[turn % len(self._nodes)]
         liveness = self._shared.liveness[turn % len(self._nodes)]
         hedges = len(self._nodes) > 1 and len(write.body) <= MAX_HEDGED_BYTES
         write.has_token = False
         sent_at = time.monotonic()
-        reply = in_background(partial(self._send, turn, write.body, PATIENCE * timeout))
+        reply = in_background(partial(self._send, turn, write, upload, PATIENCE * timeout))
+        liveness.follow(upload)
         wait([reply], min(PROBE_AFTER, write.time_left()))
         while not reply.done():
             if hedges and liveness.is_silent(sent_at):
                 self._pass_over(turn)
                 write.has_token = self._shared.budget.withdraw()
-            time_left = min(liveness.time_left(sent_at, timeout), write.time_left())
+            for_upload = upload.answered_at + timeout - time.monotonic()
+            for_reply = max(liveness.time_left(sent_at, timeout), for_upload)
+            time_left = min(for_reply, write.time_left())
             if write.has_token or time_left <= 0:
                 raise WriteError(f"{node.netloc} is silent")
             events: list[Future[Any]] = [reply, liveness.check()] if hedges else [reply]
@@ -219,14 +244,16 @@ class Admin:
             return False
         return True
 
-    def _send(self, turn: int, body: bytes, timeout: float) -> Receipt:
+    def _send(self, turn: int, write: _Write, upload: Upload, timeout: float) -> Receipt:
         index = turn % len(self._nodes)
         node = self._nodes[index]
         headers = {"Authorization": self._bearer, "Content-Type": "application/json"}
-        with closing(self._connect(node, timeout)) as connection:
+        with closing(self._connect(node, timeout + upload.seconds)) as connection:
             try:
-                connection.request("POST", "/v1/changes", body, headers)
+                headers[AGE_HEADER] = str(write.age())
+                connection.request("POST", "/v1/changes", write.body, headers)
                 response = connection.getresponse()
+                upload.close()
                 self._shared.liveness[index].heard()
                 if response.getheader(SLOW_HEADER):
                     self._pass_over(turn)
@@ -253,6 +280,13 @@ class Admin:
         return connection
 
 
+def _settle(error: WriteError, in_doubt: bool) -> WriteError:
+    """Gives the last failure the outcome of the whole write."""
+    if in_doubt and error.reason not in SETTLING:
+        error.outcome = "unknown"
+    return error
+
+
 def _encode(request: object) -> bytes:
     try:
         # Escaped, two lone surrogates in a row would arrive as one character of another name.
@@ -263,9 +297,13 @@ def _encode(request: object) -> bytes:
 
 def _secure(url: str) -> SplitResult:
     node = urlsplit(url)
-    if node.hostname and (node.scheme == "https" or (node.scheme == "http" and _is_local(node))):
-        return node
-    raise BadArgument(f"{url!r} must be an https URL, or http on loopback", "bad_config")
+    is_secure = node.scheme == "https" or (node.scheme == "http" and _is_local(node))
+    if not node.hostname or not is_secure:
+        raise BadArgument(f"{url!r} must be an https URL, or http on loopback", "bad_config")
+    # Behind a gateway, the URL without them could be another cluster's.
+    if node.path not in ("", "/") or node.query:
+        raise BadArgument(f"{url!r} must have no path and no query", "bad_config")
+    return node
 
 
 def _is_local(node: SplitResult) -> bool:

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import OrderedDict
 
 # The writes that a client has in flight: 500 a second, each of which may wait 2 s. More would only
 # queue at the node, where they take a connection each and grow too old.
@@ -14,6 +15,45 @@ TOKENS_PER_WRITE = 0.1
 # A write that waited for a token and then succeeded shows that the trouble is over, so a backlog
 # drains in a few round trips.
 TOKENS_PER_RECOVERY = 4
+
+
+class Window:
+    """A fair semaphore. With `threading`'s, a thread that writes again overtakes the queue."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._free = WINDOW
+        self._waiting: OrderedDict[threading.Event, None] = OrderedDict()
+
+    def enter(self, timeout: float) -> bool:
+        """Whether the write has got a place in time."""
+        with self._lock:
+            if self._free > 0:
+                self._free -= 1
+                return True
+            turn = threading.Event()
+            self._waiting[turn] = None
+        has_place = False
+        try:
+            has_place = turn.wait(timeout)
+            return has_place
+        finally:
+            if not has_place:
+                self._give_up(turn)
+
+    def leave(self) -> None:
+        with self._lock:
+            if self._waiting:
+                self._waiting.popitem(last=False)[0].set()
+            else:
+                self._free += 1
+
+    def _give_up(self, turn: threading.Event) -> None:
+        with self._lock:
+            self._waiting.pop(turn, None)
+        # A place may have come just too late.
+        if turn.is_set():
+            self.leave()
 
 
 class RetryBudget:

@@ -47,7 +47,7 @@ class _FakeAdmin(Admin):
     def __init__(self, handle: FakeHandle) -> None:
         self._handle = handle
 
-    def _deliver(self, body: bytes) -> Receipt:
+    def _deliver(self, body: bytes, may_be_repeat: bool) -> Receipt:
         reply = json.loads(self._handle.post(body))
         if "outcome" in reply:
             raise WriteError(reply["detail"], reply["type"], reply["outcome"])

@@ -22,10 +22,26 @@ TICK = 0.014
 # because its own connection may have broken.
 PATIENCE = 4
 
+# The slowest upload that a node accepts.
+MIN_BYTES_PER_SECOND = 64 << 10
+
 T = TypeVar("T")
 
 # Asks a node for a sign of life, and says whether it gave one.
 Probe = Callable[[], bool]
+
+
+class Upload:
+    """A request that may still be on its way. No reply can come before its end."""
+
+    def __init__(self, size: int) -> None:
+        self.seconds = size // MIN_BYTES_PER_SECOND
+        self.is_over = False
+        # When its node last answered a probe. The attempt's timeout starts again from then.
+        self.answered_at = -math.inf
+
+    def close(self) -> None:
+        self.is_over = True
 
 
 class Liveness:
@@ -57,6 +73,20 @@ class Liveness:
             if self._checking is None or self._checking.done():
                 self._checking = in_background(self._probe_unless_heard)
             return self._checking
+
+    def follow(self, upload: Upload) -> None:
+        """Probes once a second while `upload` may be under way."""
+
+        def probe() -> None:
+            for _ in range(upload.seconds):
+                time.sleep(1)
+                if upload.is_over:
+                    return
+                if self._node():
+                    upload.answered_at = time.monotonic()
+
+        if upload.seconds:
+            in_background(probe)
 
     def _probe_unless_heard(self) -> None:
         since = self._heard_at
