@@ -6,8 +6,8 @@ State: mended.
 
 **Cause.** A call began with no doubt, even under a key that its caller had used before.
 
-**Fix.** Under a key that the user gives, a command begins in doubt. Only a success, or a refusal that the log remembers under the key, settles that.
+**Fix.** Under a key that the user gives, a command or an SDK's write begins in doubt. Only a success, or a refusal that the log remembers under the key, settles that.
 
-**Test.** `idempotency::a_repeat_that_reaches_no_node_does_not_say_that_nothing_was_changed`.
+**Test.** `idempotency::a_repeat_that_reaches_no_node_does_not_say_that_nothing_was_changed`, and `test_a_repeat_that_fails_does_not_deny_what_the_first_call_did` in `sdks/conformance`.
 
-**Cost.** With `--id`, a first attempt that fails in another way, as for want of a right, also exits with 75 and the outcome `unknown`.
+**Cost.** With `--id`, a first attempt that fails in another way, as for want of a right, also exits with 75 and the outcome `unknown`. So does an SDK's write under its caller's id, which in C is every write.

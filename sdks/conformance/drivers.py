@@ -14,6 +14,7 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     receipt dry|real BEARER URL ID (OP S A R)...          the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
+    copies                               in Go: allow, from copies of a new fake and its cache
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
     fake grant|revoke S A R              done
     fake refuse REASON, fake recover, fake advance MS       done
@@ -21,7 +22,8 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
 The path `fake` stands for the cache of the driver's fake, and the URL `fake` for its administrator.
 A failure is its kind and its reason. An empty TOKEN is none. In any word `^` stands for NUL, and
 `~` for what is not Unicode: a lone surrogate, or the byte 0xFF. A `write` has a reason, and asks
-for both safeguards. A runtime that cannot fork without exec starts a copy of its driver.
+for both safeguards. Except in C, an empty ID leaves it to the SDK. A runtime that cannot fork
+without exec starts a copy of its driver.
 
 An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
 that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],

@@ -5,17 +5,18 @@ They speak HTTP/1.1 and HTTP/2, and share one thread, so a busy machine stalls a
 
 import asyncio
 import json
+import math
 import re
 import socket
 import threading
 import time
 from contextlib import closing, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from h2.config import H2Configuration
 from h2.connection import H2Connection
-from h2.events import DataReceived, StreamEnded
+from h2.events import DataReceived, RequestReceived, StreamEnded
 from h2.exceptions import StreamClosedError
 from h2.settings import SettingCodes, Settings
 
@@ -25,6 +26,7 @@ FOREVER = 3600
 MAX_STREAMS = 1 << 15
 
 RECEIPT = {"position": 1, "token": f"1-{1:016x}", "waited_ms": 0, "caches": 0, "fenced": 0}
+RECEIPT |= {"verdict": "unverified", "receipt_unavailable": True}
 OVERLOADED = dict(type="overloaded", title="Busy", status=429, detail="", outcome="not_applied")
 
 
@@ -38,12 +40,24 @@ class StandIn:
     is_overloaded: bool = False
     says_it_is_slow: bool = False
     trickles: bool = False
+    bytes_per_second: float = math.inf
 
     writes: int = 0
     probes: int = 0
     in_flight: int = 0
     most_in_flight: int = 0
     first_write_at: float = 0
+    first_byte_at: float = 0
+    bytes_taken: int = 0
+    ages: list = field(default_factory=list)
+
+    async def _take(self, count):
+        """Paces the reading of writes. It catches up after a stall."""
+        self.first_byte_at = self.first_byte_at or time.monotonic()
+        self.bytes_taken += count
+        due = self.first_byte_at + self.bytes_taken / self.bytes_per_second
+        if due > time.monotonic():
+            await asyncio.sleep(due - time.monotonic())
 
     async def _write(self):
         """The status and the body of the reply."""
@@ -75,7 +89,9 @@ class StandIn:
         with closing(writer), suppress(*ends):
             while not (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"PRI"):
                 length = re.search(rb"content-length: (\d+)", head.lower())
-                await reader.readexactly(int(length[1]) if length else 0)
+                self.ages += map(int, re.findall(rb"inforce-age: (\d+)", head.lower()))
+                if head.startswith(b"POST"):
+                    await self._take(len(await reader.readexactly(int(length[1]))))
                 status, body = await (self._write() if head.startswith(b"POST") else self._probe())
                 lines = [f"HTTP/1.1 {status} ", *map(": ".join, self._headers(body)), "", ""]
                 head = "\r\n".join(lines).encode()
@@ -111,10 +127,13 @@ class StandIn:
             for event in connection.receive_data(received):
                 if isinstance(event, DataReceived):
                     connection.acknowledge_received_data(len(event.data), event.stream_id)
+                elif isinstance(event, RequestReceived):
+                    self.ages += [int(it) for name, it in event.headers if name == b"inforce-age"]
                 elif isinstance(event, StreamEnded):
                     asyncio.create_task(answer(event.stream_id))
             writer.write(connection.data_to_send())
             received = await reader.read(1 << 12)
+            await self._take(len(received))
 
 
 @contextmanager

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import eventually
+from cluster import eventually, revoke
 from drivers import DRIVERS, RUST, driving
 from stand_ins import FOREVER, StandIn, serving
 
@@ -100,3 +100,32 @@ def test_retries_stay_within_the_budget_and_all_succeed_once_the_overload_is_ove
         for node in nodes:
             node.is_overloaded = False
         assert burst.result().in_force == 500
+
+
+def test_every_attempt_states_the_seconds_since_the_first(client):
+    with ThreadPoolExecutor() as pool, serving(node := StandIn(is_overloaded=True)) as urls:
+        began = time.monotonic()
+        burst = pool.submit(client.burst, urls, "token", "ana", 1)
+        eventually(lambda: max(node.ages, default=0) >= 2 or burst.done())
+        node.is_overloaded = False
+        assert burst.result().in_force == 1
+    assert len(node.ages) == node.writes and node.ages == sorted(node.ages)
+    assert 2 <= node.ages[-1] <= time.monotonic() - began
+
+
+def large_batch(kilobytes):
+    return [revoke("s" * 1000, "a" * 1000, "r" * 940)] * (kilobytes // 3)
+
+
+def test_a_large_write_is_sent_once_though_its_upload_outlasts_an_attempts_timeout(argv):
+    slow, other = StandIn(bytes_per_second=80_000), StandIn()
+    with serving(slow, other) as urls, driving(argv, "fake") as sdk:
+        assert sdk.write(urls, "token", "id", *large_batch(390))[0] == "in_force"
+    assert (slow.writes, other.writes) == (1, 0)
+
+
+def test_a_large_write_leaves_a_silent_node_though_its_upload_could_take_all_its_time(argv):
+    silent, other = StandIn(bytes_per_second=1, probe_seconds=FOREVER), StandIn()
+    with serving(silent, other) as urls, driving(argv, "fake") as sdk:
+        assert sdk.write(urls, "token", "id", *large_batch(2100))[0] == "in_force"
+    assert other.writes == 1

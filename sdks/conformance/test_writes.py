@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import eventually, grant, revoke
-from drivers import driving
+from drivers import DRIVERS, driving
 from relay import certify, relay
 
 NOBODY = "http://127.0.0.1:2"
@@ -140,16 +140,33 @@ def test_an_attempt_in_doubt_leaves_the_whole_write_in_doubt(sdk, cluster, ana):
         assert writing.result() == ["unknown", "no_reply"]
 
 
-def test_what_cannot_have_been_applied_says_so(sdk, cluster, ana):
-    def failure(urls=cluster.urls, bearer=cluster.token, name=ana):
-        return " ".join(sdk.write(urls, bearer, ana, grant(name)))
+def test_what_cannot_have_been_applied_says_so(argv, sdk, cluster, ana):
+    # C makes up no id, so it cannot know that a call is the first with its id.
+    id, outcome = (ana, "unknown") if argv == DRIVERS.get("c99") else ("", "not_applied")
 
-    assert failure(bearer="wrong") == "not_applied unauthenticated"
+    def failure(urls=cluster.urls, bearer=cluster.token, name=ana):
+        return " ".join(sdk.write(urls, bearer, id, grant(name)))
+
+    assert failure(bearer="wrong") == f"{outcome} unauthenticated"
     assert failure(name="a~") == "not_applied bad_request"
     assert failure(name="x" * 1025) == "not_applied bad_request"
     assert failure(bearer="a\x01b") == "bad_argument bad_config"
     assert failure(urls=["http://127.0.0.1.invalid"]) == "bad_argument bad_config"
-    assert sdk.write([NOBODY], cluster.token, ana, timeout_ms=1000) == ["not_applied", "no_reply"]
+    assert sdk.write([NOBODY], cluster.token, id, timeout_ms=1000) == [outcome, "no_reply"]
+
+
+def test_a_repeat_that_fails_does_not_deny_what_the_first_call_did(sdk, cluster, ana):
+    assert sdk.write(cluster.urls, cluster.token, ana, grant(ana))[0] == "in_force"
+    assert sdk.write(cluster.urls, "wrong", ana, grant(ana)) == ["unknown", "unauthenticated"]
+    unreachable = sdk.write([NOBODY], cluster.token, ana, grant(ana), timeout_ms=500)
+    assert unreachable == ["unknown", "no_reply"]
+
+
+def test_a_url_is_refused_if_a_part_of_it_would_be_dropped(sdk, cluster, ana):
+    for rest in ["/production", "/production/", "/?cluster=production"]:
+        refusal = sdk.write([cluster.urls[0] + rest], cluster.token, ana, grant(ana))
+        assert refusal == ["bad_argument", "bad_config"]
+    assert sdk.write([f"{it}/" for it in cluster.urls], cluster.token, ana)[0] == "in_force"
 
 
 def test_it_speaks_tls_only_to_a_node_that_it_trusts(argv, sdk, cluster, ana, tmp_path):

@@ -140,7 +140,7 @@ fn build_java() -> Result<()> {
             -DoutputDirectory=$PWD/target/sdks/java
         cp sdks/java/target/inforce-*.jar target/sdks/java
         javac -Xlint:all -Werror -cp 'target/sdks/java/*' -d target/sdks/java \
-            sdks/conformance/java/Driver.java examples/middleware/java/Requires.java")
+            sdks/conformance/java/*.java examples/middleware/java/Requires.java")
 }
 
 /// The driver takes the static library, and the example the shared one.

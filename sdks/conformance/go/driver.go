@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,7 +59,7 @@ func main() {
 		fmt.Println("child")
 	}
 	lines, escapes := bufio.NewScanner(os.Stdin), strings.NewReplacer("^", "\x00", "~", "\xff")
-	lines.Buffer(nil, 1<<20)
+	lines.Buffer(nil, 4<<20)
 	for lines.Scan() && lines.Text() != "exit" {
 		fmt.Println(run(strings.Split(escapes.Replace(lines.Text()), "\t")))
 	}
@@ -82,11 +83,35 @@ func run(words []string) string {
 		return control(words[1], words[2:])
 	case "threads":
 		return threads(number(words[1]), words[2:])
+	case "copies":
+		return copies()
 	case "fork":
 		return fork()
 	default:
 		return timed(number(words[1]), triples(words[2:]))
 	}
+}
+
+// copies uses a fake and its cache through copies, while the originals are collected and other fakes,
+// which refuse, take whatever memory that frees.
+func copies() string {
+	kept := *inforce.NewFake()
+	kept.Grant("ana", "read", "ward/4")
+	handle := *kept.Cache
+	kept.Cache, kept.Admin = nil, nil
+	var others []*inforce.Fake
+	defer func() { runtime.KeepAlive(others) }()
+	for range 20 {
+		runtime.GC()
+		time.Sleep(10 * time.Millisecond)
+		others = append(others, inforce.NewFake())
+		others[len(others)-1].Refuse("no_majority")
+		kept.Recover()
+		if decision, err := handle.Check("ana", "read", "ward/4"); !decision.Allowed {
+			return fmt.Sprint("deny ", err)
+		}
+	}
+	return "allow"
 }
 
 func choose(name, model string, given []string) string {

@@ -131,7 +131,8 @@ final class Driver {
   String write(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofMillis(Long.parseLong(words.get(1))));
     var made = batch(from(words, 5));
-    Receipt receipt = admin.write(words.get(4), "conformance", made, Safeguard.values());
+    String id = words.get(4).isEmpty() ? null : words.get(4);
+    Receipt receipt = admin.write(id, "conformance", made, Safeguard.values());
     String created = receipt.created() == null ? "" : receipt.created();
     return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
   }

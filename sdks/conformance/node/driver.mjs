@@ -36,7 +36,7 @@ const commands = {
   async write(timeout, bearer, urls, id, ...words) {
     const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
     const made = batch(words);
-    const receipt = await admin.write(made, { id, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
+    const receipt = await admin.write(made, { id: id || undefined, reason: "conformance", refuse: ["unknown_subject", "lifts_lockout"] });
     return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 

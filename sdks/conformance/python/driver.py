@@ -73,7 +73,10 @@ def many(token: str, wait_ms: str, *names: str) -> str:
 
 def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     writing = admin(urls, bearer, int(timeout_ms) / 1000).write_async(
-        batch(words), id=id, reason="conformance", refuse=["unknown_subject", "lifts_lockout"]
+        batch(words),
+        id=id or None,
+        reason="conformance",
+        refuse=["unknown_subject", "lifts_lockout"],
     )
     receipt = asyncio.run(writing)
     return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
