@@ -23,6 +23,8 @@ const THEN: &str = "2020-01-01T00:00:00Z";
 /// One store of OpenFGA.
 #[derive(Default)]
 struct Source {
+    /// Whether the model subtracts `treats` too.
+    subtracts_treats: bool,
     tuples: Vec<&'static str>,
     /// Tuples that the pages pass over.
     unlisted: Vec<&'static str>,
@@ -44,6 +46,14 @@ impl Source {
             "authorization-models" => {
                 let mut model = model(true);
                 model["id"] = MODEL.into();
+                if this.subtracts_treats {
+                    let relations = &mut model["type_definitions"][2]["relations"];
+                    let treats = json!({"computedUserset": {"relation": "treats"}});
+                    relations["outsider"] =
+                        json!({"difference": {"base": {"this": {}}, "subtract": treats}});
+                    model["type_definitions"][2]["metadata"]["relations"]["outsider"] =
+                        json!({"directly_related_user_types": [{"type": "user"}]});
+                }
                 json!({"authorization_models": [model]})
             }
             "read" => this.read(&serde_json::from_slice::<Value>(&body).unwrap()["tuple_key"]),
@@ -101,7 +111,7 @@ async fn a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block(
             ("DELETE", "user:bo blocked patient:2"),
         ],
         old: 2,
-        stalled: None,
+        ..Source::default()
     };
     cluster.inforce(&Arc::new(source).serve().await).run().await.ended(0, "caught up");
     for (user, patient) in [("ana", 1), ("dee", 1), ("bo", 2), ("cy", 2)] {
@@ -110,21 +120,27 @@ async fn a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block(
     assert!(cluster.reads("ana", 2).await);
 }
 
-/// So it does not matter where a command that is killed has got to.
-#[tokio::test]
-async fn a_block_is_written_before_what_it_overrules() {
+/// What is written for a blocked nurse, in order. A command that is killed may stop anywhere in it.
+async fn order_of_writes(subtracts_treats: bool) -> Vec<String> {
     let cluster = Cluster::start(0).await;
     let tuples = vec!["user:ana treats patient:1", "user:ana blocked patient:1"];
-    let source = Arc::new(Source { tuples, ..Source::default() });
+    let source = Arc::new(Source { tuples, subtracts_treats, ..Source::default() });
     cluster.inforce(&source.serve().await).run().await.ended(0, "2 tuples");
+    assert_eq!(cluster.inforce("store tombstones h").run().await.succeeded(), "none\n");
     let mut entries = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
     entries.sort_by_key(|entry| entry.position);
     let changes = entries.into_iter().flat_map(|entry| entry.changes);
-    let relations = changes.filter_map(|change| match change {
+    Vec::from_iter(changes.filter_map(|change| match change {
+        Change::WriteTuple { tombstone: true, .. } => Some("tombstone".to_owned()),
         Change::WriteTuple { relation, .. } => Some(relation.to_string()),
         _ => None,
-    });
-    assert_eq!(Vec::from_iter(relations), ["blocked", "treats"]);
+    }))
+}
+
+#[tokio::test]
+async fn a_block_is_written_before_what_it_overrules() {
+    assert_eq!(order_of_writes(false).await, ["blocked", "treats"]);
+    assert_eq!(order_of_writes(true).await, ["tombstone", "blocked", "treats"]);
 }
 
 #[tokio::test]
