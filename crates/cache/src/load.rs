@@ -10,7 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Head, NodeAddress};
+use inforce_protocol::{FromFeeder, Generation, Head, NodeAddress};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -36,12 +36,18 @@ enum Failure {
     Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
+    #[error("the node holds an earlier history than this cache has seen")]
+    Earlier,
     #[error(transparent)]
     Cache(#[from] CacheError),
 }
 
-/// Tries the nodes in turn until a whole snapshot has come.
-pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<State, CacheError> {
+/// Tries the nodes in turn until a whole snapshot has come, of no generation before `earliest` (H1).
+pub(crate) async fn download(
+    config: &Config,
+    nodes: &[NodeAddress],
+    earliest: Generation,
+) -> Result<State, CacheError> {
     let mut relay = open_relay(config);
     let mut dials = HedgedDials::default();
     let mut nodes = nodes.to_vec();
@@ -52,7 +58,7 @@ pub(crate) async fn download(config: &Config, nodes: &[NodeAddress]) -> Result<S
             let link = dials.dial(&config.dialer, node, purpose, failures).await;
             let frames = ask(link.ok_or(Failure::Silent)??, &config.dialer, relay.as_ref()).await?;
             dials = HedgedDials::default();
-            let loaded = load(frames, config).await;
+            let loaded = load(frames, config, earliest).await;
             // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
             loaded
@@ -87,10 +93,17 @@ async fn ask(
     SnapshotStream::shared(link, dialer, offer, spooler).await
 }
 
-async fn load(mut frames: SnapshotStream, config: &Config) -> Result<State, Failure> {
+async fn load(
+    mut frames: SnapshotStream,
+    config: &Config,
+    earliest: Generation,
+) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
+    if head.history.generation() < earliest {
+        return Err(Failure::Earlier);
+    }
     // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use inforce_index::{Reader, WriteError, boottime};
 use inforce_protocol::cache::Reload;
-use inforce_protocol::{Moment, NodeAddress};
+use inforce_protocol::{Generation, Moment, NodeAddress};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -40,6 +40,13 @@ pub(crate) struct Supervisor {
     pub(crate) progress: watch::Sender<Progress>,
 }
 
+/// Where the next incarnation may load from, as far as the last one knew.
+pub(crate) struct Known {
+    pub(crate) nodes: Vec<NodeAddress>,
+    /// H1: a cache never goes back to an earlier history.
+    pub(crate) earliest: Generation,
+}
+
 impl Supervisor {
     /// Runs until told to stop.
     pub(crate) async fn run(self) -> Result<(), CacheError> {
@@ -49,7 +56,7 @@ impl Supervisor {
             self.leave_for_predecessor(path).await?;
         }
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), self.config.seeds())?;
-        let mut known = self.config.nodes.clone();
+        let mut known = Known { nodes: self.config.nodes.clone(), earliest: Generation::default() };
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
@@ -94,7 +101,7 @@ impl Supervisor {
         &self,
         started: Moment,
         checkpoints: &mut Checkpoints,
-        known: &mut Vec<NodeAddress>,
+        known: &mut Known,
         lapses: &mut Lapses,
     ) -> Result<Option<Reload>, CacheError> {
         let loading = self.stop.run_until_cancelled(self.load(checkpoints, known));
@@ -165,7 +172,7 @@ impl Supervisor {
     async fn load(
         &self,
         checkpoints: &mut Checkpoints,
-        nodes: &[NodeAddress],
+        known: &Known,
     ) -> Result<State, CacheError> {
         let path = self.config.layout.path();
         if let Some(state) = checkpoints.load(path).await {
@@ -177,7 +184,7 @@ impl Supervisor {
             }
             return Ok(state);
         }
-        let state = load::download(&self.config, nodes).await?;
+        let state = load::download(&self.config, &known.nodes, known.earliest).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

@@ -190,6 +190,7 @@ mod tests {
             running_for: Duration::MAX,
             pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX }),
             unheard_for: Duration::MAX,
+            term: u64::MAX,
             ..Health::default()
         };
         Frame::encode(&ToFeeder::Renew(LeaseRequest {

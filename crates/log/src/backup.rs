@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
+use crate::history::HistoryId;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{
     FORMATION_TIMEOUT, await_formation, client, command, founder, report, unreachable,
@@ -177,7 +178,7 @@ pub(crate) async fn take(run: &Run, wanted: Position) -> Result<Backup, Stopped>
 
 /// A backup that is arriving on one connection. The upload is dropped if the connection closes.
 #[derive(Default)]
-pub(crate) struct Upload(Mutex<Option<(Addresses, Draft)>>);
+pub(crate) struct Upload(Mutex<Option<(Addresses, HistoryId, Draft)>>);
 
 impl Upload {
     pub(crate) async fn begin(
@@ -186,26 +187,29 @@ impl Upload {
         members: Addresses,
         backup: Header,
     ) -> Result<(), OperateError> {
-        let disk = run.disk_to_found_on(&members).await?;
-        let header = backup.refounded(members.clone());
+        let term = backup.last.map_or(0, |id| id.leader_id.term);
+        let history = HistoryId::after(backup.unix_ms.max(term));
+        let disk = run.disk_to_found_on(&members, history).await?;
+        let header = backup.refounded(members.clone(), history);
         let draft = off_thread(move || disk.draft()?.with_header(header)).await.map_err(failed)?;
-        *self.0.lock() = Some((members, draft));
+        *self.0.lock() = Some((members, history, draft));
         Ok(())
     }
 
     pub(crate) async fn add(&self, run: &Run, bytes: Bytes) -> Result<(), OperateError> {
-        let (members, mut draft) = self.take(run)?;
+        let (members, history, mut draft) = self.take(run)?;
         let draft = off_thread(move || draft.write_all(&bytes).map(|()| draft)).await;
-        *self.0.lock() = Some((members, draft.map_err(failed)?));
+        *self.0.lock() = Some((members, history, draft.map_err(failed)?));
         Ok(())
     }
 
     /// The others then get the snapshot by their ordinary repair.
     pub(crate) async fn end(&self, run: &Run) -> Result<(), OperateError> {
-        let (members, draft) = self.take(run)?;
+        let (members, history, draft) = self.take(run)?;
         let snapshot = off_thread(move || draft.seal()).await.map_err(failed)?;
         let _turn = run.founding.lock().await;
-        let disk = run.disk_to_found_on(&members).await?;
+        let disk = run.disk_to_found_on(&members, history).await?;
+        disk.write(Edit::Join(history));
         let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
         // First, so that no crash leaves a log whose term is above the node's own.
         if disk.contents().term() < term {
@@ -215,7 +219,7 @@ impl Upload {
         disk.start_from(snapshot).await.map_err(failed)
     }
 
-    fn take(&self, run: &Run) -> Result<(Addresses, Draft), OperateError> {
+    fn take(&self, run: &Run) -> Result<(Addresses, HistoryId, Draft), OperateError> {
         self.0.lock().take().ok_or_else(|| unreachable(run.name, "the upload was interrupted"))
     }
 }

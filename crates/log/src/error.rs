@@ -1,5 +1,6 @@
 //! The log's errors, grouped by what the caller should do next.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,7 +43,7 @@ pub enum ChangeError {
     /// The leader refused the change, for this reason.
     #[error("{0}")]
     Refused(String),
-    /// A voter cannot be given that address, for this reason. Nothing has changed.
+    /// The node at that address cannot be a member, for this reason. Nothing has changed.
     #[error("{0}")]
     BadAddress(String),
 }
@@ -84,8 +85,9 @@ pub enum OperateError {
     NoMajority(NodeName),
     /// D4: a change that was committed is on no remaining disk.
     #[error(
-        "a cache has applied position {}, but the remaining logs end at {}: going on would lose \
-         changes, and may undo revocations. Bring the member back; to accept the loss, add --force",
+        "a cache has applied an entry at position {} that the remaining logs lack (they end at {}): \
+         going on would lose changes, and may undo revocations. \
+         Bring the member back; to accept the loss, add --force",
         seen.0, logged.0
     )]
     WouldLose {
@@ -94,6 +96,14 @@ pub enum OperateError {
         /// The end of the highest log.
         logged: Position,
     },
+    /// D4: a change may have been committed by these voters alone.
+    #[error(
+        "{} cannot tell what the cluster had acknowledged, being absent, or having a disk that is \
+         empty, damaged, old or of another history. That is a majority, so going on may lose \
+         changes, and undo revocations. Bring a good disk back; to accept the loss, add --force",
+        crate::status::names(.0)
+    )]
+    MayLose(BTreeSet<NodeName>),
     /// S1: the position may be mistyped.
     #[error("no node has crashed on the entry at position {}", .0.0)]
     NoCrash(Position),
@@ -147,6 +157,12 @@ pub enum Stopped {
     /// S1.
     #[error("`inforce skip` needs this node to be parked; start it again")]
     ForSkip,
+    /// D4.
+    #[error("`inforce excuse --force` needs this node to be repairing; start it again")]
+    ForExcuse,
+    /// D8.
+    #[error("{0} leads a later history than this node's, which has no leader; start it again")]
+    Superseded(NodeName),
     /// The log's owner stopped it.
     #[error("the log was stopped")]
     Asked,

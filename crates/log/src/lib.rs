@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's and the write-ahead log is raft-log's. This crate adds what they leave
 //! open: links, snapshots, forwarding proposals to the leader, and the repair that every start goes
-//! through before Raft runs (rules D1 to D7 and S1 of docs/rules.md). It knows nothing of
+//! through before Raft runs (rules D1 to D9 and S1 of docs/rules.md). It knows nothing of
 //! permissions or leases: commands are bytes, and a [`Machine`] gives them meaning.
 //!
 //! A [`Log`] has 3 threads, so that none of its callers and none of its slow work can delay a
@@ -14,9 +14,11 @@ mod config;
 mod disk;
 mod engine;
 mod error;
+mod excuse;
 #[cfg(test)]
 mod golden;
 mod health;
+mod history;
 mod leader;
 mod lifecycle;
 mod log;
@@ -35,9 +37,10 @@ pub use clock::WallClock;
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
+pub use excuse::{Excused, excuse};
 pub use leader::Change;
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
-pub use operate::{excuse, init};
+pub use operate::init;
 pub use poison::{Skip, Skipped, skip};
 pub use status::{CachesSeen, Members, Phase, Status};

@@ -1,13 +1,15 @@
 //! The lifecycle of one run: open the disk, repair it, then run Raft until something stops it.
 
 use std::convert::Infallible;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use tokio::runtime::Runtime;
 
-use crate::disk::{DataDir, off_thread};
+use crate::disk::{DataDir, Disk, off_thread};
 use crate::poison::Marker;
+use crate::repair::Outcome;
 use crate::run::Run;
 use crate::types::position;
 use crate::{Machine, Phase, Stopped, engine, repair, watchdog};
@@ -46,7 +48,8 @@ impl Run {
         let (opened, disk) = off_thread(move || DataDir::open(data, halt)).await?;
         let failed = |cause| Stopped::disk(&self.config.data, cause);
         let run = self.clone();
-        off_thread(move || run.memory.load()).await.map_err(failed)?;
+        let read = disk.clone();
+        off_thread(move || run.memory.load(&read.contents())).await.map_err(failed)?;
         *self.disk.lock() = Some(disk.clone());
         let dir = dir.insert(opened);
         let data = self.config.data.clone();
@@ -56,11 +59,12 @@ impl Run {
         let marker = self.marker.get_or_init(|| Arc::new(marker));
         if marker.is_parked() {
             let run = self.clone();
-            off_thread(move || run.memory.note_parked()).await.map_err(failed)?;
+            let log = disk.contents().clone();
+            off_thread(move || run.memory.note_parked(&log)).await.map_err(failed)?;
             machine = self.stay_parked(dir, disk.clone(), marker, machine).await?;
         }
-        let repaired = repair::run(self, dir, self.disk().unwrap_or(disk)).await;
-        let disk = repaired.map_err(failed)?;
+        let repaired = self.repair(dir, self.disk().unwrap_or(disk), marker, machine).await;
+        let (disk, machine) = repaired.map_err(failed)?;
         let noting = marker.clone();
         let last = position(disk.contents().last());
         off_thread(move || noting.note_repair(last)).await;
@@ -69,5 +73,24 @@ impl Run {
         let raft = self.raft.get_or_init(|| raft);
         self.enter(Phase::Running);
         Err(engine::supervise(self, raft, &disk).await)
+    }
+
+    /// Repairs the disk, and founds a new history on the way if an operator says so (D4).
+    async fn repair(
+        self: &Arc<Self>,
+        dir: &DataDir,
+        mut disk: Disk,
+        marker: &Arc<Marker>,
+        mut machine: Box<dyn Machine>,
+    ) -> io::Result<(Disk, Box<dyn Machine>)> {
+        loop {
+            match repair::run(self, dir, disk).await? {
+                (Outcome::Repaired, repaired) => return Ok((repaired, machine)),
+                (Outcome::Refound(history), old) => {
+                    machine = self.refound(dir, &old, marker, machine, history, Vec::new()).await?;
+                    disk = self.disk().unwrap_or(old);
+                }
+            }
+        }
     }
 }

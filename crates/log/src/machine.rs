@@ -41,6 +41,8 @@ pub trait Machine: Send + 'static {
 pub struct Founding {
     /// Random, and the same on every node.
     pub id: u64,
+    /// Greater for a later founding. It is the time in Unix milliseconds, unless that went back.
+    pub generation: u64,
     /// The members, all voters, that take the place of those in the backup.
     pub nodes: Vec<NodeAddress>,
 }

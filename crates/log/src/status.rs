@@ -41,6 +41,8 @@ pub struct CachesSeen {
     pub count: usize,
     /// The highest position that any of them has applied.
     pub highest: Position,
+    /// The highest term of an entry that any of them has applied.
+    pub term: u64,
 }
 
 /// Who takes part in the log.
@@ -66,6 +68,10 @@ pub enum Phase {
     AwaitingInit,
     /// D4: there is no leader, and the node cannot go on without these members, which do not answer.
     WaitingFor(BTreeSet<NodeName>),
+    /// D4: these voters, which are a majority, cannot tell what they have promised.
+    TooFewWitnesses(BTreeSet<NodeName>),
+    /// D8: this peer holds another history in which the node votes, and the node keeps to its own.
+    OtherHistory(NodeName),
     /// D6: the node will go on without these members, once the others have heard no leader for 3 s.
     RulingOutLeader(BTreeSet<NodeName>),
     /// D2: the node copies what it lacks from this member.
@@ -79,19 +85,39 @@ pub enum Phase {
 impl Phase {
     /// The command that ends this phase, and its risk, if the node cannot end it by itself.
     pub fn advice(&self) -> Option<String> {
-        let Self::WaitingFor(absent) = self else { return None };
-        let commands: Vec<_> = absent.iter().map(|it| format!("`inforce excuse {it}`")).collect();
-        Some(format!(
-            "Start {}: that loses nothing. Failing that, and if a majority remains, run {} with an \
-             operator's --tls and a --peer for each other node. The risk: if a remaining disk is \
-             old or was emptied, acknowledged changes are lost, revocations included.",
-            names(absent),
-            commands.join(" and "),
-        ))
+        match self {
+            Self::WaitingFor(absent) => Some(advice_on_absent(absent)),
+            Self::TooFewWitnesses(lacking) => lacking.first().map(|first| {
+                format!(
+                    "Put back a good disk of {}, if there is one: that loses nothing. Failing that, \
+                     restore a backup, or run `inforce excuse {first} --force` with an operator's \
+                     --tls and a --peer for each node, to go on from the best log that is left. The \
+                     risk: acknowledged changes that it lacks are lost, revocations included.",
+                    names(lacking),
+                )
+            }),
+            Self::OtherHistory(rival) => Some(format!(
+                "If {rival} has the real cluster's log, stop this node, move its data directory \
+                 away, and start it again: it then copies that log. If this node has, stop {rival}."
+            )),
+            _ => None,
+        }
     }
 }
 
-fn names(members: &BTreeSet<NodeName>) -> String {
+fn advice_on_absent(absent: &BTreeSet<NodeName>) -> String {
+    let commands: Vec<_> = absent.iter().map(|it| format!("`inforce excuse {it}`")).collect();
+    format!(
+        "Start {}: that loses nothing. Failing that, and if a majority remains, run {} with an \
+         operator's --tls and a --peer for each other node. The risk: if a remaining disk is \
+         old or was emptied, acknowledged changes are lost, revocations included. If no majority \
+         remains, the nodes need `inforce restore`.",
+        names(absent),
+        commands.join(" and "),
+    )
+}
+
+pub(crate) fn names(members: &BTreeSet<NodeName>) -> String {
     members.iter().map(NodeName::as_str).collect::<Vec<_>>().join(" and ")
 }
 
@@ -110,6 +136,10 @@ impl fmt::Display for Phase {
                  if the cluster is new",
             ),
             Self::WaitingFor(absent) => write!(f, "waiting for a leader, or for {}", names(absent)),
+            Self::TooFewWitnesses(lacking) => {
+                write!(f, "waiting for an operator, for lack of a good disk at {}", names(lacking))
+            }
+            Self::OtherHistory(rival) => write!(f, "holding another history than {rival}"),
             Self::RulingOutLeader(absent) => {
                 write!(f, "making sure that nobody leads, to go on without {}", names(absent))
             }

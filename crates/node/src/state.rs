@@ -165,8 +165,8 @@ impl State {
     }
 
     /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
-    pub(crate) fn begin_anew(&mut self, Founding { id, nodes }: Founding) {
-        let history = self.head.history.restored(id);
+    pub(crate) fn begin_anew(&mut self, Founding { id, generation, nodes }: Founding) {
+        let history = self.head.history.restored(id, generation);
         let roster = Roster(nodes.iter().map(|node| node.name).collect());
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
@@ -213,6 +213,7 @@ impl State {
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
+                self.head.history.date(stamp.unix_ms);
                 self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
                     let at = At { position, unix_ms: stamp.unix_ms };

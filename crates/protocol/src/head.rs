@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{CertificateId, History, Misfit, NodeAddress, Roster, Span};
+use crate::{CertificateId, History, Misfit, NodeAddress, NodeName, Roster, Span};
 
 /// The nodes, as the log describes them at some position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,13 @@ pub struct Membership {
     pub revoked: Vec<CertificateId>,
     /// H2: no cache answers, because a restore may have brought back access that was revoked.
     pub held: bool,
+}
+
+impl Membership {
+    /// Whether `node` is a member that has no vote.
+    pub fn is_learner(&self, node: NodeName) -> bool {
+        !self.roster.0.contains(&node) && self.nodes.iter().any(|it| it.name == node)
+    }
 }
 
 /// Says what a copy of the state is a copy of. Snapshots and checkpoints start with one.

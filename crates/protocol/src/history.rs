@@ -24,6 +24,10 @@ pub struct Mark {
     pub hash: u64,
 }
 
+/// H1: orders the histories, by the time of their founding in Unix milliseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
 /// What settles an entry's content, given the log before it.
 #[derive(Clone, Copy, Debug)]
 pub enum Author<'a> {
@@ -47,6 +51,7 @@ pub enum Author<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Era {
     start: Position,
+    term: u64,
     hash: u64,
 }
 
@@ -60,7 +65,7 @@ impl Era {
         };
         hasher.update(&term.to_le_bytes());
         hasher.update(&digest.to_le_bytes());
-        Self { start, hash: hasher.digest() }
+        Self { start, term, hash: hasher.digest() }
     }
 }
 
@@ -68,6 +73,7 @@ impl Era {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     origin: Option<Origin>,
+    generation: Generation,
     /// The latest eras, oldest first.
     eras: Arc<[Era]>,
     position: Position,
@@ -108,23 +114,47 @@ pub enum Misfit {
 
 impl Default for History {
     fn default() -> Self {
-        Self { origin: None, eras: Arc::new([Era::default()]), position: Position::ZERO }
+        Self {
+            origin: None,
+            generation: Generation::default(),
+            eras: Arc::new([Era::default()]),
+            position: Position::ZERO,
+        }
     }
 }
 
 impl History {
     /// The history that a restore with the random `id` founds on a backup of this one. It keeps only
-    /// the position and the cluster, so every cache of this one leaves and loads again.
+    /// the position and the cluster, so every cache of this one leaves and loads again. It is of a
+    /// later generation than this one, whatever the clock that gave `unix_ms`.
     #[must_use]
-    pub fn restored(&self, id: u64) -> Self {
+    pub fn restored(&self, id: u64, unix_ms: u64) -> Self {
         let origin = self.origin.map_or(Origin(id), |origin| origin.successor(id));
-        let backup = Era { start: Position::ZERO.next(), hash: id };
-        Self { origin: Some(origin), eras: Arc::new([Era::default(), backup]), ..*self }
+        let backup = Era { start: Position::ZERO.next(), term: 0, hash: id };
+        let generation = Generation(unix_ms.max(self.generation.0.saturating_add(1)));
+        Self { origin: Some(origin), generation, eras: Arc::new([Era::default(), backup]), ..*self }
+    }
+
+    /// Gives a history that `init` has founded its generation, by the time of its first proposal.
+    pub fn date(&mut self, unix_ms: u64) {
+        if self.generation == Generation::default() {
+            self.generation = Generation(unix_ms);
+        }
+    }
+
+    /// Like the origin, it is known before any lease is granted.
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     /// The last position applied.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The term of the last entry applied, or 0 just after a restore.
+    pub fn term(&self) -> u64 {
+        self.eras.last().map_or(0, |era| era.term)
     }
 
     /// The last position applied, with the hash there.
@@ -282,10 +312,11 @@ pub(crate) mod tests {
     fn a_restore_changes_the_origin_and_keeps_the_cluster() {
         let log = written_by(&[0x1234_5678_9abc_def0; 3]);
         for id in [u64::MAX, 1 << 40] {
-            let restored = log.restored(id);
+            let restored = log.restored(id, 0);
+            assert!(restored.generation() > log.generation());
             assert!(restored.excludes(log.origin(), log.mark()));
             assert_ne!(restored.origin(), log.origin());
-            assert!(restored.restored(id / 3).origin().is_same_cluster(log.origin()));
+            assert!(restored.restored(id / 3, 0).origin().is_same_cluster(log.origin()));
         }
         assert!(!written_by(&[0x1234_5679_9abc_def0]).origin().is_same_cluster(log.origin()));
     }

@@ -31,7 +31,7 @@ mod version;
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
 pub use head::{Head, Membership, Range};
-pub use history::{Author, History, Mark, Misfit, Span};
+pub use history::{Author, Generation, History, Mark, Misfit, Span};
 pub use message::{
     Census, FromFeeder, Gossip, Grant, Health, LeaseReply, LeaseRequest, Pause, Renewal, Report,
     RequestId, ToFeeder, ToGrantor, Vouch, Withheld,

@@ -1,5 +1,6 @@
 //! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D7).
 
+mod histories;
 mod stalls;
 mod syncs;
 

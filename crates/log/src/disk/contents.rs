@@ -7,11 +7,14 @@ use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::Header;
+use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Membership, Vote, is_majority, weight};
 
 /// A change to a log.
 #[derive(Clone, Debug)]
 pub(crate) enum Edit {
+    /// Names the history of an empty log, before its first entry or snapshot.
+    Join(HistoryId),
     Vote(Vote),
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
@@ -30,6 +33,9 @@ struct Held {
 /// The vote, the snapshot's header, and the entries that have not been purged.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Contents {
+    history: Option<HistoryId>,
+    /// D9: a torn record was cut off the end, and no repair has ended since.
+    is_torn: bool,
     vote: Option<Vote>,
     snapshot: Header,
     purged: Option<LogId>,
@@ -42,6 +48,7 @@ pub(crate) struct Contents {
 impl Contents {
     pub(crate) fn edit(&mut self, edit: Edit) {
         match edit {
+            Edit::Join(history) => self.history = Some(history),
             Edit::Vote(vote) => self.vote = Some(vote),
             Edit::Append(entries) => entries.into_iter().for_each(|entry| self.push(entry)),
             Edit::Truncate(from) => {
@@ -80,6 +87,19 @@ impl Contents {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// D8. An empty log has none.
+    pub(crate) fn history(&self) -> Option<HistoryId> {
+        self.history.filter(|_| self.last().is_some())
+    }
+
+    pub(crate) fn is_torn(&self) -> bool {
+        self.is_torn
+    }
+
+    pub(crate) fn set_torn(&mut self, is_torn: bool) {
+        self.is_torn = is_torn;
     }
 
     pub(crate) fn vote(&self) -> Option<Vote> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! log-7/format, wal/, snapshot     the log: the highest number counts
+//! log-7/torn                       a torn last record, until the next repair has ended (D9)
 //! copy/                            its successor, until that is complete and renamed to log-8
 //! applying, skipped-81234          where the last run was, and an entry that was left out (S1)
 //! was-parked                       from being parked until the next repair has ended (S1)
@@ -22,7 +23,7 @@ use crate::Stopped;
 use crate::error::Halt;
 
 /// Raised whenever the data directory changes in a way that a release cannot read.
-const FORMAT: &str = "inforce log 3";
+const FORMAT: &str = "inforce log 4";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_DIR: &str = "copy";

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::Read;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
@@ -18,9 +20,11 @@ use super::data_dir::with_checksum;
 use super::record::Record;
 use super::{Contents, DataDir, Disk, Draft, Edit, Header, Integrity, Snapshot};
 use crate::error::Halt;
+use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Proposal, Vote, log_id};
 use crate::{Stamp, Stopped};
 
+const PAGE: usize = 4096;
 const STATE: &[u8] = b"what the machine wrote";
 
 fn open(dir: &Path) -> Disk {
@@ -49,6 +53,7 @@ fn written() -> (TempDir, Vec<Entry>) {
     let dir = TempDir::new().unwrap();
     let disk = open(dir.path());
     let all: Vec<_> = (0..10).map(|index| entry(1, index)).collect();
+    disk.write(Edit::Join(HistoryId::replacing(None)));
     disk.write(Edit::Vote(Vote::new(1, 1.into())));
     disk.write(Edit::Append(all.clone()));
     disk.commit(log_id(1, 4));
@@ -169,11 +174,96 @@ fn a_damaged_log_is_kept_for_the_operator() {
 
 #[test]
 fn a_log_of_another_version_is_refused_and_left_alone() {
-    let (dir, _) = written();
-    fs::write(dir.path().join("log-1/format"), with_checksum("inforce log 99")).unwrap();
-    let refusal = DataDir::open(dir.path().into(), Halt::default()).err().unwrap();
-    assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains("log 99")));
-    assert!(dir.path().join("log-1/snapshot").exists());
+    for format in ["inforce log 3", "inforce log 99"] {
+        let (dir, _) = written();
+        fs::write(dir.path().join("log-1/format"), with_checksum(format)).unwrap();
+        let read = || Vec::from_iter(files(dir.path()).iter().map(|it| fs::read(it).unwrap()));
+        let before = read();
+        let refusal = DataDir::open(dir.path().into(), Halt::default()).err().unwrap();
+        assert!(matches!(&refusal, Stopped::Unusable { reason, .. } if reason.contains(format)));
+        assert_eq!(read(), before);
+    }
+}
+
+fn wal_file(dir: &Path) -> PathBuf {
+    files(dir).swap_remove(0)
+}
+
+fn zero(file: &Path, bytes: Range<usize>) {
+    let zeroes = vec![0; bytes.len()];
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&zeroes, bytes.start as u64).unwrap();
+}
+
+fn append(dir: &Path, entries: Vec<Entry>) {
+    let disk = open(dir);
+    disk.write(Edit::Append(entries));
+    disk.commit(log_id(1, 9));
+    disk.write(Edit::Vote(Vote::new(1, 1.into())));
+    disk.close();
+}
+
+/// An entry of 4 pages.
+fn long_entry(index: u64) -> Entry {
+    let command = Some(vec![b'x'; 4 * PAGE].into());
+    let proposal = Proposal { stamp: Stamp { run_id: 1, unix_ms: 0, steady_ms: 0 }, command };
+    Entry { log_id: log_id(1, index), payload: EntryPayload::Normal(proposal) }
+}
+
+#[test]
+fn a_torn_last_record_leaves_the_rest_and_is_remembered_until_a_repair_ends() {
+    for lost in [PAGE..2 * PAGE, 2 * PAGE..4 * PAGE] {
+        let (dir, all) = written();
+        append(dir.path(), vec![long_entry(10)]);
+        zero(&wal_file(dir.path()), lost);
+        let starts = [Integrity::Torn, Integrity::Torn, Integrity::Unknown];
+        for (start, expected) in starts.into_iter().enumerate() {
+            let disk = open(dir.path());
+            assert_eq!(entries(&disk), all[3..]);
+            assert_eq!(Integrity::of(&disk.contents(), None), expected);
+            disk.close();
+            if start == 1 {
+                disk.forget_tear().unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hole_before_an_entry_and_a_flipped_bit_are_no_tears() {
+    let hole = |file: &Path| zero(file, PAGE..2 * PAGE);
+    let edit = |file: &Path, at: fn(&[u8]) -> usize| {
+        let mut bytes = fs::read(file).unwrap();
+        let at = at(&bytes);
+        bytes[at] ^= 0x40;
+        fs::write(file, bytes).unwrap();
+    };
+    let last_entry = |file: &Path| edit(file, |bytes| bytes.len() - PAGE);
+    // The first long entry then seems to reach beyond the end of the file.
+    let length = |file: &Path| {
+        edit(file, |bytes| {
+            let command = bytes.windows(8).position(|it| it == b"xxxxxxxx").unwrap();
+            (0..command).rfind(|at| bytes[*at..].starts_with(&[0x40, 0, 0])).unwrap() + 1
+        });
+    };
+    for harm in [&hole as &dyn Fn(&Path), &last_entry, &length] {
+        let (dir, _) = written();
+        append(dir.path(), vec![long_entry(10), long_entry(11)]);
+        harm(&wal_file(dir.path()));
+        assert_eq!(open(dir.path()).contents().last(), None);
+    }
+}
+
+/// The second link stands for the disk's blocks, which lack what the page cache showed.
+#[test]
+fn a_start_relies_on_no_byte_whose_sync_may_have_failed() {
+    let (dir, all) = written();
+    append(dir.path(), vec![long_entry(10)]);
+    let blocks = dir.path().join("blocks");
+    fs::hard_link(wal_file(dir.path()), &blocks).unwrap();
+    append(dir.path(), vec![entry(1, 11)]);
+    zero(&blocks, PAGE..2 * PAGE);
+    assert_eq!(entries(&open(dir.path())), [&all[3..], &[long_entry(10), entry(1, 11)]].concat());
 }
 
 #[test]

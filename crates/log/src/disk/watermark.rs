@@ -3,22 +3,27 @@
 use serde::{Deserialize, Serialize};
 
 use super::Contents;
+use crate::history::HistoryId;
 use crate::types::LogId;
 
-/// A term and a log id that cover every promise that the node has made.
+/// A term and a log id that cover every promise that the node has made in its history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Watermark {
+    pub(crate) history: Option<HistoryId>,
     pub(crate) term: u64,
     pub(crate) last: Option<LogId>,
 }
 
 impl Watermark {
     /// No disk meets this one.
-    pub(crate) const UNMET: Self = Self { term: u64::MAX, last: None };
+    pub(crate) const UNMET: Self = Self { history: None, term: u64::MAX, last: None };
+
+    /// Nor this one, which stands for a disk that was not known bad when its node was parked (S1).
+    pub(crate) const PARKED: Self = Self { term: u64::MAX - 1, ..Self::UNMET };
 
     /// The watermark of `log`, once that is synced.
     pub(crate) fn of(log: &Contents) -> Self {
-        Self { term: log.term(), last: log.last().max(log.snapshot().last) }
+        Self { history: log.history(), term: log.term(), last: log.last().max(log.snapshot().last) }
     }
 
     /// What the disk meets all the way from this watermark to `next`, through a truncation too.
@@ -27,7 +32,9 @@ impl Watermark {
     }
 
     fn is_met_by(self, log: &Contents) -> bool {
-        log.term() >= self.term && (log.holds(self.last) || self.last <= log.snapshot().last)
+        log.history() == self.history
+            && log.term() >= self.term
+            && (log.holds(self.last) || self.last <= log.snapshot().last)
     }
 }
 
@@ -38,6 +45,10 @@ pub(crate) enum Integrity {
     Intact,
     /// There is no watermark, as after a reboot.
     Unknown,
+    /// The same, and a torn record was cut off the log's end (D9).
+    Torn,
+    /// The node has been parked, so another may have founded a new history (S1).
+    Parked,
     /// The disk is empty, or fails its watermark.
     KnownBad,
 }
@@ -46,8 +57,10 @@ impl Integrity {
     pub(crate) fn of(log: &Contents, watermark: Option<Watermark>) -> Self {
         match watermark {
             _ if log.last().is_none() => Self::KnownBad,
+            Some(Watermark::PARKED) => Self::Parked,
             Some(watermark) if watermark.is_met_by(log) => Self::Intact,
             Some(_) => Self::KnownBad,
+            None if log.is_torn() => Self::Torn,
             None => Self::Unknown,
         }
     }

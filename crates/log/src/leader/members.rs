@@ -48,6 +48,7 @@ impl Run {
         let change = match change {
             Change::AddLearner(node) => {
                 self.check_move(raft, &node).await?;
+                self.check_history(&node).await?;
                 ChangeMembers::SetNodes(BTreeMap::from([(node.name, node.address)]))
             }
             Change::SetVoters(voters) => ChangeMembers::ReplaceAllVoters(voters),
@@ -104,6 +105,19 @@ impl Run {
             }
         }
         None
+    }
+
+    /// D8: a node of another history would never follow this leader.
+    async fn check_history(&self, node: &NodeAddress) -> Result<(), ChangeError> {
+        let history = self.client(node.clone()).health().await.and_then(|health| health.history);
+        if history.is_some_and(|it| Some(&it) != self.history.get()) {
+            return Err(ChangeError::BadAddress(format!(
+                "{} holds the log of another history, as from a trial or a rehearsal; start it \
+                 with an empty data directory first",
+                node.name
+            )));
+        }
+        Ok(())
     }
 
     /// A voter that is moved to where it does not listen is lost at once, and with it perhaps the

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::wire::{self, WireError};
 use super::{MAX_CALLS, Reply, Request};
+use crate::history::HistoryId;
 
 /// Short, so that a healed network is noticed soon: the system's own retries back off.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,10 +48,16 @@ pub(crate) struct RpcClient {
 }
 
 impl RpcClient {
-    pub(crate) fn new(on: &Handle, dialer: Dialer, peer: NodeAddress, purpose: Purpose) -> Self {
+    pub(crate) fn new(
+        on: &Handle,
+        dialer: Dialer,
+        peer: NodeAddress,
+        purpose: Purpose,
+        history: Option<HistoryId>,
+    ) -> Self {
         let (calls, queue) = mpsc::channel(MAX_CALLS);
         let connected = Arc::<AtomicBool>::default();
-        on.spawn(dial_loop(dialer, peer.clone(), purpose, queue, connected.clone()));
+        on.spawn(dial_loop(dialer, peer.clone(), purpose, history, queue, connected.clone()));
         Self { peer, calls, connected }
     }
 
@@ -83,6 +90,7 @@ async fn dial_loop(
     dialer: Dialer,
     peer: NodeAddress,
     purpose: Purpose,
+    history: Option<HistoryId>,
     mut queue: mpsc::Receiver<Call>,
     connected: Arc<AtomicBool>,
 ) {
@@ -90,7 +98,7 @@ async fn dial_loop(
         let failure = match timeout(DIAL_TIMEOUT, dialer.dial(&peer, purpose)).await {
             Ok(Ok(link)) => {
                 connected.store(true, Relaxed);
-                let Err(error) = run_connection(link, first, &mut queue).await;
+                let Err(error) = run_connection(link, history, first, &mut queue).await;
                 connected.store(false, Relaxed);
                 tracing::debug!(%peer, %error, "a connection has ended");
                 continue;
@@ -111,10 +119,14 @@ async fn dial_loop(
 
 async fn run_connection(
     link: Link,
+    history: Option<HistoryId>,
     first: Call,
     queue: &mut mpsc::Receiver<Call>,
 ) -> Result<Infallible, WireError> {
-    let (sender, receiver) = link.split();
+    let (mut sender, receiver) = link.split();
+    if let Some(history) = history {
+        wire::send_one(&mut sender, Request::Within(history)).await?;
+    }
     let callers = Mutex::new(HashMap::new());
     let mut number = 0;
     let sending = wire::send_all(sender, Some(first), queue, |(request, caller): Call| {

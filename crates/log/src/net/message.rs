@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::wire::Message;
 use crate::disk::Header;
 use crate::health::Health;
+use crate::history::HistoryId;
 use crate::leader::{Done, LeaderRequest};
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
@@ -49,7 +50,11 @@ pub(crate) enum Request {
     /// D3.
     Found(Addresses),
     /// D4.
-    Excuse(NodeName),
+    Excuse {
+        member: NodeName,
+        /// The history that has been founded for the purpose, if the excuse is forced.
+        joins: Option<HistoryId>,
+    },
     /// Like `Found`, from a backup with this header, whose state follows on the same connection.
     BeginRestore {
         members: Addresses,
@@ -58,11 +63,17 @@ pub(crate) enum Request {
     Restore(Bytes),
     EndRestore,
     /// Names the members of a cluster that is being founded, to a node that may know no peer.
-    Introduce(Addresses),
+    Introduce(Addresses, HistoryId),
     Health,
     /// S1.
     Park(bool),
     Skip(Skip),
+    /// D4: found this history from the log.
+    Refound(HistoryId),
+    /// D4: stop, if the repair has ended and there is no leader.
+    StopForExcuse,
+    /// D8: the caller's history. It comes first on a connection, and gets no reply.
+    Within(HistoryId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +91,7 @@ pub(crate) enum Reply {
     /// With the node's term, read after opening (D2).
     SnapshotOpened {
         exists: bool,
+        history: Option<HistoryId>,
         term: u64,
     },
     /// Empty at the end of the file.

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::{Reply, Request, RpcClient, serve};
 use crate::disk::{DataDir, Disk, Edit};
 use crate::engine::tests::Stateless;
+use crate::history::HistoryId;
 use crate::poison::Marker;
 use crate::run::Run;
 use crate::types::{Addresses, Entry, LogId, Membership, Vote, log_id};
@@ -59,6 +60,8 @@ impl Follower {
         let (data_dir, disk) = DataDir::open(run.config.data.clone(), run.halt.clone()).unwrap();
         let members = Addresses::from([leader(), name].map(|it| (it, "127.0.0.1:1".into())));
         let payload = EntryPayload::Membership(Membership::from(members));
+        let history = *run.history.get_or_init(|| HistoryId::replacing(None));
+        disk.write(Edit::Join(history));
         disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
         disk.vote(Vote::new(TERM, leader())).await.unwrap();
         let marker = Marker::open(&run.config.data, Position::ZERO).unwrap();
@@ -74,7 +77,8 @@ impl Follower {
             serve(run, peer, purpose, link).await
         });
         let dialer = Dialer::new(issue(leader()), Vec::new());
-        let from_leader = RpcClient::new(&Handle::current(), dialer, address, Purpose::Raft);
+        let from_leader =
+            RpcClient::new(&Handle::current(), dialer, address, Purpose::Raft, Some(history));
         Self { disk, from_leader, _dir: (data_dir, dir) }
     }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::{BATCH_BYTES, Reply, Request, RpcClient};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
 use crate::engine::applier::Raft;
+use crate::history::HistoryId;
 use crate::leader::LeaderRequest;
 use crate::run::Run;
 use crate::types::Vote;
@@ -25,6 +26,7 @@ impl SnapshotSource {
     /// The file was last verified at the start, and only this node can replace it if it has gone bad.
     pub(super) async fn open(&self, run: &Run) -> Option<Reply> {
         let disk = run.disk()?;
+        let history = disk.contents().history();
         let opening = off_thread(move || {
             let snapshot = disk.snapshot()?;
             let term = disk.contents().term();
@@ -41,7 +43,7 @@ impl SnapshotSource {
         };
         let exists = snapshot.is_some();
         *self.0.lock() = snapshot;
-        Some(Reply::SnapshotOpened { exists, term })
+        Some(Reply::SnapshotOpened { exists, history, term })
     }
 
     pub(super) async fn read(&self, offset: u64) -> Option<Reply> {
@@ -63,24 +65,26 @@ async fn retake(run: &Run) {
 pub(crate) struct Fetched {
     /// Verified and synced, but not published. None if the peer has taken no snapshot yet.
     pub(crate) snapshot: Option<Snapshot>,
+    pub(crate) history: Option<HistoryId>,
     pub(crate) term: u64,
 }
 
 /// Copies a peer's snapshot to `disk`. None if the peer fails; an error only if the disk does.
 pub(crate) async fn fetch_snapshot(client: RpcClient, disk: Disk) -> io::Result<Option<Fetched>> {
-    let Ok(Reply::SnapshotOpened { exists, term }) = client.call(Request::OpenSnapshot).await
+    let Ok(Reply::SnapshotOpened { exists, history, term }) =
+        client.call(Request::OpenSnapshot).await
     else {
         return Ok(None);
     };
     if !exists {
-        return Ok(Some(Fetched { snapshot: None, term }));
+        return Ok(Some(Fetched { snapshot: None, history, term }));
     }
     let Some(draft) = download(&client, off_thread(move || disk.draft()).await?).await? else {
         return Ok(None);
     };
     let verified = off_thread(move || draft.finish().and_then(|s| s.verify().map(|()| s)));
     match verified.await {
-        Ok(snapshot) => Ok(Some(Fetched { snapshot: Some(snapshot), term })),
+        Ok(snapshot) => Ok(Some(Fetched { snapshot: Some(snapshot), history, term })),
         Err(error) if error.raw_os_error().is_some() => Err(error),
         Err(error) => {
             tracing::error!("the snapshot of {} is damaged: {error}", client.peer().name);
@@ -113,6 +117,7 @@ pub(super) async fn install(
     let disk = run.disk()?;
     let fetched = fetch_snapshot(run.client(leader), disk.clone()).await;
     let fetched = fetched.map_err(|cause| disk.fail(cause)).ok()??;
+    fetched.history.filter(|it| Some(it) == run.history.get())?;
     // In a later term the sender's snapshot may hold entries that this vote cannot speak for.
     let snapshot = fetched.snapshot.filter(|_| fetched.term == vote.leader_id.term)?;
     let response = raft.install_full_snapshot(vote, snapshot.into()).await.ok()?;

@@ -72,6 +72,12 @@ pub(super) async fn send_all<T, M: Message>(
     }
 }
 
+/// Sends a message that gets no reply, and so needs no number.
+pub(super) async fn send_one<M: Message>(sender: &mut Sender, message: M) -> Result<(), WireError> {
+    let batch: Vec<Numbered<M>> = vec![(0, message)];
+    Ok(sender.send_chunked(&postcard::to_stdvec(&batch)?).await?)
+}
+
 /// The next batch, which may be empty. Not cancel-safe.
 pub(super) async fn receive<M: Message>(
     receiver: &mut Receiver,

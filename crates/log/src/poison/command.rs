@@ -34,7 +34,7 @@ pub async fn skip(
 
     // Only for a voter do the others wait, should their holds end meanwhile.
     let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
-    let latest = voters.max_by_key(|(client, it)| (it.last, client.peer().name));
+    let latest = voters.max_by_key(|(client, it)| (it.history, it.last, client.peer().name));
     let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
     let skipped = match founder.call(Request::Skip(skip.clone())).await {
         Ok(Reply::Skipped(outcome)) => outcome?,

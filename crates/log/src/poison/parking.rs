@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Marker, Skip, Skipped};
 use crate::disk::{DataDir, Disk, off_thread};
+use crate::history::HistoryId;
 use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
@@ -33,7 +34,7 @@ pub(crate) struct Parking {
     /// While the node is parked: its deadline, and the channel for commands.
     open: Mutex<Option<(Instant, mpsc::Sender<Request>)>>,
     /// While this is set the node gives no report, so no peer can finish its repair by D1. D5 and
-    /// D6 are closed to a peer that has been parked, whose disk counts as known bad.
+    /// D6 are closed to a peer that has been parked.
     refounding: AtomicBool,
 }
 
@@ -78,7 +79,8 @@ impl Run {
             self.parking.refounding.store(true, Ordering::Relaxed);
             let outcome = self.plan_skip(&disk, &peers, &skip, &operator).await;
             if let Ok(skipped) = &outcome {
-                let refounded = self.refound(dir, &disk, marker, machine, skipped.clone());
+                let history = HistoryId::replacing(disk.contents().history());
+                let refounded = self.refound(dir, &disk, marker, machine, history, skipped.clone());
                 machine = refounded.await.map_err(|e: io::Error| Stopped::Failed(e.to_string()))?;
                 self.parking.end_after(Duration::ZERO);
             }

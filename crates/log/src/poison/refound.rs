@@ -1,7 +1,7 @@
-//! Founds the cluster anew from one node's log, less the skipped entries.
+//! Founds the cluster anew from one node's log, for a skip (S1) or a forced excuse (D4).
 //!
-//! As after a restore, the state is made once and has a new history and a higher term. So every
-//! other disk is merely an old one (D2), and every cache loads again (H1).
+//! As after a restore, the state is made once and has a new history. So every other node copies it
+//! (D8), and every cache loads again (H1).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +13,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::{Marker, Skip, Skipped};
 use crate::disk::{DataDir, Disk, Edit, Header, off_thread};
+use crate::history::HistoryId;
 use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
@@ -43,7 +44,9 @@ impl Run {
             match health {
                 _ if name == self.name => {}
                 None if skip.without.contains(&name) => is_complete = false,
-                Some(peer) if peer.parked && peer.last <= own.last => {
+                Some(peer)
+                    if peer.parked && (peer.history, peer.last) <= (own.history, own.last) =>
+                {
                     evidence.insert(name, peer.evidence);
                 }
                 Some(_) => return Err(unreachable(name, "it is not parked; name it as a --peer")),
@@ -78,15 +81,16 @@ impl Run {
     }
 
     /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
-    pub(super) async fn refound(
+    pub(crate) async fn refound(
         &self,
         dir: &DataDir,
         old: &Disk,
         marker: &Arc<Marker>,
         mut machine: Box<dyn Machine>,
+        history: HistoryId,
         skipped: Vec<Skipped>,
     ) -> io::Result<Box<dyn Machine>> {
-        tracing::warn!(?skipped, "an operator has asked to found the cluster anew without these");
+        tracing::warn!(?skipped, "an operator has asked to found the cluster anew from this log");
         let place = dir.clone();
         let disk = old.clone();
         let marker = marker.clone();
@@ -95,13 +99,14 @@ impl Run {
             let members = header.members.membership();
             let voters = members.get_joint_config().last().into_iter().flatten();
             let voters = voters.filter_map(|name| Some((*name, members.get_node(name)?.clone())));
-            let header = header.refounded(voters.collect::<Addresses>());
+            let header = header.refounded(voters.collect::<Addresses>(), history);
             let copy = place.begin_copy()?;
             let snapshot = copy.draft()?.fill(header, machine.snapshot())?;
             io::Result::Ok((machine, copy, snapshot))
         });
         let (machine, copy, snapshot) = written.await?;
         let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
+        copy.write(Edit::Join(history));
         copy.write(Edit::Vote(Vote::new(term, self.name)));
         copy.start_from(snapshot).await?;
         let dir = dir.clone();
@@ -110,7 +115,9 @@ impl Run {
             old.close();
             dir.swap_in(&copy)
         });
-        *self.disk.lock() = Some(swapped.await?);
+        let new = swapped.await?;
+        *self.joins.lock() = Some(history);
+        *self.disk.lock() = Some(new);
         Ok(machine)
     }
 }

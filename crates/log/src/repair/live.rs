@@ -10,14 +10,15 @@ use inforce_link::NodeAddress;
 use inforce_protocol::NodeName;
 use tokio::time::{sleep, timeout};
 
-use super::{Piece, Repair, Report, Side, World};
-use crate::Phase;
+use super::{Outcome, Outlook, Piece, Repair, Report, Side, World};
 use crate::clock::since_boot;
 use crate::disk::{Contents, DataDir, Disk, Edit, Watermark, off_thread};
+use crate::history::HistoryId;
 use crate::leader::LeaderRequest;
 use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
 use crate::run::Run;
 use crate::types::{Addresses, LogId, addresses, node_address};
+use crate::{Phase, WallClock};
 
 /// A peer that freezes delays a round by this much.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,15 +33,19 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const BACKOFF: Duration = Duration::from_millis(50);
 
 /// Repairs `disk`, and returns it or the copy that has replaced it.
-pub(crate) async fn run(run: &Arc<Run>, dir: &DataDir, disk: Disk) -> io::Result<Disk> {
+pub(crate) async fn run(run: &Arc<Run>, dir: &DataDir, disk: Disk) -> io::Result<(Outcome, Disk)> {
     let world = Live { run, dir, own: disk, copy: None, clients: BTreeMap::new() };
     let seeds = addresses(&run.config.seeds);
     let mut repair = Repair { name: run.name, run_id: run.id, seeds, world };
-    repair.run().await?;
+    let outcome = repair.run().await?;
     repair.world.discard_copy().await?;
-    let run = run.clone();
-    off_thread(move || run.memory.note_repair()).await?;
-    Ok(repair.world.own)
+    if outcome == Outcome::Repaired {
+        let run = run.clone();
+        let disk = repair.world.own.clone();
+        run.history.get_or_init(|| disk.contents().history().expect("a target has a history"));
+        off_thread(move || disk.forget_tear().and_then(|()| run.memory.note_repair())).await?;
+    }
+    Ok((outcome, repair.world.own))
 }
 
 struct Live<'a> {
@@ -89,8 +94,13 @@ impl World for Live<'_> {
         reports.collect()
     }
 
-    async fn commit_elsewhere(&mut self, leader: &NodeAddress) -> Option<LogId> {
-        let barrier = self.client(leader).call(Request::Leader(LeaderRequest::Append(None)));
+    async fn commit_elsewhere(
+        &mut self,
+        leader: &NodeAddress,
+        history: HistoryId,
+    ) -> Option<LogId> {
+        let client = self.run.client_in(Some(history), leader.clone());
+        let barrier = client.call(Request::Leader(LeaderRequest::Append(None)));
         match timeout(COMMIT_TIMEOUT, barrier).await {
             Ok(Ok(Reply::Executed(Ok(done)))) => done.id,
             _ => None,
@@ -104,14 +114,19 @@ impl World for Live<'_> {
         }
     }
 
-    async fn begin_copy(&mut self, peer: &NodeAddress) -> io::Result<Option<u64>> {
+    async fn begin_copy(
+        &mut self,
+        peer: &NodeAddress,
+        history: HistoryId,
+    ) -> io::Result<Option<u64>> {
         self.discard_copy().await?;
         let dir = self.dir.clone();
         let copy = self.copy.insert(off_thread(move || dir.begin_copy()).await?).clone();
-        let Some(fetched) = fetch_snapshot(self.run.client(peer.clone()), copy.clone()).await?
-        else {
+        let fetched = fetch_snapshot(self.run.client(peer.clone()), copy.clone()).await?;
+        let Some(fetched) = fetched.filter(|it| it.history == Some(history)) else {
             return Ok(None);
         };
+        copy.write(Edit::Join(history));
         if let Some(snapshot) = fetched.snapshot {
             copy.start_from(snapshot).await?;
         }
@@ -164,6 +179,22 @@ impl World for Live<'_> {
 
     fn introduced(&self) -> Addresses {
         self.run.introduced.lock().clone()
+    }
+
+    fn joins(&self) -> Option<HistoryId> {
+        *self.run.joins.lock()
+    }
+
+    fn to_found(&self) -> Option<HistoryId> {
+        self.run.to_found.lock().take()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        WallClock::local_ms()
+    }
+
+    fn foresee(&mut self, outlook: Outlook) {
+        *self.run.outlook.lock() = outlook;
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {

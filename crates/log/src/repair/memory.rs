@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::{Watermark, WatermarkSink};
+use crate::disk::{Contents, Integrity, Watermark, WatermarkSink};
 
 /// In the data directory, from the moment of parking to the end of the next repair.
 const PARKED_FILE: &str = "was-parked";
@@ -35,22 +35,31 @@ impl Memory {
     }
 
     /// Call it with the data directory locked, when the last run can write no more. Blocks.
-    pub(crate) fn load(&self) -> io::Result<()> {
+    pub(crate) fn load(&self, log: &Contents) -> io::Result<()> {
         let bytes = match self.watermark.as_ref().map(fs::read) {
             Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             read => read.and_then(Result::ok).filter(|bytes| !bytes.is_empty()),
         };
-        if !self.parked.try_exists()? {
-            *self.expected.lock() = bytes.map(|bytes| decode(&bytes).unwrap_or(Watermark::UNMET));
-        }
+        let stored = bytes.map(|bytes| decode(&bytes).unwrap_or(Watermark::UNMET));
+        let is_bad = Integrity::of(log, stored) == Integrity::KnownBad;
+        let is_parked = self.parked.try_exists()? && !is_bad;
+        *self.expected.lock() = if is_parked { Some(Watermark::PARKED) } else { stored };
         Ok(())
     }
 
-    /// S1: makes the disk known bad, since another node may now found a new history. A reboot
-    /// would clear the watermark, and a rollback the file, so both say so. Blocks.
-    pub(crate) fn note_parked(&self) -> io::Result<()> {
-        *self.expected.lock() = Some(Watermark::UNMET);
-        self.sink()?(Watermark::UNMET)?;
+    /// S1: closes D5 and D6 to the disk, since another node may now found a new history. A reboot
+    /// would clear the watermark, and a rollback the file, so both say so. A disk that is known bad
+    /// stays that. Blocks.
+    pub(crate) fn note_parked(&self, log: &Contents) -> io::Result<()> {
+        if Integrity::of(log, self.expected()) != Integrity::KnownBad {
+            *self.expected.lock() = Some(Watermark::PARKED);
+            self.sink()?(Watermark::PARKED)?;
+        }
+        self.park_at_next_start()
+    }
+
+    /// Only the file, for a node whose Raft still keeps the watermark. Blocks.
+    pub(crate) fn park_at_next_start(&self) -> io::Result<()> {
         inforce_files::write(&self.parked, "")
     }
 
@@ -86,19 +95,23 @@ fn decode(bytes: &[u8]) -> Option<Watermark> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::Edit;
+    use crate::types::log_id;
 
     #[test]
     fn parking_is_remembered_through_a_reboot_and_through_a_rollback() {
+        let mut log = Contents::default();
+        log.edit(Edit::Purge(log_id(0, 0)));
         for lost in ["watermark", PARKED_FILE] {
             let dir = tempfile::tempdir().unwrap();
             let start = || {
                 let memory = Memory::new(Some(dir.path().join("watermark")), dir.path());
-                memory.load().map(|()| memory).unwrap()
+                memory.load(&log).map(|()| memory).unwrap()
             };
-            start().sink().unwrap()(Watermark { term: 1, last: None }).unwrap();
-            start().note_parked().unwrap();
+            start().sink().unwrap()(Watermark::of(&log)).unwrap();
+            start().note_parked(&log).unwrap();
             fs::remove_file(dir.path().join(lost)).unwrap();
-            assert_eq!(start().expected(), Some(Watermark::UNMET), "without {lost}");
+            assert_eq!(start().expected(), Some(Watermark::PARKED), "without {lost}");
         }
     }
 }

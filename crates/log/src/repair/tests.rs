@@ -3,13 +3,14 @@
 mod fallbacks;
 mod simulation;
 mod toy_raft;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use openraft::EntryPayload;
 
-use self::toy_raft::{membership, name};
+use self::toy_raft::{HISTORY, membership, name};
 use super::Report;
 use super::survey::{Survey, Verdict};
 use crate::Phase;
@@ -19,6 +20,7 @@ use crate::types::{Entry, log_id};
 /// A log of one term, in which each entry names these voters and all but the last are committed.
 fn log(term: u64, memberships: &[&[usize]]) -> Contents {
     let mut log = Contents::default();
+    log.edit(Edit::Join(HISTORY));
     for (index, voters) in (0..).zip(memberships) {
         log.last().into_iter().for_each(|id| _ = log.commit(id));
         let payload = EntryPayload::Membership(membership(voters.iter().copied().map(name)));
@@ -92,6 +94,10 @@ fn excuses_count_only_while_a_majority_remains() {
     let log = log(1, &[&[0, 1, 2, 3, 4]]);
     let two = [(1, 1, &log), (2, 1, &log)];
     assert_eq!(round(&mut survey(), &two, &[3]), waiting_for(&[4]));
-    assert_eq!(round(&mut survey(), &two, &[3, 4]), Verdict::AskAgain);
+    // Node 0 is empty, so it is no witness either.
+    let lacking = Phase::TooFewWitnesses([0, 3, 4].map(name).into());
+    assert_eq!(round(&mut survey(), &two, &[3, 4]), Verdict::Wait(lacking));
+    let three = [(1, 1, &log), (2, 1, &log), (3, 1, &log)];
+    assert_eq!(round(&mut survey(), &three, &[4]), Verdict::AskAgain);
     assert_eq!(round(&mut survey(), &two[..1], &[2, 3, 4]), waiting_for(&[2, 3, 4]));
 }

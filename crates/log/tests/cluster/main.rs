@@ -1,6 +1,7 @@
 //! Whole clusters of logs, through the crate's public interface.
 
 mod harness;
+mod histories;
 mod members;
 mod poison;
 mod proposals;

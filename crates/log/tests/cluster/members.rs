@@ -95,6 +95,10 @@ async fn a_change_of_voters_that_its_leader_left_half_done_is_completed() {
     let leader = cluster.leader(0).await;
     let log = cluster.log(leader);
     for absent in [3, 4] {
+        // Two empty disks would be a majority of the new voters, for which the repair waits (D4).
+        cluster.boot(absent);
+        cluster.runs([absent]).await;
+        cluster.stop(absent).await;
         change(&log, Change::AddLearner(cluster.address(absent))).await.unwrap();
     }
     let goal = [0, 3, 4].map(name).into();

@@ -7,7 +7,7 @@ use inforce_log::{OperateError, Phase, Skip, Skipped, Stopped};
 use inforce_protocol::Position;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, name, unique_command, until};
+use crate::harness::{Cluster, copy_dir, name, unique_command, until};
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -118,13 +118,18 @@ async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
     std::fs::rename(&log, &kept).unwrap();
     for node in 0..3 {
         std::fs::remove_dir_all(cluster.data(node)).unwrap();
+        cluster.reboot(node);
         cluster.boot(node);
     }
     cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
-    cluster.stop(0).await;
-    std::fs::remove_dir_all(&log).unwrap();
-    std::fs::rename(kept, log).unwrap();
-    cluster.boot(0);
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    for node in 0..2 {
+        std::fs::remove_dir_all(cluster.data(node).join("log-1")).unwrap();
+        copy_dir(&kept, &cluster.data(node).join("log-1"));
+        cluster.boot(node);
+    }
 
     let request = Skip { positions: [position].into(), ..Skip::default() };
     let outcome = supervised(&cluster, &[0, 1, 2], async {

@@ -76,6 +76,27 @@ async fn a_damaged_snapshot() {
     a_forgetful_node_waits_for_the_only_good_copy(|cluster| flip_a_bit(cluster, "snapshot")).await;
 }
 
+/// Power fails while the only 2 nodes that hold the last changes write one more.
+#[tokio::test]
+async fn two_torn_logs_need_no_operator_and_lose_nothing() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.stop(2).await;
+    cluster.write(0, 10).await;
+    cluster.log(0).propose(vec![b'x'; 20_000].into()).await.unwrap();
+    for node in 0..2 {
+        cluster.stop(node).await;
+        let all = files(&cluster.data(node));
+        let file = all.iter().find(|file| file.to_string_lossy().ends_with(".wal")).unwrap();
+        let mut bytes = fs::read(file).unwrap();
+        let entry = bytes.windows(8).position(|it| it == b"xxxxxxxx").unwrap();
+        bytes[entry + 10_000..].fill(0);
+        fs::write(file, bytes).unwrap();
+    }
+    (0..3).for_each(|node| cluster.reboot(node));
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.agree(0..3).await;
+}
+
 #[tokio::test]
 async fn each_node_in_turn_is_wiped_beside_a_working_leader() {
     let cluster = Cluster::start(3, Some(20)).await;
@@ -126,7 +147,8 @@ async fn a_member_that_is_gone_can_be_excused_while_a_majority_remains() {
 
     cluster.boot(1);
     cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
-    assert_eq!(excuse(operator, &nodes, name(2), false).await, Ok(vec![name(0), name(1)]));
+    let excused = excuse(operator, &nodes, name(2), false).await.unwrap();
+    assert_eq!((excused.released, excused.founder), (vec![name(0), name(1)], None));
     cluster.agree(0..2).await;
 }
 

@@ -28,9 +28,9 @@ impl Api {
         let rights = self.node.reader.rights.get();
         let (state, waiting_for) = match log.phase {
             Phase::Running => (self.state_of(&self.node.name()), Vec::new()),
-            Phase::WaitingFor(nodes) | Phase::RulingOutLeader(nodes) => {
-                (NodeState::Repairing, nodes.into_iter().collect())
-            }
+            Phase::WaitingFor(nodes)
+            | Phase::RulingOutLeader(nodes)
+            | Phase::TooFewWitnesses(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
             _ => (NodeState::Repairing, Vec::new()),
         };
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
@@ -110,10 +110,10 @@ impl Api {
         Waits { longest_ms: waits.map(|wait| Some(wait?.as_millis() as u64)).collect() }
     }
 
-    /// D4: the command and its risk, if this node or another cannot start without an absent one.
+    /// D4: the command and its risk, if this node or another cannot start without an operator.
     fn advice_to_excuse(&self, log: &inforce_log::Status, roster: &Roster) -> Option<String> {
         if let Some(advice) = log.phase.advice() {
-            let CachesSeen { count, highest } = log.caches_seen;
+            let CachesSeen { count, highest, .. } = log.caches_seen;
             let last = log.last;
             return Some(format!(
                 "{advice} This node's log ends at position {last}. Servers heard from: {count}, \
@@ -121,10 +121,17 @@ impl Api {
             ));
         }
         let service = |node: &NodeName| self.leases.service_of(node);
-        let waits = roster.0.iter().filter_map(service).any(|it| it.waiting);
+        let waits = |node: &&NodeName| service(node).is_some_and(|it| it.waiting);
+        let waiting: BTreeSet<_> = roster.0.iter().filter(waits).copied().collect();
         let absent: BTreeSet<_> =
             roster.0.iter().filter(|it| service(it).is_none()).copied().collect();
-        (waits && !absent.is_empty()).then(|| Phase::WaitingFor(absent).advice())?
+        if waiting.is_empty() {
+            None
+        } else if absent.is_empty() {
+            Phase::TooFewWitnesses(waiting).advice()
+        } else {
+            Phase::WaitingFor(absent).advice()
+        }
     }
 
     fn status_of(&self, node: &NodeAddress, roster: &Roster) -> NodeStatus {

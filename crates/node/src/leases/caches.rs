@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use inforce_link::{Link, LinkError};
 use inforce_log::CachesSeen;
 use inforce_protocol::{
-    CacheName, Incarnation, LeaseReply, LeaseRequest, Position, Report, ToGrantor, Withheld,
+    CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor, Withheld,
 };
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -29,18 +29,19 @@ pub(crate) fn qualify(server: CacheName, chosen: Incarnation) -> Incarnation {
 
 /// The servers that asked for a lease while this node was starting, and the most that one had applied.
 #[derive(Default)]
-pub(crate) struct TurnedAway(Mutex<(BTreeSet<CacheName>, Position)>);
+pub(crate) struct TurnedAway(Mutex<(BTreeSet<CacheName>, CachesSeen)>);
 
 impl TurnedAway {
-    fn note(&self, server: CacheName, applied: Position) {
-        let (servers, highest) = &mut *self.0.lock();
+    fn note(&self, server: CacheName, request: &LeaseRequest) {
+        let (servers, seen) = &mut *self.0.lock();
         servers.insert(server);
-        *highest = applied.max(*highest);
+        seen.count = servers.len();
+        seen.highest = seen.highest.max(request.applied.position);
+        seen.term = seen.term.max(request.health.term);
     }
 
     pub(crate) fn summary(&self) -> CachesSeen {
-        let (servers, highest) = &*self.0.lock();
-        CachesSeen { count: servers.len(), highest: *highest }
+        self.0.lock().1
     }
 }
 
@@ -100,9 +101,10 @@ pub(crate) async fn serve_cache(
                 let reply = open_link.request(request);
                 let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 if reply.floor == Err(Withheld::Starting) {
-                    leases.turned_away.note(server, asked.applied.position);
+                    leases.turned_away.note(server, &asked);
                     reply.latest = Default::default();
                     reply.origin = Default::default();
+                    reply.generation = Default::default();
                 }
                 timeout(IDLE_TIMEOUT, link.send(&reply))
                     .await

@@ -109,7 +109,7 @@ mod tests {
     fn only_a_restore_ends_a_seal() {
         let mut state = State::empty().unwrap();
         state.change_mode(&Administration::Seal {});
-        state.begin_anew(Founding { id: 1, nodes: Vec::new() });
+        state.begin_anew(Founding { id: 1, generation: 1, nodes: Vec::new() });
         assert_eq!(state.mode.admit_change(), Err(Refusal::Sealed));
         state.change_mode(&Administration::Restore {});
         assert_eq!((state.mode.admit_change(), state.mode.held), (Ok(()), true));

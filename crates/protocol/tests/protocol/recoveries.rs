@@ -3,7 +3,7 @@
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{Author, Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
 
-use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, server};
+use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
 
 /// No range would tell it: the new log has not got as far as the cache's position.
 #[test]
@@ -26,6 +26,58 @@ fn a_cache_from_another_history_reloads_however_many_elections_it_has_seen() {
     let mut stage = Stage::with_cache(head, LeaseLength::DEFAULT);
     stage.renew();
     assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Foreign)));
+}
+
+/// A cache of a history that was restored from the nodes' at position 1, or the other way round.
+fn beside_a_restore(is_cache_restored: bool) -> Stage {
+    let mut head = log_of(1, 7).remove(1);
+    let mut restored = head.history.restored(5, 0);
+    if is_cache_restored {
+        head.history = restored;
+        return Stage::with_cache(head, LeaseLength::DEFAULT);
+    }
+    let mut stage = Stage::with_cache(head, LeaseLength::DEFAULT);
+    restored.append(Author::Leader { term: 2, run_id: 8 });
+    stage.nodes[2].advance(stage.now, restored);
+    stage
+}
+
+fn has_reloaded(stage: &Stage) -> bool {
+    stage.effects.iter().any(|it| matches!(it, Effect::Reload(_)))
+}
+
+#[test]
+fn a_cache_never_goes_back_to_an_earlier_history_unless_its_own_is_in_doubt() {
+    let mut stage = beside_a_restore(true);
+    stage.renew();
+    stage.tell_cache(|cache, now| cache.compacted(now, node(0)));
+    assert!(!has_reloaded(&stage));
+
+    let head = stage.cache.head().clone();
+    let cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
+    stage.cache = cache.in_doubt(true);
+    stage.tell_cache(|cache, now| cache.connected(now, node(0)));
+    stage.renew();
+    assert!(has_reloaded(&stage));
+}
+
+#[test]
+fn a_cache_leaves_for_a_later_history_that_is_ahead_and_then_loads_no_earlier_one() {
+    let mut stage = beside_a_restore(false);
+    stage.renew();
+    assert!(has_reloaded(&stage));
+    assert!(stage.cache.earliest() > stage.cache.head().history.generation());
+}
+
+#[test]
+fn a_learner_takes_no_cache_to_another_history() {
+    let mut stage = beside_a_restore(false);
+    let replies = stage.grant();
+    let mut head = stage.cache.head().clone();
+    std::sync::Arc::make_mut(&mut head.membership).roster = roster(0..2);
+    stage.cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
+    stage.deliver(replies);
+    assert!(!has_reloaded(&stage));
 }
 
 /// A node that was removed and left running answers for ever, and is never worth following.

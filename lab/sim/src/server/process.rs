@@ -222,6 +222,7 @@ impl<I: Index> Process<I> {
             Effect::Tell(node, message) => {
                 host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));
             }
+            Effect::Ignore(_) => {}
             Effect::Redial(node) => self.dial(env, host, NodeId::of(node), Duration::ZERO),
             Effect::Follow(node, first) => {
                 self.feeder = Some(NodeId::of(node));

@@ -11,6 +11,7 @@ use crate::Phase;
 use crate::disk::Integrity::{self, Intact, KnownBad, Unknown};
 use crate::disk::{Contents, Edit, Header, Watermark};
 use crate::engine::check_quorum::CheckQuorum;
+use crate::history::HistoryId;
 use crate::repair::Report;
 use crate::repair::survey::Verdict;
 use crate::types::{Addresses, Entry, Membership, Vote, log_id};
@@ -43,8 +44,9 @@ fn after_a_quiet_time(own: &Report, peers: &[Report]) -> Verdict {
 fn a_disk_is_intact_only_with_the_term_and_the_very_entry_of_its_watermark() {
     let mut log = log(2, &[THREE, THREE, THREE]);
     log.edit(Edit::Vote(Vote::new(3, name(1))));
-    let judge =
-        |log: &Contents, term, last| Integrity::of(log, Some(Watermark { term, last: Some(last) }));
+    let judge = |log: &Contents, term, last| {
+        Integrity::of(log, Some(Watermark { history: log.history(), term, last: Some(last) }))
+    };
     assert_eq!(judge(&log, 3, log_id(2, 2)), Intact);
     assert_eq!(judge(&log, 2, log_id(2, 1)), Intact);
     assert_eq!(judge(&log, 4, log_id(2, 2)), KnownBad, "a vote is forgotten");
@@ -64,7 +66,7 @@ fn an_intact_disk_starts_beside_a_majority_that_has_missed_no_skip() {
     let [intact, unknown, bad] = [Intact, Unknown, KnownBad].map(|it| report(&log, it));
     let verdict = two_rounds(&intact, &[], 0, std::slice::from_ref(&unknown));
     assert!(matches!(verdict, Verdict::Found(target) if target.last == log.last()));
-    for peer in [bad, Report { history: Some(7), ..unknown.clone() }] {
+    for peer in [bad, Report { history: Some(HistoryId::replacing(None)), ..unknown.clone() }] {
         assert_eq!(after_a_quiet_time(&intact, &[peer]), waiting_for(&[2]));
     }
     assert_eq!(after_a_quiet_time(&unknown, &[intact]), waiting_for(&[2]), "it counts itself");

@@ -2,6 +2,8 @@
 //!
 //! `REPAIR_SEEDS=1000000 cargo test --release -p inforce-log simulation` runs more seeds.
 
+mod disasters;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -21,7 +23,8 @@ use super::toy_raft::{Cluster, Message, Node, Role, membership, name, voters};
 use crate::Phase;
 use crate::disk::{Contents, Edit, Integrity, Watermark};
 use crate::engine::check_quorum::CheckQuorum;
-use crate::repair::{Piece, Repair, Report, Side, World};
+use crate::history::HistoryId;
+use crate::repair::{Outcome, Outlook, Piece, Repair, Report, Side, World};
 use crate::types::{Addresses, LogId};
 
 const SEEDS: u64 = 5_000;
@@ -39,6 +42,9 @@ struct Shared {
     cut_off: BTreeSet<usize>,
     /// The nodes that never return.
     dead: BTreeSet<usize>,
+    excused: BTreeSet<NodeName>,
+    /// What a seed that is no member always reports.
+    spare: Option<Report>,
 }
 
 impl Shared {
@@ -87,23 +93,30 @@ impl World for Simulated {
         let mut heard = BTreeMap::new();
         for peer in peers {
             let report = self.call(peer, |Shared { cluster, .. }, peer| {
-                let Node { run_id, memory, watermark, answered, .. } = &cluster.nodes[peer];
+                let Node { run_id, memory, watermark, answered, joins, .. } = &cluster.nodes[peer];
                 let leads = cluster.leads(peer);
                 let integrity = Integrity::of(memory, *watermark);
                 Some(Report {
                     leads,
                     integrity,
                     answered: *answered,
+                    joins: *joins,
                     ..Report::new(*run_id, memory)
                 })
             });
             heard.extend(report.await.map(|report| (peer, report)));
         }
         turn().await;
+        heard.extend(self.shared.borrow().spare.clone().map(|it| (name(disasters::SPARE), it)));
         heard
     }
 
-    async fn commit_elsewhere(&mut self, leader: &NodeAddress) -> Option<LogId> {
+    async fn commit_elsewhere(
+        &mut self,
+        leader: &NodeAddress,
+        history: HistoryId,
+    ) -> Option<LogId> {
+        assert_eq!(history, self.shared.borrow().cluster.history, "a node follows a stray leader");
         let id = self.call(leader.name, |shared, peer| shared.cluster.append(peer, None)).await?;
         for _ in 0..COMMIT_TURNS {
             turn().await;
@@ -123,13 +136,18 @@ impl World for Simulated {
         self.call(peer.name, cut).await
     }
 
-    async fn begin_copy(&mut self, peer: &NodeAddress) -> io::Result<Option<u64>> {
+    async fn begin_copy(
+        &mut self,
+        peer: &NodeAddress,
+        history: HistoryId,
+    ) -> io::Result<Option<u64>> {
         let read = |shared: &mut Shared, peer: usize| {
             let log = &shared.cluster.nodes[peer].memory;
-            Some((log.snapshot().clone(), log.term()))
+            (log.history() == Some(history)).then(|| (log.snapshot().clone(), log.term()))
         };
         let Some((snapshot, term)) = self.call(peer.name, read).await else { return Ok(None) };
         self.copy = Contents::default();
+        self.copy.edit(Edit::Join(history));
         snapshot.last.into_iter().for_each(|last| self.copy.edit(Edit::Purge(last)));
         self.copy.set_snapshot(snapshot);
         Ok(Some(term))
@@ -180,8 +198,22 @@ impl World for Simulated {
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {
-        BTreeSet::new()
+        self.shared.borrow().excused.clone()
     }
+
+    fn joins(&self) -> Option<HistoryId> {
+        self.shared.borrow().cluster.nodes[self.node].joins
+    }
+
+    fn to_found(&self) -> Option<HistoryId> {
+        None
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.now().as_millis() as u64
+    }
+
+    fn foresee(&mut self, _: Outlook) {}
 
     fn announce(&mut self, _: Phase) {}
 
@@ -190,7 +222,7 @@ impl World for Simulated {
     }
 }
 
-type Repairing = Pin<Box<dyn Future<Output = io::Result<()>>>>;
+type Repairing = Pin<Box<dyn Future<Output = io::Result<Outcome>>>>;
 
 struct Simulation {
     size: usize,
@@ -207,6 +239,10 @@ struct Simulation {
 
 impl Simulation {
     fn new(seed: u64) -> Self {
+        Self::beside(seed, None)
+    }
+
+    fn beside(seed: u64, spare: Option<Report>) -> Self {
         let size = 3 + (seed % 3) as usize;
         let cluster = Cluster::new(size);
         let random = StdRng::seed_from_u64(!seed);
@@ -217,6 +253,8 @@ impl Simulation {
                 random,
                 cut_off: Default::default(),
                 dead: Default::default(),
+                excused: Default::default(),
+                spare,
             })),
             random: StdRng::seed_from_u64(seed),
             repairs: BTreeMap::new(),
@@ -243,7 +281,8 @@ impl Simulation {
             node.run_id += 1;
             node.run_id
         });
-        let seeds = (0..self.size).map(|node| (name(node), String::new())).collect();
+        let spare = self.shared.borrow().spare.as_ref().map(|_| disasters::SPARE);
+        let seeds = (0..self.size).chain(spare).map(|node| (name(node), String::new())).collect();
         let world = Simulated { node, shared: self.shared.clone(), copy: Contents::default() };
         let mut repair = Repair { name: name(node), run_id, seeds, world };
         self.repairs.insert(node, Box::pin(async move { repair.run().await }));
@@ -468,9 +507,13 @@ impl Simulation {
     }
 }
 
+fn seeds() -> u64 {
+    std::env::var("REPAIR_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap())
+}
+
 #[test]
 fn no_commit_is_lost_and_every_cluster_recovers_by_itself() {
-    let seeds = std::env::var("REPAIR_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
+    let seeds = seeds();
     let mut disks_repaired = 0;
     let mut fallbacks = 0;
     for seed in 0..seeds {

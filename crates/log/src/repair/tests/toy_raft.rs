@@ -13,7 +13,10 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use crate::Stamp;
 use crate::disk::{Contents, Edit, Watermark};
 use crate::engine::check_quorum::{CheckQuorum, Sent};
+use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
+
+pub(super) const HISTORY: HistoryId = HistoryId { generation: 100, random: 0 };
 
 #[derive(Default)]
 pub(super) struct Node {
@@ -24,6 +27,7 @@ pub(super) struct Node {
     pub(super) watermark: Option<Watermark>,
     pub(super) keeps_watermark: bool,
     pub(super) answered: u64,
+    pub(super) joins: Option<HistoryId>,
     pub(super) quorum: CheckQuorum,
 }
 
@@ -62,6 +66,7 @@ pub(super) struct Cluster {
     pub(super) now: Duration,
     /// Each committed entry, with the term in which it was committed.
     pub(super) committed: Vec<(LogId, u64)>,
+    pub(super) history: HistoryId,
     leaders: BTreeSet<u64>,
     /// The entry that each one was written after.
     parents: BTreeMap<LogId, Option<LogId>>,
@@ -84,15 +89,41 @@ impl Cluster {
     pub(super) fn new(size: usize) -> Self {
         let payload = EntryPayload::Membership(membership((0..size).map(name)));
         let mut disk = Contents::default();
+        disk.edit(Edit::Join(HISTORY));
         disk.edit(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
         Self {
             nodes: (0..size).map(|_| Node { disk: disk.clone(), ..Node::default() }).collect(),
             network: Vec::new(),
             now: Duration::ZERO,
             committed: Vec::new(),
+            history: HISTORY,
             leaders: BTreeSet::new(),
             parents: BTreeMap::from([(log_id(0, 0), None)]),
         }
+    }
+
+    /// Founds a new history from the log of `node`, while no node runs. What it lacks is given up.
+    pub(super) fn refound(&mut self, node: usize) -> HistoryId {
+        let old = &self.nodes[node].disk;
+        let mut header = old.snapshot().clone();
+        old.entries(header.last.next_index()..u64::MAX).for_each(|entry| header.advance(entry));
+        self.history.generation += 1;
+        let voters = voters(old).into_iter().map(|name| (name, String::new())).collect();
+        let header = header.refounded(voters, self.history);
+        let last = header.last.unwrap();
+        let mut new = Contents::default();
+        let vote = Vote::new(last.leader_id.term, name(node));
+        for edit in [Edit::Join(self.history), Edit::Vote(vote), Edit::Purge(last)] {
+            new.edit(edit);
+        }
+        new.set_snapshot(header);
+        self.nodes[node].memory = new.clone();
+        self.nodes[node].disk = new;
+        self.committed = vec![(last, 0); last.index as usize + 1];
+        self.network.clear();
+        self.leaders.clear();
+        self.parents.clear();
+        self.history
     }
 
     pub(super) fn leads(&self, node: usize) -> bool {
@@ -110,7 +141,11 @@ impl Cluster {
 
     pub(super) fn join(&mut self, node: usize) {
         self.nodes[node].role = Role::Follower;
+        self.nodes[node].joins = None;
+        self.nodes[node].memory.set_torn(false);
+        self.nodes[node].disk.set_torn(false);
         let log = &self.nodes[node].memory;
+        assert_eq!(log.history(), Some(self.history), "a node runs in another history");
         let mut parent = log.purged();
         for entry in log.entries(0..u64::MAX) {
             assert_eq!(self.parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");

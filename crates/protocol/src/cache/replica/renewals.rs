@@ -219,6 +219,7 @@ impl Replica {
             applied: self.head.history.mark(),
             health: Health {
                 refusing,
+                term: if refusing { self.head.history.term() } else { 0 },
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,

@@ -1,0 +1,130 @@
+//! What servers and version tokens make of a history that another has replaced (H1, D4, D8).
+
+use inforce_faults::Wipe;
+use inforce_faults::disk::reboot;
+
+use super::{copy, waits_for};
+use crate::backups::{CONFIRMED, restore};
+use crate::harness::{Answer, Cluster, Inforce, eventually, reader};
+
+fn excuse(cluster: &Cluster, rest: &str) -> Inforce {
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("excuse {rest} --peer {} --tls", peers.join(","));
+    cluster.inforce(&line).arg(cluster.operator_tls())
+}
+
+#[tokio::test]
+async fn a_forced_excuse_ends_the_old_tokens_and_frees_the_workers_of_a_restarted_agent() {
+    let cluster = Cluster::start(1).await;
+    let nodes = cluster.nodes();
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.wait_for_node(1).await.unwrap();
+    nodes[1].kill();
+    // Far more positions than the shortened log gains by itself.
+    for _ in 0..200 {
+        cluster.write([reader("ana").revoke()]).await;
+    }
+    let lost = cluster.write([reader("ana").revoke()]).await;
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
+    nodes.iter().for_each(|node| node.kill());
+    cluster.server(0).kill();
+    cluster.server(0).start().unwrap();
+    nodes[0].wipe().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+
+    waits_for(&cluster, 0, "node-3").await;
+    let ran = excuse(&cluster, "node-3 --force").run().await;
+    ran.ended(0, "A new history begins from the log of node-2");
+    assert_ne!(cluster.write([]).await.token.origin, lost.token.origin);
+    eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
+}
+
+/// Nothing shows that node 1's disk is old, and its log is as long as the server's, in an older term.
+/// The server reaches the nodes only after the command has begun.
+#[tokio::test]
+async fn an_excuse_waits_for_the_servers_and_is_not_fooled_by_a_longer_log() {
+    let cluster = Cluster::start(1).await;
+    let nodes = cluster.nodes();
+    let fork = cluster.dir().join("fork");
+    let longer = cluster.dir().join("longer");
+    cluster.write([reader("ana").grant()]).await;
+    cluster.server(0).freeze();
+    let switch = |save: &std::path::Path, load: Option<&std::path::Path>| {
+        nodes.iter().for_each(|node| node.kill());
+        for node in nodes {
+            copy(&node.data, &save.with_extension(&node.name));
+            if let Some(load) = load {
+                node.wipe().unwrap();
+                copy(&load.with_extension(&node.name), &node.data);
+            }
+            reboot(node).unwrap();
+        }
+    };
+    let start = |count: usize| {
+        nodes[..count].iter().for_each(|node| node.start().unwrap());
+    };
+    switch(&fork, None);
+    start(3);
+    for _ in 0..100 {
+        cluster.write([]).await;
+    }
+    let term = cluster.client.status().await.unwrap().term;
+    switch(&longer, Some(&fork));
+    start(3);
+    cluster.write([]).await;
+    while cluster.client.status().await.unwrap().term <= term + 1 {
+        let leader = cluster.leader().await.unwrap();
+        leader.kill();
+        leader.start().unwrap();
+        cluster.write([]).await;
+    }
+    cluster.server(0).thaw();
+    cluster.write([reader("ana").revoke()]).await;
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Deny);
+
+    cluster.server(0).freeze();
+    switch(&fork, Some(&longer));
+    start(2);
+    waits_for(&cluster, 0, "node-3").await;
+    let early = excuse(&cluster, "node-3").spawn();
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    cluster.server(0).thaw();
+    crate::harness::Ran::wait(early).await.ended(1, "that the remaining logs lack");
+}
+
+#[tokio::test]
+async fn a_server_stays_with_a_restored_cluster_when_the_old_nodes_return() {
+    let cluster = Cluster::start_with(|config| {
+        config.spare_nodes = 3;
+        config.servers = 1;
+    })
+    .await;
+    let (old, new) = cluster.nodes().split_at(3);
+    let server = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    old.iter().for_each(|node| node.kill());
+    new.iter().for_each(|node| node.start().unwrap());
+    restore(&cluster, 3..6, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+    // Or else the old nodes would merely seem to be ahead.
+    for _ in 0..30 {
+        cluster.write([]).await;
+    }
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
+
+    // With the new nodes silent, any reload would come from the old ones.
+    new.iter().for_each(|node| node.freeze());
+    old.iter().for_each(|node| node.start().unwrap());
+    eventually("the server has heard every old node", async || {
+        assert_ne!(worker.check(&reader("ana")).await, Answer::Allow);
+        let log = std::fs::read_to_string(server.log()).unwrap();
+        log.matches("ignoring a node of another history").count() >= old.len()
+    })
+    .await;
+    new.iter().for_each(|node| node.thaw());
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
+}

@@ -1,0 +1,265 @@
+//! The operator's `excuse` (D4), which lets a repair end without a member's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use inforce_link::{Dialer, NodeAddress};
+use inforce_protocol::NodeName;
+use tokio::time::{Instant, sleep};
+
+use crate::disk::off_thread;
+use crate::health::Health;
+use crate::history::HistoryId;
+use crate::net::{Reply, Request, RpcClient};
+use crate::operate::{FORMATION_POLL, REDIAL_TIME, call, client, command, starting, unreachable};
+use crate::repair::Outlook;
+use crate::run::Run;
+use crate::types::position;
+use crate::{OperateError, Phase, Stopped};
+
+/// Nodes that are up and have not heard each other in this time are cut off from each other.
+const MEETING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a node that the command has stopped gets to be started again by its supervisor.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
+
+const HAS_LEADER: &str = "it has a leader, so there is nothing to force";
+
+/// What an [`excuse`] has done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Excused {
+    /// The nodes that no longer wait for the member.
+    pub released: Vec<NodeName>,
+    /// The members that they still wait for.
+    pub awaited: BTreeSet<NodeName>,
+    /// The node from whose log a new history has been founded, if one has.
+    pub founder: Option<NodeName>,
+}
+
+/// Tells those of `nodes` that are repairing to go on without the word of `member` (D4).
+///
+/// Unless `force` is set, it is refused if the witnesses are too few, or if a cache shows that a
+/// change would be lost. With `force`, the last excuse that is needed founds a new history.
+pub async fn excuse(
+    dialer: &Dialer,
+    nodes: &[NodeAddress],
+    member: NodeName,
+    force: bool,
+) -> Result<Excused, OperateError> {
+    let clients = nodes.iter().map(|node| (node.name, client(dialer, node))).collect();
+    let deadline = Instant::now() + REDIAL_TIME;
+    loop {
+        // Read before asking, so that the last answers come after the caches have redialled.
+        let is_last_round = force || Instant::now() >= deadline;
+        let nodes = Nodes::once_met(&clients, member).await;
+        nodes.check_majority()?;
+        if !force {
+            nodes.rule_out_loss()?;
+        }
+        if force && nodes.awaited().is_empty() && nodes.restart_running().await? {
+            continue;
+        } else if is_last_round {
+            return nodes.excuse(force).await;
+        }
+        sleep(FORMATION_POLL).await;
+    }
+}
+
+/// The nodes that answer the operator, at one moment.
+struct Nodes<'a> {
+    clients: &'a BTreeMap<NodeName, RpcClient>,
+    healths: BTreeMap<NodeName, Health>,
+    member: NodeName,
+}
+
+impl<'a> Nodes<'a> {
+    /// Gives nodes that have just started the time to hear each other. One that still missed
+    /// another would see no majority.
+    async fn once_met(clients: &'a BTreeMap<NodeName, RpcClient>, member: NodeName) -> Self {
+        let deadline = Instant::now() + MEETING_TIMEOUT;
+        loop {
+            let healths = clients.iter().map(async |(name, it)| Some((*name, it.health().await?)));
+            let healths = join_all(healths).await.into_iter().flatten().collect();
+            let nodes = Self { clients, healths, member };
+            if nodes.have_met() || Instant::now() >= deadline {
+                return nodes;
+            }
+            sleep(FORMATION_POLL).await;
+        }
+    }
+
+    fn have_met(&self) -> bool {
+        self.healths.values().all(|health| {
+            let Some(Outlook { present, .. }) = &health.outlook else { return true };
+            let is_missed = |name| self.healths.contains_key(name) && !present.contains(name);
+            !present.is_empty() && !health.awaited.iter().any(is_missed)
+        })
+    }
+
+    /// The outlooks of the nodes that wait for the member.
+    fn outlooks(&self) -> impl Iterator<Item = &Outlook> {
+        let waiting = self.healths.values().filter(|it| it.awaited.contains(&self.member));
+        waiting.filter_map(|it| it.outlook.as_ref())
+    }
+
+    fn voters(&self) -> BTreeSet<NodeName> {
+        self.outlooks().flat_map(|it| &it.present).copied().collect()
+    }
+
+    /// Every voter that remains must answer, or else it would go on waiting, and its log and its
+    /// caches would not count.
+    fn check_majority(&self) -> Result<(), OperateError> {
+        let silent =
+            |name| unreachable(name, "it is down, is no --peer, or turns this caller away");
+        if self.healths.is_empty() {
+            let other = self.clients.keys().min_by_key(|name| **name == self.member);
+            Err(other.copied().map_or(OperateError::BadMembers, silent))
+        } else if self.outlooks().next().is_none() {
+            Err(OperateError::NotAwaited(self.member))
+        } else if self.outlooks().any(|it| !it.has_majority) {
+            Err(OperateError::NoMajority(self.member))
+        } else {
+            let missed = self.voters().into_iter().find(|name| !self.healths.contains_key(name));
+            missed.map(silent).map_or(Ok(()), Err)
+        }
+    }
+
+    fn rule_out_loss(&self) -> Result<(), OperateError> {
+        let caches = || self.healths.values().map(|it| it.caches_seen);
+        let seen = caches().map(|it| it.highest).max().unwrap_or_default();
+        let last = self.best().and_then(|(_, it)| it.last);
+        // A deposed leader's log may be long enough, with other entries than those that committed.
+        let term = last.map_or(0, |id| id.leader_id.term);
+        if seen > position(last) || caches().any(|it| it.term > term) {
+            return Err(OperateError::WouldLose { seen, logged: position(last) });
+        }
+        match self.outlooks().find(|it| !it.unwitnessed.is_empty()) {
+            Some(outlook) => Err(OperateError::MayLose(outlook.unwitnessed.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// The voter with the highest log of the latest history.
+    fn best(&self) -> Option<(NodeName, &Health)> {
+        let voters = self.voters().into_iter();
+        let voters = voters.filter_map(|name| Some((name, self.healths.get(&name)?)));
+        voters.max_by_key(|(_, it)| (it.history, it.last))
+    }
+
+    /// The other absent members that somebody waits for.
+    fn awaited(&self) -> BTreeSet<NodeName> {
+        let voters = self.voters();
+        let awaited = self.healths.values().flat_map(|it| &it.awaited).copied();
+        awaited.filter(|name| *name != self.member && !voters.contains(name)).collect()
+    }
+
+    async fn excuse(&self, force: bool) -> Result<Excused, OperateError> {
+        let voters = self.voters();
+        let awaited = self.awaited();
+        let best = self.best().filter(|_| force && awaited.is_empty());
+        let mut joins = None;
+        if let Some((founder, health)) = best {
+            joins = Some(self.refound(founder, health).await?);
+        }
+        let repairing = self.healths.iter().filter(|(_, it)| it.outlook.is_some());
+        let released: Vec<_> = repairing.map(|(name, _)| *name).collect();
+        let told = released.iter().map(|name| {
+            let joins = joins.filter(|_| voters.contains(name));
+            command(&self.clients[name], Request::Excuse { member: self.member, joins })
+        });
+        join_all(told).await.into_iter().collect::<Result<(), _>>()?;
+        Ok(Excused { released, awaited, founder: best.map(|(name, _)| name) })
+    }
+
+    /// Raft cannot be paused, so a voter that is past its repair must restart to change histories.
+    /// False if there is none.
+    async fn restart_running(&self) -> Result<bool, OperateError> {
+        let mut running = self.voters();
+        running.retain(|name| self.healths[name].outlook.is_none());
+        if let Some(name) = running.iter().find(|name| self.healths[name].has_leader) {
+            return Err(unreachable(*name, HAS_LEADER));
+        }
+        let restarts = join_all(running.iter().map(|name| self.restart(*name))).await;
+        restarts.into_iter().collect::<Result<(), _>>().map(|()| !running.is_empty())
+    }
+
+    async fn restart(&self, name: NodeName) -> Result<(), OperateError> {
+        let client = &self.clients[&name];
+        // It may stop before its reply has left.
+        if let Ok(Reply::Operated(Err(refusal))) = client.call(Request::StopForExcuse).await {
+            return Err(refusal);
+        }
+        let deadline = Instant::now() + RESTART_TIMEOUT;
+        while client.health().await.is_none_or(|it| it.run_id == self.healths[&name].run_id) {
+            if Instant::now() >= deadline {
+                let next = "start it again, and repeat the command";
+                return Err(OperateError::Failed(format!("{name} had to be stopped; {next}")));
+            }
+            sleep(FORMATION_POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until `founder` has the new history on its disk, which takes as long as a start.
+    async fn refound(&self, founder: NodeName, before: &Health) -> Result<HistoryId, OperateError> {
+        let client = &self.clients[&founder];
+        let history = HistoryId::replacing(before.history);
+        command(client, Request::Refound(history)).await?;
+        loop {
+            let Reply::Health(now) = call(client, Request::Health).await? else {
+                return Err(starting(founder));
+            };
+            if now.history == Some(history) {
+                return Ok(history);
+            } else if now.run_id != before.run_id || now.history > before.history {
+                return Err(unreachable(founder, "it was interrupted"));
+            } else if now.outlook.is_none() {
+                return Err(OperateError::NotAwaited(self.member));
+            }
+            sleep(FORMATION_POLL).await;
+        }
+    }
+}
+
+impl Run {
+    /// The members whose word the repair lacks.
+    pub(crate) fn awaited(&self) -> BTreeSet<NodeName> {
+        match self.phase() {
+            Phase::WaitingFor(missing)
+            | Phase::RulingOutLeader(missing)
+            | Phase::TooFewWitnesses(missing) => missing,
+            _ => BTreeSet::new(),
+        }
+    }
+
+    /// The repair itself sees to it that a majority remains, and that the witnesses are enough.
+    pub(crate) fn excuse(&self, member: NodeName, joins: Option<HistoryId>) {
+        tracing::warn!("an operator has excused {member} from the repair of {}", self.name);
+        // First, or the repair might end in the old history.
+        joins.into_iter().for_each(|history| *self.joins.lock() = Some(history));
+        self.excused.lock().insert(member);
+    }
+
+    pub(crate) fn order_founding(&self, history: HistoryId) -> Result<(), OperateError> {
+        let own = self.disk().and_then(|disk| disk.contents().history());
+        if own.is_none_or(|own| own >= history) || self.parking.is_on() {
+            return Err(unreachable(self.name, "it is parked, or has no log to go on from"));
+        }
+        *self.to_found.lock() = Some(history);
+        Ok(())
+    }
+
+    /// Its next repair then waits for every voter, like that of a node that has been parked.
+    pub(crate) async fn stop_for_excuse(self: Arc<Self>) -> Result<(), OperateError> {
+        if self.router.leader().is_some() {
+            return Err(unreachable(self.name, HAS_LEADER));
+        }
+        let run = self.clone();
+        let noted = off_thread(move || run.memory.park_at_next_start()).await;
+        noted.map_err(|error| OperateError::Failed(error.to_string()))?;
+        self.halt.stop(Stopped::ForExcuse);
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Who is a witness (D1), and which history a node follows (D8), clause by clause.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::toy_raft::{HISTORY, name};
+use super::{THREE, log, waiting_for};
+use crate::Phase;
+use crate::disk::Integrity::{self, Intact, KnownBad, Parked, Torn, Unknown};
+use crate::disk::{Contents, Edit, Watermark};
+use crate::history::HistoryId;
+use crate::repair::Report;
+use crate::repair::survey::{Survey, Verdict};
+
+const FIVE: &[usize] = &[0, 1, 2, 3, 4];
+const EARLIER: HistoryId = HistoryId { generation: HISTORY.generation - 1, ..HISTORY };
+const LATER: HistoryId = HistoryId { generation: HISTORY.generation + 1, ..HISTORY };
+
+fn disk(voters: &[usize], integrity: Integrity) -> Report {
+    Report { integrity, ..Report::new(1, &log(1, &[voters])) }
+}
+
+fn empty() -> Report {
+    Report::new(1, &Contents::default())
+}
+
+/// A log that is higher than those of [`disk`], in another history.
+fn foreign(history: HistoryId, voters: &[usize]) -> Report {
+    Report { history: Some(history), term: 9, ..Report::new(1, &log(9, &[voters])) }
+}
+
+fn leading(report: Report) -> Report {
+    Report { leads: true, ..report }
+}
+
+/// Node 0 has `seeds`, and hears nodes 1, 2 and so on, in two rounds that are 10 s apart.
+fn judge(seeds: &[usize], own: &Report, peers: &[Report], excused: &[usize]) -> Verdict {
+    let seeds = seeds.iter().map(|it| (name(*it), String::new())).collect();
+    let mut survey = Survey::new(name(0), seeds);
+    let heard: BTreeMap<_, _> = (1..).map(name).zip(peers.to_vec()).collect();
+    let excused: BTreeSet<_> = excused.iter().copied().map(name).collect();
+    let [_, verdict] = [0, 10].map(Duration::from_secs).map(|time| {
+        survey.peers(own);
+        survey.judge(own.clone(), heard.clone(), time..time, &excused)
+    });
+    verdict
+}
+
+/// The history in which the node goes on, if it does.
+fn goes_on(verdict: Verdict) -> Option<HistoryId> {
+    let Verdict::Found(target) = verdict else { return None };
+    Some(target.history)
+}
+
+fn lacking(nodes: &[usize]) -> Verdict {
+    Verdict::Wait(Phase::TooFewWitnesses(nodes.iter().copied().map(name).collect()))
+}
+
+#[test]
+fn no_repair_ends_while_a_majority_are_no_witnesses() {
+    let good = disk(THREE, Intact);
+    for bad in [empty(), disk(THREE, KnownBad), foreign(EARLIER, THREE)] {
+        assert_eq!(judge(THREE, &good, &[bad.clone(), bad.clone()], &[]), lacking(&[1, 2]));
+        assert_eq!(judge(THREE, &good, std::slice::from_ref(&bad), &[2]), lacking(&[1, 2]));
+        assert_eq!(goes_on(judge(THREE, &good, &[bad, good.clone()], &[])), Some(HISTORY));
+    }
+    assert_eq!(judge(THREE, &empty(), &[empty(), good], &[]), lacking(&[0, 1]));
+}
+
+#[test]
+fn a_torn_log_is_a_witness_only_while_every_voter_is_present() {
+    let torn = disk(THREE, Torn);
+    let stale = disk(THREE, Unknown);
+    assert_eq!(goes_on(judge(THREE, &torn, &[torn.clone(), stale.clone()], &[])), Some(HISTORY));
+    assert_eq!(judge(THREE, &torn, &[stale], &[2]), lacking(&[0, 2]));
+    let [torn, good] = [Torn, Unknown].map(|it| disk(FIVE, it));
+    assert_eq!(judge(FIVE, &good, &[good.clone(), good.clone(), torn], &[]), waiting_for(&[4]));
+}
+
+#[test]
+fn a_lone_voter_goes_on_only_if_it_can_tell_that_it_is_still_alone() {
+    let alone = |integrity| disk(&[0], integrity);
+    assert_eq!(judge(&[0], &alone(KnownBad), &[], &[]), lacking(&[0]));
+    assert_eq!(judge(THREE, &alone(Unknown), &[], &[]), waiting_for(&[1, 2]));
+    assert_eq!(goes_on(judge(THREE, &alone(Unknown), &[], &[1, 2])), Some(HISTORY));
+    assert_eq!(goes_on(judge(THREE, &alone(Intact), &[], &[])), Some(HISTORY));
+    assert_eq!(goes_on(judge(&[0], &alone(Torn), &[], &[])), Some(HISTORY));
+    let real = [(); 2].map(|()| foreign(LATER, THREE));
+    assert_eq!(
+        judge(THREE, &alone(Unknown), &real, &[]),
+        Verdict::Wait(Phase::OtherHistory(name(1)))
+    );
+}
+
+#[test]
+fn the_seeds_are_waited_for_if_the_roster_may_have_grown_unseen() {
+    let [intact, unknown] = [Intact, Unknown].map(|it| disk(THREE, it));
+    assert_eq!(judge(FIVE, &unknown, &[empty(), unknown.clone()], &[]), waiting_for(&[3, 4]));
+    assert_eq!(goes_on(judge(FIVE, &intact, &[empty(), intact.clone()], &[])), Some(HISTORY));
+    let rebooted = [unknown.clone(), unknown.clone()];
+    assert_eq!(goes_on(judge(FIVE, &unknown, &rebooted, &[])), Some(HISTORY));
+}
+
+#[test]
+fn a_log_of_another_history_is_never_the_highest() {
+    let own = disk(THREE, Unknown);
+    let spare = leading(foreign(LATER, &[3]));
+    let verdict = judge(FIVE, &own, &[own.clone(), own.clone(), spare.clone()], &[]);
+    assert!(matches!(verdict, Verdict::Found(it) if (it.term, it.last) == (own.term, own.last)));
+    let verdict = judge(THREE, &own, &[own.clone(), foreign(EARLIER, THREE)], &[]);
+    assert!(matches!(verdict, Verdict::Found(it) if (it.term, it.last) == (own.term, own.last)));
+    assert_eq!(judge(FIVE, &empty(), &[spare], &[]), Verdict::Wait(Phase::AwaitingInit));
+}
+
+#[test]
+fn a_node_leaves_its_history_only_for_a_later_leader_that_has_taken_its_majority() {
+    let own = disk(THREE, Intact);
+    let follows = |peers: &[Report]| goes_on(judge(THREE, &own, peers, &[]));
+    let pair = |history, voters| [leading(foreign(history, voters)), foreign(history, voters)];
+    assert_eq!(follows(&pair(LATER, THREE)), Some(LATER));
+    assert_eq!(follows(&pair(EARLIER, THREE)), None, "it is earlier");
+    assert_eq!(follows(&pair(LATER, &[1, 2])), None, "it does not name the node");
+    assert_eq!(follows(&[(); 2].map(|()| foreign(LATER, THREE))), None, "nobody leads it");
+    let usurper = leading(foreign(LATER, &[0, 3, 4]));
+    let peers = [own.clone(), own.clone(), usurper.clone(), usurper];
+    assert_eq!(follows(&peers), Some(HISTORY), "its own history has a majority");
+}
+
+#[test]
+fn a_node_that_is_parked_or_asked_to_join_is_a_witness_of_the_new_history_alone() {
+    let founder = Report { joins: Some(LATER), ..foreign(LATER, THREE) };
+    let old = disk(THREE, Intact);
+    for joining in [disk(THREE, Parked), Report { joins: Some(LATER), ..old.clone() }] {
+        assert_eq!(
+            goes_on(judge(THREE, &joining, std::slice::from_ref(&founder), &[2])),
+            Some(LATER)
+        );
+        assert_eq!(judge(THREE, &old, &[founder.clone(), joining], &[]), lacking(&[1, 2]));
+    }
+    let asked = Report { joins: Some(LATER), ..empty() };
+    assert_eq!(goes_on(judge(THREE, &founder, &[asked.clone(), asked], &[])), Some(LATER));
+    assert_eq!(judge(THREE, &founder, &[empty(), empty()], &[]), lacking(&[1, 2]));
+}
+
+#[test]
+fn a_disk_of_another_history_fails_its_watermark() {
+    let watermark = Watermark::of(&log(1, &[THREE]));
+    let mut trial = log(1, &[THREE, THREE]);
+    assert_eq!(Integrity::of(&trial, Some(watermark)), Intact);
+    trial.edit(Edit::Join(EARLIER));
+    assert_eq!(Integrity::of(&trial, Some(watermark)), KnownBad);
+}

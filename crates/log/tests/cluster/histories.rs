@@ -1,0 +1,240 @@
+//! Disks and nodes of another history (D8), and the excuses that found one (D4).
+
+use std::fs;
+
+use inforce_log::{Change, ChangeError, OperateError, Phase, Stopped, excuse, init, restore};
+
+use crate::harness::{Cluster, copy_dir, name, until};
+
+fn empty(cluster: &Cluster, node: usize) {
+    fs::remove_dir_all(cluster.data(node)).unwrap();
+}
+
+fn lacks_witnesses(phase: &Phase) -> bool {
+    matches!(phase, Phase::TooFewWitnesses(_))
+}
+
+/// Node 0 misses some changes and elections. All 3 nodes are then stopped.
+async fn with_a_stale_first_node() -> Cluster {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    cluster.stop(0).await;
+    let kept = cluster.acknowledged.lock().clone();
+    for _ in 0..3 {
+        cluster.write(1, 5).await;
+        let leader = cluster.leader(1).await;
+        cluster.log(1).hand_over_leadership(name(leader)).await.unwrap();
+    }
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    *cluster.acknowledged.lock() = kept;
+    cluster
+}
+
+/// Stops the first 2 nodes, and starts all 3 as after a power cut, so that each asks both others.
+async fn restart_with_the_third(cluster: &Cluster) {
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    (0..3).for_each(|node| cluster.reboot(node));
+    (0..3).for_each(|node| cluster.boot(node));
+}
+
+#[tokio::test]
+async fn two_emptied_disks_wait_for_a_forced_excuse() {
+    let cluster = with_a_stale_first_node().await;
+    (1..3).for_each(|node| empty(&cluster, node));
+    (0..3).for_each(|node| cluster.boot(node));
+    let lacking = [name(1), name(2)].into();
+    cluster.reaches(0..3, lacks_witnesses).await;
+    let advice = cluster.log(0).status().phase.advice().unwrap();
+    assert!(advice.contains(&format!("`inforce excuse {} --force`", name(1))), "{advice}");
+    let nodes = cluster.seeds();
+    let refused = excuse(&cluster.operator, &nodes, name(1), false).await;
+    assert_eq!(refused, Err(OperateError::MayLose(lacking)));
+    let excused = excuse(&cluster.operator, &nodes, name(1), true).await.unwrap();
+    assert_eq!(excused.founder, Some(name(0)));
+    cluster.agree(0..3).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_with_an_old_disk_waits_for_a_forced_excuse() {
+    let cluster = Cluster::start(1, None).await;
+    cluster.write(0, 5).await;
+    cluster.stop(0).await;
+    copy_dir(&cluster.data(0), &cluster.data(1));
+    cluster.boot(0);
+    cluster.log(0).barrier().await.unwrap();
+    cluster.stop(0).await;
+    empty(&cluster, 0);
+    copy_dir(&cluster.data(1), &cluster.data(0));
+    cluster.boot(0);
+    cluster.reaches([0], lacks_witnesses).await;
+    excuse(&cluster.operator, &cluster.seeds(), name(0), true).await.unwrap();
+    cluster.agree([0]).await;
+}
+
+#[tokio::test]
+async fn a_member_that_was_excused_by_force_undoes_nothing_when_it_returns() {
+    let cluster = with_a_stale_first_node().await;
+    empty(&cluster, 1);
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    let nodes = cluster.seeds();
+    let refused = excuse(&cluster.operator, &nodes, name(2), false).await;
+    assert_eq!(refused, Err(OperateError::MayLose([name(1), name(2)].into())));
+    excuse(&cluster.operator, &nodes, name(2), true).await.unwrap();
+    cluster.write(0, 5).await;
+    restart_with_the_third(&cluster).await;
+    cluster.agree(0..3).await;
+}
+
+/// Nothing shows that node 1's disk is old, so the excuse needs no force.
+#[tokio::test]
+async fn nor_does_one_that_was_excused_beside_an_old_disk() {
+    let cluster = with_a_stale_first_node().await;
+    empty(&cluster, 1);
+    copy_dir(&cluster.data(0), &cluster.data(1));
+    (0..2).for_each(|node| cluster.reboot(node));
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    excuse(&cluster.operator, &cluster.seeds(), name(2), false).await.unwrap();
+    cluster.write(0, 5).await;
+    restart_with_the_third(&cluster).await;
+    cluster.agree(0..3).await;
+}
+
+/// Node 0 has a watermark and a peer with a sound disk, so by itself it would run again at once.
+#[tokio::test]
+async fn a_forced_excuse_restarts_a_node_that_runs_without_a_leader() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    cluster.reboot(1);
+    until("the leader's loss", || cluster.log(0).status().leader.is_none()).await;
+    cluster.boot(1);
+    cluster.reaches([1], |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    let nodes = cluster.seeds();
+    let (excused, ()) = tokio::join!(excuse(&cluster.operator, &nodes, name(2), true), async {
+        assert!(matches!(cluster.log(0).stopped().await, Stopped::ForExcuse));
+        cluster.stop(0).await;
+        cluster.boot(0);
+    });
+    assert!(excused.unwrap().founder.is_some());
+    cluster.agree(0..2).await;
+}
+
+#[tokio::test]
+async fn an_excuse_is_refused_without_a_majority_though_one_log_is_empty() {
+    let cluster = Cluster::start(5, None).await;
+    for node in 0..5 {
+        cluster.stop(node).await;
+    }
+    empty(&cluster, 0);
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |it| *it == Phase::WaitingFor([2, 3, 4].map(name).into())).await;
+    for force in [false, true] {
+        let refused = excuse(&cluster.operator, &cluster.seeds(), name(2), force).await;
+        assert_eq!(refused, Err(OperateError::NoMajority(name(2))));
+    }
+}
+
+/// Node 1 waits for nobody yet when it is first asked, since it is started with the command.
+#[tokio::test]
+async fn an_excuse_reaches_a_node_that_has_only_just_started() {
+    let cluster = with_a_stale_first_node().await;
+    (0..2).for_each(|node| cluster.reboot(node));
+    (0..2).for_each(|node| cluster.boot(node));
+    let nodes = cluster.seeds();
+    let excused = loop {
+        match excuse(&cluster.operator, &nodes, name(2), true).await {
+            Ok(excused) => break excused,
+            Err(_) => tokio::task::yield_now().await,
+        }
+    };
+    assert_eq!(excused.released, [name(0), name(1)]);
+    cluster.runs(0..2).await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_init_is_replaced() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 100).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    copy_dir(&cluster.data(0), &cluster.data(3));
+    cluster.acknowledged.lock().clear();
+    (0..3).for_each(|node| empty(&cluster, node));
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
+    init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    empty(&cluster, 0);
+    copy_dir(&cluster.data(3), &cluster.data(0));
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.list(0).len(), 5);
+}
+
+/// Restores the cluster's backup on node 3 alone, and leaves only that node running.
+async fn rehearse(cluster: &Cluster) {
+    let backup = cluster.log(0).backup().await.unwrap();
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    cluster.boot(3);
+    cluster.reaches([3], |phase| *phase == Phase::AwaitingInit).await;
+    restore(&cluster.operator, &[cluster.address(3)], &backup).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_rehearsal_among_the_seeds_overrules_nobody_and_is_not_added() {
+    let cluster = Cluster::start(3, None).await;
+    rehearse(&cluster).await;
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.write(0, 5).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    empty(&cluster, 0);
+    for node in 0..3 {
+        let seeds = (0..4).map(|node| cluster.address(node)).collect();
+        cluster.boot_with(node, inforce_log::Config { seeds, ..cluster.config(node) });
+    }
+    cluster.agree(0..3).await;
+    let log = cluster.log(1);
+    let add = Change::AddLearner(cluster.address(3));
+    let added = log.change_members(add, log.status().members.since).await;
+    assert!(matches!(added, Err(ChangeError::BadAddress(_))), "{added:?}");
+}
+
+/// The members are added while they are down, so the rehearsal's leader cannot know what they hold.
+#[tokio::test]
+async fn a_leader_of_another_history_gets_no_answer() {
+    let cluster = Cluster::start(3, None).await;
+    rehearse(&cluster).await;
+    let usurper = cluster.log(3);
+    for node in 0..3 {
+        let barrier = usurper.barrier().await.unwrap();
+        until("the barrier", || usurper.status().applied >= barrier).await;
+        let add = Change::AddLearner(cluster.address(node));
+        usurper.change_members(add, usurper.status().members.since).await.unwrap();
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.runs(0..3).await;
+    // The usurper tries again every 100 ms.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    assert!(cluster.list(3).is_empty());
+    assert!((0..3).all(|node| usurper.status().replicated[&name(node)].0 == 0));
+}

@@ -1,0 +1,13 @@
+# An excused member that came back undid later changes
+
+State: mended.
+
+**How it showed.** The cluster went on in a lower term than the absent disk had. At the next start of all 3, that disk had the highest log, and a revocation was undone.
+
+**Cause.** An excused repair took its term from the remaining nodes.
+
+**Fix.** A forced excuse founds a new history (D4, D8), which the returning member copies. Any other excuse raises the term to the time in milliseconds.
+
+**Test.** `histories::a_member_that_was_excused_by_force_undoes_nothing_when_it_returns` and `histories::nor_does_one_…` in `inforce-log`.
+
+**Cost.** A forced excuse stops any voter that is still running, and makes every server load the state again. A member that returns without a reboot may exit once before it repairs its disk.

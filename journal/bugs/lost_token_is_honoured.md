@@ -1,0 +1,13 @@
+# After a forced excuse, positions of the lost log counted in the new one
+
+State: mended.
+
+**How it showed.** A check that demanded the token of a lost revocation was allowed once the new log was as long (`lost_token_is_honoured`). The workers of an agent that had restarted during the outage refused as `behind` (`restarted_agent_strands_workers`).
+
+**Cause.** The shortened log kept its origin.
+
+**Fix.** A forced excuse founds a new history, with a new origin, as a skip does.
+
+**Test.** The cluster test `disks::histories::a_forced_excuse_ends_the_old_tokens_…`.
+
+**Cost.** Every version token from before a forced excuse is refused, even if nothing was lost.
