@@ -8,6 +8,8 @@ State: mended.
 
 **Fix.** Only root's changes make it forget a user. Keeping the forgotten id, so that a deactivation still reaches the name, was rejected: the name may be somebody else's by then, and a provider that looks the user up first would still get a 404.
 
-**Test.** `only_root_makes_the_directory_forget_a_user` in `crates/node/src/state/trust_tests.rs`.
+A second way was found by reading. An accomplice could join her to `scim/deactivated` and take her out again. She then showed as inactive, so a provider that sends only what differs would never have deactivated her. Undoing such a join now undoes what it showed.
 
-**Cost.** Changes that a restore lost must be repeated with the root token, as the runbook now says.
+**Test.** `a_deactivation_by_hand_no_longer_shows_once_it_is_undone_by_hand` in `crates/scim/tests/scim/locks.rs`, and `only_root_makes_the_directory_forget_a_user` in `crates/node/src/state/trust_tests.rs`.
+
+**Cost.** Changes that a restore lost must be repeated with the root token, as the runbook now says. Snapshots have a new format.

@@ -31,6 +31,8 @@ pub struct Directory {
     /// A member, then a group.
     groups: OrdSet<(Id, Id)>,
     removals: LastRemovals,
+    /// The users who are inactive only by an administrator's word, and not by the provider's.
+    deactivated_by_hand: OrdSet<Id>,
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
     by_subject: OrdSet<(u64, Id)>,
@@ -129,6 +131,7 @@ impl Directory {
     }
 
     fn unlink(&mut self, id: Id) {
+        self.deactivated_by_hand.remove(&id);
         let members = self.members.clone();
         let groups = self.groups.clone();
         paired(&members, id).for_each(|member| self.set_member(id, member, false));
@@ -162,8 +165,8 @@ impl Record {
 
     /// Parsing 250,000 records would hold up the log. A quote within a string is escaped, so this
     /// text can only be the attribute.
-    fn deactivated(&self) -> Self {
-        let attributes = self.attributes.replace(r#""active":true"#, r#""active":false"#).into();
+    fn with_active(&self, active: bool) -> Self {
+        let attributes = self.attributes.replace(active_text(!active), active_text(active)).into();
         Self { subject: self.subject.clone(), attributes, ..*self }
     }
 
@@ -178,6 +181,10 @@ impl Record {
             .map(|text| (key(text), id))
             .collect()
     }
+}
+
+fn active_text(active: bool) -> &'static str {
+    if active { r#""active":true"# } else { r#""active":false"# }
 }
 
 fn key(text: &str) -> u64 {

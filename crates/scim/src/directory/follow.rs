@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use inforce_api::DEACTIVATED;
 use inforce_ledger::{Ledger, Op};
 
-use super::Directory;
+use super::{Directory, active_text};
 use crate::Kind;
 
 impl Directory {
@@ -17,6 +17,7 @@ impl Directory {
             }
         }
         self.note_deactivations(changes, ledger);
+        self.note_reactivations(changes, ledger);
     }
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
@@ -49,9 +50,27 @@ impl Directory {
                 && seen.insert(subject)
                 && let Some((id, record)) = self.user(subject)
                 && ledger.is_member(subject, DEACTIVATED)
+                && !record.attributes.contains(active_text(false))
             {
-                let record = record.deactivated();
+                let record = record.with_active(false);
                 self.records[Kind::User as usize].insert(id, record.into());
+                self.deactivated_by_hand.insert(id);
+            }
+        }
+    }
+
+    /// Undoes that for those whom `changes` have let back in. Or a provider that sends only what
+    /// differs would never deactivate them.
+    fn note_reactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        for change in changes {
+            if let Op::Leave { subject, group: DEACTIVATED } = *change
+                && let Some((id, record)) = self.user(subject)
+                && self.deactivated_by_hand.contains(&id)
+                && !ledger.is_member(subject, DEACTIVATED)
+            {
+                let record = record.with_active(true);
+                self.records[Kind::User as usize].insert(id, record.into());
+                self.deactivated_by_hand.remove(&id);
             }
         }
     }

@@ -83,6 +83,9 @@ impl Directory {
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let old = self.take(id);
+        if revision.active().is_some() {
+            self.deactivated_by_hand.remove(&id);
+        }
         let attributes = old.as_deref().map(Record::attributes).unwrap_or_default();
         let old_administrator = self.administrator(&attributes, access);
         let mut attributes = revision.apply(attributes)?;

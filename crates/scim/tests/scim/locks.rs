@@ -327,3 +327,24 @@ fn an_external_id_locks_out_no_group_that_has_an_administrators_name() {
     assert_eq!(hospital.create(Kind::User, eve).map(drop), taken);
     assert!(!hospital.ledger.locks_out("ana"));
 }
+
+/// A provider that sends only what differs would never deactivate somebody who shows as inactive.
+#[test]
+fn a_deactivation_by_hand_no_longer_shows_once_it_is_undone_by_hand() {
+    let mut hospital = Hospital::new();
+    let maria = hospital.user("maria");
+    let by_hand = |hospital: &mut Hospital, op: &str| {
+        let change = json!({"op": op, "subject": "maria", "group": "scim/deactivated"});
+        hospital.administer(vec![serde_json::from_value(change).unwrap()]);
+        hospital.get(maria)["active"].clone()
+    };
+    assert_eq!(by_hand(&mut hospital, "join"), false);
+    hospital.patch(maria, json!([{"op": "add", "value": {"displayName": "M"}}])).unwrap();
+    assert_eq!(by_hand(&mut hospital, "leave"), true);
+
+    // What the provider itself has said stays, so that its next update locks her out again.
+    assert_eq!(by_hand(&mut hospital, "join"), false);
+    hospital.patch(maria, json!([{"op": "add", "value": {"active": false}}])).unwrap();
+    assert_eq!(by_hand(&mut hospital, "join"), false);
+    assert_eq!(by_hand(&mut hospital, "leave"), false);
+}
