@@ -230,6 +230,7 @@ pub struct WatchQuery {
     /// it starts now. Either way the header `Inforce-Position` says where.
     pub after: Option<Position>,
     /// The header `Inforce-Origin` of the export or the watch that `after` is from. If the cluster
-    /// has been restored since, that position means something else, and the answer is a 410.
+    /// has been restored since, that position means something else, and the answer is a 410. So
+    /// it is without this, if `after` is no earlier than a restore.
     pub origin: Option<String>,
 }

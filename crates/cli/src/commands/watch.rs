@@ -19,8 +19,8 @@ pub(crate) struct Args {
     /// Start right after this position, such as an export's, and not now.
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
-    /// The history that the position is in, as `export` or an earlier watch printed it. With this,
-    /// the command fails if the cluster has been restored since.
+    /// The history that the position is in, as `export` or an earlier watch printed it. The
+    /// command fails if the cluster has been restored since. After any restore, --after needs this.
     #[arg(long, requires = "after")]
     origin: Option<String>,
     #[command(flatten)]

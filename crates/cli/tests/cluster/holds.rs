@@ -76,11 +76,14 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
         assert_eq!(worker.check_waiting(&reader(name)).await, answer, "{name}");
     }
 
-    // The new log has passed that position, with other entries.
+    // The new log has other entries at the old one's positions.
     let refusal = cluster.client.resume_watch(&watched).await.err().unwrap();
     assert_eq!(refusal.kind(), Some(ProblemKind::Gone));
+    let now = cluster.client.watch(None).await.unwrap().position();
+    let doubt = cluster.client.watch(Some(now)).await.err().unwrap();
+    assert_eq!(doubt.kind(), Some(ProblemKind::Gone));
     let origin = cluster.client.export().await.unwrap().origin;
-    cluster.client.resume_watch(&WatchQuery { origin, ..watched }).await.unwrap();
+    cluster.client.resume_watch(&WatchQuery { origin, after: Some(now) }).await.unwrap();
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ impl State {
                 if done == Ok(Done::Now) {
                     self.change_capacity(&act.action);
                 }
-                done.inspect(|_| self.change_mode(&act.action))
+                done.inspect(|_| self.change_mode(position, &act.action))
             }
         };
         Ok((done, EventKind::Act(act)))
