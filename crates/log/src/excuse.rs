@@ -54,7 +54,7 @@ pub async fn excuse(
         // Read before asking, so that the last answers come after the caches have redialled.
         let is_last_round = force || Instant::now() >= deadline;
         let nodes = Nodes::once_met(&clients, member).await;
-        nodes.check_majority()?;
+        nodes.check_majority().await?;
         if !force {
             nodes.rule_out_loss()?;
         }
@@ -92,9 +92,9 @@ impl<'a> Nodes<'a> {
 
     fn have_met(&self) -> bool {
         self.healths.values().all(|health| {
-            let Some(Outlook { present, .. }) = &health.outlook else { return true };
+            let Some(Outlook { present, has_majority, .. }) = &health.outlook else { return true };
             let is_missed = |name| self.healths.contains_key(name) && !present.contains(name);
-            !present.is_empty() && !health.awaited.iter().any(is_missed)
+            *has_majority && !health.awaited.iter().any(is_missed)
         })
     }
 
@@ -110,7 +110,7 @@ impl<'a> Nodes<'a> {
 
     /// Every voter that remains must answer, or else it would go on waiting, and its log and its
     /// caches would not count.
-    fn check_majority(&self) -> Result<(), OperateError> {
+    async fn check_majority(&self) -> Result<(), OperateError> {
         let silent =
             |name| unreachable(name, "it is down, is no --peer, or turns this caller away");
         if self.healths.is_empty() {
@@ -119,11 +119,19 @@ impl<'a> Nodes<'a> {
         } else if self.outlooks().next().is_none() {
             Err(OperateError::NotAwaited(self.member))
         } else if self.outlooks().any(|it| !it.has_majority) {
-            Err(OperateError::NoMajority(self.member))
+            Err(self.still_starting().await.map_or(OperateError::NoMajority(self.member), starting))
         } else {
             let missed = self.voters().into_iter().find(|name| !self.healths.contains_key(name));
             missed.map(silent).map_or(Ok(()), Err)
         }
+    }
+
+    /// A node that is up but has not been heard, since it is still reading its disk.
+    async fn still_starting(&self) -> Option<NodeName> {
+        let unheard = self.clients.iter().filter(|(name, _)| !self.healths.contains_key(name));
+        let calls =
+            unheard.map(async |(name, client)| client.call(Request::Health).await.map(|_| *name));
+        join_all(calls).await.into_iter().flatten().next()
     }
 
     fn rule_out_loss(&self) -> Result<(), OperateError> {
@@ -244,8 +252,8 @@ impl Run {
 
     pub(crate) fn order_founding(&self, history: HistoryId) -> Result<(), OperateError> {
         let own = self.disk().and_then(|disk| disk.contents().history());
-        if own.is_none_or(|own| own >= history) || self.parking.is_on() {
-            return Err(unreachable(self.name, "it is parked, or has no log to go on from"));
+        if own.is_none_or(|own| own >= history) || self.awaited().is_empty() {
+            return Err(unreachable(self.name, "it waits for nobody, or has no log to go on from"));
         }
         *self.to_found.lock() = Some(history);
         Ok(())

@@ -150,7 +150,7 @@ fn check_format(log: &Path) -> io::Result<()> {
 }
 
 /// Whether the error means corrupt data. A full or failing disk is not corrupt.
-fn is_damage(error: &io::Error) -> bool {
+pub(super) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, Other, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | Other | UnexpectedEof)
 }

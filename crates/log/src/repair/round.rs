@@ -21,7 +21,11 @@ pub(super) struct Round<'a> {
 impl Round<'_> {
     /// The history that the node is to take part in, if it has heard of one.
     pub(super) fn history(&self) -> Option<HistoryId> {
-        let invited = self.own.joins.filter(|it| self.all().any(|log| log.history == Some(*it)));
+        let invited = self.own.joins.filter(|it| match self.own.history {
+            None => self.kin(*it).next().is_some(),
+            // Or whoever may ask it to join could hand it a history of their own making.
+            Some(_) => self.latest_among(&self.own.electorate) == Some(*it),
+        });
         match self.own.history {
             _ if invited.is_some() => invited,
             None => self.history_to_copy(),

@@ -1,6 +1,7 @@
 //! Disks and nodes of another history (D8), and the excuses that found one (D4).
 
 use std::fs;
+use std::time::Duration;
 
 use inforce_log::{Change, ChangeError, OperateError, Phase, Stopped, excuse, init, restore};
 
@@ -104,6 +105,24 @@ async fn nor_does_one_that_was_excused_beside_an_old_disk() {
     cluster.agree(0..3).await;
 }
 
+/// The excused repair ends in a far higher term than that of the node which has kept running.
+#[tokio::test]
+async fn a_node_that_runs_without_a_leader_goes_on_after_an_excuse() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.agree(0..3).await;
+    let leader = cluster.leader(0).await;
+    let [rebooted, dead] = [1, 2].map(|step| (leader + step) % 3);
+    cluster.stop(rebooted).await;
+    cluster.write(leader, 5).await;
+    cluster.stop(dead).await;
+    cluster.reboot(rebooted);
+    cluster.boot(rebooted);
+    cluster.reaches([rebooted], |phase| *phase == Phase::WaitingFor([name(dead)].into())).await;
+    excuse(&cluster.operator, &cluster.seeds(), name(dead), false).await.unwrap();
+    cluster.runs([rebooted]).await;
+    cluster.agree([leader, rebooted]).await;
+}
+
 /// Node 0 has a watermark and a peer with a sound disk, so by itself it would run again at once.
 #[tokio::test]
 async fn a_forced_excuse_restarts_a_node_that_runs_without_a_leader() {
@@ -124,6 +143,33 @@ async fn a_forced_excuse_restarts_a_node_that_runs_without_a_leader() {
     });
     assert!(excused.unwrap().founder.is_some());
     cluster.agree(0..2).await;
+}
+
+#[tokio::test]
+async fn a_member_that_was_only_cut_off_stops_when_it_hears_the_new_leader() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    for node in 0..2 {
+        cluster.reboot(node);
+        cluster.boot_cut_off_from(node, 2);
+    }
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    excuse(&cluster.operator, &cluster.seeds()[..2], name(2), true).await.unwrap();
+    cluster.write(0, 5).await;
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    (0..2).for_each(|node| cluster.boot(node));
+    let log = cluster.log(2);
+    let stopped = tokio::time::timeout(Duration::from_secs(60), log.stopped()).await;
+    assert!(matches!(stopped, Ok(Stopped::Superseded(_))), "{stopped:?}");
+    cluster.stop(2).await;
+    cluster.boot(2);
+    cluster.agree(0..3).await;
 }
 
 #[tokio::test]
@@ -232,7 +278,7 @@ async fn a_leader_of_another_history_gets_no_answer() {
     (0..3).for_each(|node| cluster.boot(node));
     cluster.runs(0..3).await;
     // The usurper tries again every 100 ms.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
     cluster.write(0, 5).await;
     cluster.agree(0..3).await;
     assert!(cluster.list(3).is_empty());

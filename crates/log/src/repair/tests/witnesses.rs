@@ -143,6 +143,14 @@ fn a_node_that_is_parked_or_asked_to_join_is_a_witness_of_the_new_history_alone(
 }
 
 #[test]
+fn a_node_that_has_a_log_joins_only_a_history_that_one_of_its_voters_holds() {
+    let old = disk(THREE, Intact);
+    let asked = Report { joins: Some(LATER), ..old.clone() };
+    let peers = [old.clone(), old, foreign(LATER, &[3])];
+    assert_eq!(goes_on(judge(THREE, &asked, &peers, &[])), Some(HISTORY));
+}
+
+#[test]
 fn a_disk_of_another_history_fails_its_watermark() {
     let watermark = Watermark::of(&log(1, &[THREE]));
     let mut trial = log(1, &[THREE, THREE]);
