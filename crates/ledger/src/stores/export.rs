@@ -55,6 +55,7 @@ impl Pin {
         let binding = self.binding(store).map(bind);
         let bound = self.bound_labels(store);
         let blockable = HashSet::from_iter(store.models().flat_map(blockable_labels));
+        let subtracted = HashSet::from_iter(store.models().flat_map(denying_labels));
         let can_deny = |label: &u32| self.stores.labels[label].can_deny;
         let labels = || store.labels.iter().copied();
         // The tuples that can deny come first, so that half an import lifts no block. Those that can
@@ -63,8 +64,13 @@ impl Pin {
         let early = |is_bound: bool| {
             let early = labels().filter(|it| can_deny(it) && bound.contains(it) == is_bound);
             let blockable = blockable.clone();
+            let subtracted = subtracted.clone();
             self.tuples_with(early.collect()).filter_map(move |(label, mut tuple)| {
-                tuple.is_tombstone |= blockable.contains(&label.0);
+                if blockable.contains(&label.0) && !tuple.is_tombstone {
+                    // Otherwise it blocks nothing in the copy, and a tombstone would say that it can.
+                    subtracted.get(&label.0)?;
+                    tuple.is_tombstone = true;
+                }
                 self.write(store, (label, tuple))
             })
         };
@@ -104,6 +110,11 @@ impl Pin {
             None => tuple.write(None).filter(|_| tuple.can_deny),
         }
     }
+}
+
+fn denying_labels(model: &Model) -> impl Iterator<Item = u32> {
+    let labels = model.plan().labels.iter().zip(model.label_ids());
+    labels.filter(|(label, _)| label.can_deny).map(|(_, &id)| id)
 }
 
 fn blockable_labels(model: &Model) -> impl Iterator<Item = u32> {

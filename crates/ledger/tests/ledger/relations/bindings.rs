@@ -302,3 +302,23 @@ fn no_part_of_a_copy_lifts_a_block_on_a_tuple_that_can_also_deny() {
     let copy = node.copy_denying(&["user:ana reader patient:1"]);
     assert!(copy.reads("bo"));
 }
+
+#[test]
+fn a_copy_makes_no_tombstone_of_a_tuple_that_none_of_its_models_subtracts() {
+    let mut node = Node::new();
+    let old = ["doc#listed: [user]", "doc#reader: [user] but listed"];
+    let old = node.model(&Model::parse(&old).json()).unwrap();
+    node.write(["user:ana listed doc:1", "user:bo listed doc:1"]).unwrap();
+    node.send(json!([{"op": "revoke_all", "subject": "bo"}])).unwrap();
+    node.model(&Model::parse(&["doc#struck: [user]", "doc#listed: [user] but struck"]).json())
+        .unwrap();
+    node.send(json!([{"op": "retire_model", "store": "s", "model": old}])).unwrap();
+    node.write(["user:ana struck doc:1"]).unwrap();
+    let tuples = node.exported().into_iter().filter(|it| it["op"] == "write_tuple");
+    let spell =
+        |it: Value| format!("{} {} {}", it["user"], it["relation"], it["tombstone"] == true);
+    let tuples = Vec::from_iter(tuples.map(spell).map(|it| it.replace('"', "")));
+    assert_eq!(tuples.len(), 3, "{tuples:?}");
+    assert!(tuples.contains(&"user:bo listed true".to_owned()), "{tuples:?}");
+    assert_eq!(tuples[2], "user:ana listed false");
+}
