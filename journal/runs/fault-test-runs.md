@@ -252,7 +252,7 @@ No seed gave a wrong answer. Each failure was a drill of the lease policy, which
 | --- | --- | --- | --- |
 | 1 | 43857, 128804, 370639, 478561, 521205, 626844, 779807 and 952595. Each stopped its eighth of the run. They fail at `a6aca4c` too. | The simulation was wrong. A late `Follow` from a dead incarnation took over its successor's feed, which a real node's separate connections rule out. | be85372 mends the simulation, and [a second reader](changed-tests.md) checked it. We first blamed a node's judgement that it is cut off, wrongly. |
 | 2 | 994072 | Short pauses were charged to the incarnation and silences to the server. A cache whose pauses came to pass for silences started afresh, and delayed a write once more. | cc6e4ed counts a silence among the pauses. The test is `short_and_long_pauses_add_up`. |
-| 3 | 314154 | That fix also charged a cache that left to reload. Its successor then refused for 0.1 ms over the promised 5 s. | bd3fc7e charges only silences. The case is not yet written out as a test. |
+| 3 | 314154 | That fix also charged a cache that left to reload. Its successor then refused for 0.1 ms over the promised 5 s. | bd3fc7e charges only silences. The test is `a_reload_behind_a_lagging_feeder_does_not_keep_a_cache_out_past_five_seconds`. |
 | 4 | none | | |
 
 The first attempt also showed a weakness that remains. In a fleet of 2 whose healthy cache gets no grants from its feed, a crashing cache is suppressed late.

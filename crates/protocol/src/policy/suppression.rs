@@ -93,8 +93,7 @@ impl Policy for Suppression {
         if let Report::Applied(..) = report {
             account.spells.note_report(now, was_late);
         } else {
-            // A cache that is behind as it leaves has usually died, and its successor speaks for it.
-            self.charge_silence(now, cache.record, account);
+            self.charge_leaving(now, cache.record, account);
             *cache.account = None;
         }
     }
@@ -185,6 +184,17 @@ impl Suppression {
             && let Some(outage) = account.take_outage(now)
         {
             self.charge_outage(now, outage, account);
+        }
+    }
+
+    /// A cache that is behind as it leaves has usually died, and its successor speaks for it. But it
+    /// may only be reloading behind a feeder that lags. So the suppression that this outage earns
+    /// begins only if the successor turns out to be a new process.
+    fn charge_leaving(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
+        let before = self.servers.get(&account.server).map(|it| it.penalty.suppressed_until);
+        self.charge_silence(now, record, account);
+        if let Some(server) = self.servers.get_mut(&account.server) {
+            server.penalty.suppressed_until = before.unwrap_or_default();
         }
     }
 

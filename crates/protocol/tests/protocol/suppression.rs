@@ -483,3 +483,44 @@ fn a_feeder_that_fails_after_a_bad_spell_does_not_keep_a_cache_out_past_five_sec
         assert!(away <= limit, "the feeder failed after {good_spell:?}");
     }
 }
+
+#[test]
+fn crashes_and_cuts_that_are_far_apart_never_add_up_either() {
+    for every in [ms(5_000), ms(8_000), ms(11_000)] {
+        let mut crashing = Ward::with([0]);
+        let mut cut = Ward::with([0]);
+        for fault in 0..10 {
+            crashing.fail(fault, ms(1_000), fault + 1);
+            cut.lose_feed(0, ms(600));
+            assert_eq!(crashing.time_to_lease(fault + 1), SURVEY_EVERY, "crash {fault}");
+            cut.running.insert(0, false);
+            assert_eq!(cut.time_to_lease(0), SURVEY_EVERY, "cut {fault}");
+            crashing.run(every - ms(1_000));
+            cut.run(every - ms(600));
+        }
+    }
+}
+
+/// The simulation's seed 314154. The cache's own faults have ended, but it still has their penalty
+/// when its feeder lags, and it has to leave and load again.
+#[test]
+fn a_reload_behind_a_lagging_feeder_does_not_keep_a_cache_out_past_five_seconds() {
+    for good_spell in (0..4_500).step_by(100).map(ms) {
+        let mut ward = Ward::with([0]);
+        for _ in 0..3 {
+            ward.run(ms(1_000));
+            ward.fail(0, ms(1_000), 0);
+        }
+        let fault_ended = ward.now;
+        ward.run(good_spell);
+        ward.lose_feed(0, ms(200));
+        ward.running.remove(&0);
+        ward.node.report(ward.now, Report::Left(Incarnation([0; 16])));
+        let process = ward.pauses.remove(&0).unwrap();
+        ward.pauses.insert(1, process);
+        ward.running.insert(1, false);
+        ward.time_to_lease(1);
+        let away = ward.now.since(fault_ended);
+        assert!(away < ms(5_000), "it was out for {away:?} after a good spell of {good_spell:?}");
+    }
+}

@@ -78,6 +78,11 @@ impl Penalty {
         self.suppressed_until = self.suppressed_until.max(began + self.term);
     }
 
+    /// Whether the last outage earned any suppression.
+    pub(super) fn has_term(&self) -> bool {
+        !self.term.is_zero()
+    }
+
     /// No suppression may last until a later outage. It would refuse checks, and spare no write.
     pub(super) fn is_in_run(&self, began: Moment) -> bool {
         began < self.outage_began + BACK_WITHIN

@@ -38,10 +38,11 @@ impl ServerAccount {
     }
 
     /// A process may die unseen, before it has caught up. So while the server is down, each one that
-    /// has `started` is taken to follow another outage.
+    /// has `started` is taken to follow another outage. That only renews a suppression: before one is
+    /// earned, it would make crashes seem closer together than they are.
     pub(super) fn note_process(&mut self, started: Moment, scale: Scale) {
         let began = started - OUTAGE.at(scale);
-        if self.is_down && self.penalty.is_in_run(began) {
+        if self.is_down && self.penalty.has_term() && self.penalty.is_in_run(began) {
             self.penalty.restart_term(began);
         }
     }

@@ -1,0 +1,13 @@
+# Faults that were 5 to 11 s apart got a server suppressed
+
+State: mended.
+
+**How it showed.** A server that paused for 0.45 s every 8 s refused for up to 4 s after each pause. That spared no write, since each suppression ended before the next fault.
+
+**Cause.** Penalties added up across faults of any distance. That had been mended for pauses and cuts, but crashes 5 s apart still added up: each new process moved the start of its server's last outage forward, to 500 ms before its own start.
+
+**Fix.** An outage that begins 4.75 s or more after the last starts a new account. A new process moves the last outage only once that has earned a suppression.
+
+**Test.** The protocol's `faults_that_are_far_apart_never_add_up` and `crashes_and_cuts_that_are_far_apart_never_add_up_either`.
+
+**Cost.** A server that fails every 5 s or more delays writes by one lease each time.
