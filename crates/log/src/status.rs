@@ -34,6 +34,13 @@ pub struct Status {
     pub replicated: BTreeMap<NodeName, Position>,
 }
 
+impl Status {
+    /// Whether this node acts as the leader, even if it is answered too late to count as one.
+    pub fn holds_term(&self) -> bool {
+        !self.replicated.is_empty()
+    }
+}
+
 /// Caches can warn of a loss, but not rule one out: those that saw a change may be down too.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CachesSeen {

@@ -292,6 +292,21 @@ fn after_a_kill(dir: &Path) -> Contents {
     disk.contents().clone()
 }
 
+#[tokio::test]
+async fn a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term() {
+    let (dir, _) = written();
+    let disk = open(dir.path());
+    disk.keep_watermark(Box::new(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        Ok(())
+    }));
+    disk.note_campaign(1);
+    disk.vote(Vote::new(2, 1.into())).await.unwrap();
+    assert!(!disk.is_election_pending(), "the vote has only ended a term");
+    disk.note_campaign(2);
+    assert!(disk.is_election_pending());
+}
+
 #[test]
 fn the_watermark_covers_each_promise_and_never_runs_ahead_of_the_disk() {
     let (dir, _) = written();

@@ -1,0 +1,13 @@
+# A leader behind a congested link stopped all writes, and kept the others from an election
+
+State: mended.
+
+**How it showed.** The leader's link was throttled to 400 kbit/s. No write succeeded for 5.1 s, although the other 2 nodes were well.
+
+**Cause.** The leader found itself slow, but a hand-over needs a successor that has answered within 500 ms, and none had. Its heartbeats still trickled through, so no follower campaigned. Once it was answered over 1 s late, it no longer counted itself as the leader, and so did not try again.
+
+**Fix.** A slow leader that cannot hand over resigns: it lets its term lapse as in D7, and the others elect a leader.
+
+**Test.** `slow_nodes::a_leader_that_is_too_slow_to_find_a_successor_resigns`.
+
+**Cost.** Writes wait for an election instead of a hand-over. They still suffer for the 3 s that a leader takes to find itself slow.

@@ -1,0 +1,14 @@
+# On slow disks, an election took twice as long after a leader's term had lapsed
+
+State: mended.
+
+**How it showed.** With syncs of 2.2 s and 1 of 3 nodes dead, the other follower paused for long enough to end the leader's term. A new leader came after 16 s.
+
+**Cause.** After a slow vote, a node holds back the next election for 3 syncs, so that the one under way can end. The vote that only ends a lapsed term (D7) was taken for such an election.
+
+**Fix.** A node waits only in a term in which it knows of a campaign: its pre-vote was granted, it was asked for its vote, or a leader handed over. A leader now comes after 9 s.
+A first attempt noted a node's own campaign when its first request left. That races with Raft's next pre-vote, and one run took 13.5 s.
+
+**Test.** The log's `a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term`.
+
+**Cost.** None is known.
