@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Change, Rights, Ulid, WriteRequest};
+use inforce_api::{Administration, Rights, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_http::{Charge, Payer};
 use inforce_ledger::{Outcome, Request};
@@ -17,11 +17,11 @@ use inforce_log::{Log, ProposeError};
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
-use inforce_scim::{Kind, Operation};
+use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, Demand, Permit, Purpose};
+use self::admission::{Admission, Cost, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
@@ -58,23 +58,7 @@ impl Proposal {
         let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
         let command = command::write_sent(actor, request, writer.stamp(), Some(first_sent));
-        let changes = || request.changes.iter();
-        let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
-        let purpose = if !changes().all(Change::is_protective) {
-            Purpose::Ordinary
-        } else if changes().any(locks_out) {
-            Purpose::Emergency
-        } else {
-            Purpose::Revocation
-        };
-        let demand = Demand {
-            purpose,
-            changes: request.weight(),
-            bytes: command.len(),
-            limited: (!rights.change).then(|| payer(actor)),
-            // Judging a new parent visits every resource under the one that moves.
-            is_open_ended: changes().any(|it| matches!(it, Change::SetParent { .. })),
-        };
+        let demand = Demand::of_write(actor, rights.change, request, command.len());
         Self { command, demand, may_restrict, repeatable: true, since: Version::OLDEST }
     }
 
@@ -105,7 +89,7 @@ impl Proposal {
         let command = Command::Act(Box::new(act), writer.stamp(), first_sent)
             .encode_with(&writer.min_retention);
         let bytes = command.len();
-        let demand = Demand { purpose, changes: 0, bytes, limited: None, is_open_ended: false };
+        let demand = Demand { purpose, changes: 0, bytes, limited: None, cost: Cost::Usual };
         Self { command, demand, may_restrict: false, repeatable: false, since }
     }
 
@@ -124,19 +108,7 @@ impl Proposal {
         arrived: Position,
     ) -> Self {
         let command = command::provision(actor, operation, arrived, writer.stamp());
-        let purpose = match operation.kind() {
-            _ if !operation.is_protective() => Purpose::Ordinary,
-            Kind::User => Purpose::Emergency,
-            Kind::Group => Purpose::Revocation,
-        };
-        let demand = Demand {
-            purpose,
-            changes: operation.members(),
-            bytes: command.len(),
-            limited: Some(payer(actor)),
-            // Renaming or emptying a group visits every member.
-            is_open_ended: operation.kind() == Kind::Group,
-        };
+        let demand = Demand::of_provision(actor, operation, command.len());
         Self { command, demand, may_restrict: false, repeatable: false, since: Version::OLDEST }
     }
 }

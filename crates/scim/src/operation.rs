@@ -51,6 +51,11 @@ impl Operation {
         }
     }
 
+    /// Whether it gives an existing user a `userName`, which may be another than before.
+    pub fn may_rename_user(&self) -> bool {
+        matches!(self, Self::Revise(id, it) if id.kind == Kind::User && it.mentions(id.kind.named_by()))
+    }
+
     /// The members that it names.
     pub fn members(&self) -> usize {
         match self {

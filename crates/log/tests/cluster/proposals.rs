@@ -113,6 +113,24 @@ async fn a_long_command_waits_for_the_last_to_be_in_force_and_a_short_one_passes
     assert!(short < long && began.elapsed() >= MAX_LEASE);
 }
 
+/// Followers with fewer cores than the leader may take seconds longer than it to apply a command.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over_a_lease() {
+    let cluster = Cluster::start(1, None).await;
+    let (vouch, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let burst = async || log.propose(vec![0; 600 << 10].into()).await.unwrap().0;
+    let first = burst().await;
+    let mut second = std::pin::pin!(burst());
+    let early = tokio::time::timeout(MAX_LEASE * 5 / 4, &mut second).await;
+    assert!(early.is_err(), "it was appended before the first was in force");
+    vouch.send_replace(first);
+    assert!(second.await > first);
+}
+
 /// The two queue behind the heavy one, and the machine panics if it is given them together.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {

@@ -3,16 +3,22 @@
 //! A change holds its permit until it is in force, so when the fleet lags, the writers slow down
 //! (back-pressure). That matters beyond memory: caches that fall 2 s behind have to refuse (N2).
 //!
-//! The log applies entries in order, so every revocation waits for all that is queued before it. A
-//! caller with limited rights therefore has a quota too.
+//! The log applies entries in order, so every revocation waits for all that is queued before it. The
+//! leader paces long commands. Short ones are bounded here: by their changes in all, and by a quota
+//! for a caller who has limited rights, or whose requests may cost far more than their size says.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_api::{MAX_CHANGES, MAX_REQUEST_BYTES};
+use inforce_api::{Change, MAX_CHANGES, MAX_REQUEST_BYTES, Safeguard, WriteRequest};
 use inforce_http::{Payer, Quotas};
+use inforce_log::SHORT_COMMAND_BYTES;
+use inforce_rights::Actor;
+use inforce_scim::{Kind, Operation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
+
+use super::payer;
 
 /// The changes that fit in a lane, with a small fleet. Two of the largest requests do not fill it.
 const CAPACITY: usize = MAX_CHANGES * 5 / 2;
@@ -32,8 +38,25 @@ const SMALL_REQUEST: usize = 100;
 /// How long a request may wait for a permit before it is refused.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The changes that one caller with limited rights may have waiting for the log, in each lane.
+/// The changes that one caller with a quota may have waiting for the log, in each lane.
 const QUOTA: usize = 1_000;
+
+/// One caller's searches that may be waiting for the log, in each lane.
+const SEARCHES_AT_ONCE: usize = 8;
+
+/// The changes in short commands of one kind that may be in flight: about 50 ms of the log's time.
+const BACKLOG: usize = 10_000;
+
+/// What applying a request may cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cost {
+    /// As much as its size says, or a few milliseconds.
+    Usual,
+    /// A search of the state, of up to some tens of milliseconds, however short the request is.
+    Search,
+    /// As much as a request at the limits, however short it is. It takes the whole quota.
+    OpenEnded,
+}
 
 /// What a request is for. Each purpose has a lane, and none waits behind another's backlog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,17 +75,62 @@ pub(crate) struct Demand {
     pub(crate) purpose: Purpose,
     pub(crate) changes: usize,
     pub(crate) bytes: usize,
-    /// The caller, if they have limited rights, and so a quota.
+    /// The caller, if the request counts against their quota.
     pub(crate) limited: Option<Payer>,
-    /// Whether its work depends on the state, and so can be great however short the request is.
-    /// Such a request takes the whole quota.
-    pub(crate) is_open_ended: bool,
+    pub(crate) cost: Cost,
+}
+
+impl Demand {
+    /// That of a `request` which takes this many `bytes`, by one who `may_change_all` or has a scope.
+    pub(super) fn of_write(
+        actor: &Actor,
+        may_change_all: bool,
+        request: &WriteRequest,
+        bytes: usize,
+    ) -> Self {
+        let changes = || request.changes.iter();
+        let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
+        let purpose = if !changes().all(Change::is_protective) {
+            Purpose::Ordinary
+        } else if changes().any(locks_out) {
+            Purpose::Emergency
+        } else {
+            Purpose::Revocation
+        };
+        let is_guarded = request.refuse.contains(&Safeguard::LiftsLockout);
+        let cost_beyond_size = |change: &Change| match change {
+            // Judging a new parent visits every resource under the one that moves.
+            Change::SetParent { .. } if may_change_all => Some(Cost::Search),
+            Change::SetParent { .. } => Some(Cost::OpenEnded),
+            // The safeguard visits every group above whoever leaves one, or is offboarded beside a `resume`.
+            Change::Leave { .. } | Change::Resume { .. } if is_guarded => Some(Cost::Search),
+            Change::RevokeAll { .. } => Some(Cost::Usual),
+            _ => None,
+        };
+        let cost = changes().filter_map(cost_beyond_size).max();
+        let limited = (!may_change_all || cost.is_some()).then(|| payer(actor));
+        let cost = cost.unwrap_or(Cost::Usual);
+        Self { purpose, changes: request.weight(), bytes, limited, cost }
+    }
+
+    /// That of an identity provider's `operation`, which takes this many `bytes`.
+    pub(super) fn of_provision(actor: &Actor, operation: &Operation, bytes: usize) -> Self {
+        let purpose = match operation.kind() {
+            _ if !operation.is_protective() => Purpose::Ordinary,
+            Kind::User => Purpose::Emergency,
+            Kind::Group => Purpose::Revocation,
+        };
+        // A rename moves all that the name holds, and emptying a group visits every member.
+        let is_open_ended = operation.kind() == Kind::Group || operation.may_rename_user();
+        let cost = if is_open_ended { Cost::OpenEnded } else { Cost::Usual };
+        Self { purpose, changes: operation.members(), bytes, limited: Some(payer(actor)), cost }
+    }
 }
 
 /// Leave to propose one request.
 pub(crate) struct Permit {
     /// To hold until the request is in force.
-    pub(crate) capacity: OwnedSemaphorePermit,
+    pub(crate) capacity: Vec<OwnedSemaphorePermit>,
     /// To hold until the log has applied the request.
     pub(crate) quota: Option<OwnedSemaphorePermit>,
 }
@@ -74,6 +142,16 @@ pub(crate) struct Admission {
     revocations: Lane,
     small: Lane,
     large: Lane,
+    /// For each purpose: that of its small requests, and that of its other short commands.
+    backlogs: [[Backlog; 2]; 3],
+}
+
+struct Backlog(Arc<Semaphore>);
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(BACKLOG)))
+    }
 }
 
 struct Lane {
@@ -99,7 +177,13 @@ impl Admission {
             Purpose::Revocation => &self.revocations,
             Purpose::Ordinary => &self.small,
         };
-        let share = if demand.is_open_ended { QUOTA } else { size.max(LEAST_WEIGHT) };
+        let share = size.max(match demand.cost {
+            Cost::Usual => LEAST_WEIGHT,
+            Cost::Search => QUOTA / SEARCHES_AT_ONCE,
+            Cost::OpenEnded => QUOTA,
+        });
+        let Backlog(backlog) =
+            &self.backlogs[demand.purpose as usize][usize::from(size > SMALL_REQUEST)];
         let weight = (size + size * caches / CACHES_PER_DOUBLING).clamp(LEAST_WEIGHT, CAPACITY);
         let acquire = async {
             // The quota comes first, so that a caller's backlog takes no capacity from others.
@@ -107,7 +191,12 @@ impl Admission {
                 Some(caller) => Some(lane.quotas.acquire(caller.clone(), share).await),
                 None => None,
             };
-            let capacity = lane.capacity.clone().acquire_many_owned(weight as u32).await.ok()?;
+            let mut capacity = Vec::with_capacity(2);
+            if demand.bytes <= SHORT_COMMAND_BYTES {
+                let changes = size.clamp(1, BACKLOG) as u32;
+                capacity.push(backlog.clone().acquire_many_owned(changes).await.ok()?);
+            }
+            capacity.push(lane.capacity.clone().acquire_many_owned(weight as u32).await.ok()?);
             Some(Permit { capacity, quota })
         };
         timeout(TIMEOUT, acquire).await.ok()?
@@ -116,10 +205,13 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use inforce_scim::{Id, Revision};
+    use serde_json::json;
+
     use super::*;
 
     fn demand(purpose: Purpose, changes: usize) -> Demand {
-        Demand { purpose, changes, bytes: 0, limited: None, is_open_ended: false }
+        Demand { purpose, changes, bytes: 40 * changes, limited: None, cost: Cost::Usual }
     }
 
     async fn fill(admission: &Admission, demand: &Demand, caches: usize) -> Vec<Permit> {
@@ -152,21 +244,62 @@ mod tests {
         for demand in [long].into_iter().chain(purposes.map(|it| demand(it, SMALL_REQUEST))) {
             held.push(fill(&admission, &demand, 0).await);
         }
-        assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [2, 6_250, 6_250, 6_250]);
+        assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [2, 100, 100, 100]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_has_used_its_quota_holds_up_only_itself() {
         let admission = Admission::default();
-        let acquire = async |client: &str, is_open_ended| {
+        let acquire = async |client: &str, cost| {
             let limited = Some(Payer::Caller(client.into()));
-            let demand = Demand { limited, is_open_ended, ..demand(Purpose::Ordinary, 1) };
+            let demand = Demand { limited, cost, ..demand(Purpose::Ordinary, 1) };
             admission.acquire(&demand, 0).await
         };
-        let moving = acquire("maria", true).await.unwrap();
-        assert!(acquire("maria", false).await.is_none());
-        assert!(acquire("otto", true).await.is_some());
+        let moving = acquire("maria", Cost::OpenEnded).await.unwrap();
+        assert!(acquire("maria", Cost::Usual).await.is_none());
+        assert!(acquire("otto", Cost::OpenEnded).await.is_some());
         drop(moving);
-        assert!(acquire("maria", false).await.zip(acquire("maria", false).await).is_some());
+        assert!(
+            acquire("maria", Cost::Usual).await.zip(acquire("maria", Cost::Usual).await).is_some()
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_short_commands_puts_few_changes_ahead_of_a_lock_out() {
+        for changes in [1, SMALL_REQUEST, 450] {
+            let admission = Admission::default();
+            let flood = fill(&admission, &demand(Purpose::Ordinary, changes), 2).await;
+            assert!(flood.len() * changes <= BACKLOG, "{} of {changes} changes", flood.len());
+            for names in [1, 450] {
+                assert!(admission.acquire(&demand(Purpose::Emergency, names), 2).await.is_some());
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights() {
+        let actor = Actor::root();
+        let write = |request| {
+            let request: WriteRequest = serde_json::from_value(request).unwrap();
+            Demand::of_write(&actor, true, &request, 100)
+        };
+        let leave = json!([{"op": "leave", "subject": "x", "group": "g"}]);
+        let move_ward = json!([{"op": "set_parent", "resource": "ward", "parent": "wing"}]);
+        let offboard = json!([{"op": "revoke_all", "subject": "x"}]);
+        let patch = |path| {
+            let patch = json!({"Operations": [{"op": "replace", "path": path, "value": "x"}]});
+            let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+            Demand::of_provision(&actor, &Operation::Revise(Id::random(Kind::User), revision), 100)
+        };
+        for (demand, at_once) in [
+            (write(json!({"id": "1", "changes": leave, "refuse": ["lifts_lockout"]})), 8),
+            (write(json!({"id": "1", "changes": move_ward})), 8),
+            (write(json!({"id": "1", "changes": offboard})), 62),
+            (write(json!({"id": "1", "changes": leave})), BACKLOG),
+            (patch("userName"), 1),
+            (patch("displayName"), 62),
+        ] {
+            assert_eq!(fill(&Admission::default(), &demand, 2).await.len(), at_once, "{demand:?}");
+        }
     }
 }

@@ -1,0 +1,15 @@
+# Short requests that are costly to apply filled the log ahead of a lock-out
+
+State: mended.
+
+**How it showed.** In `change_admin_stalls_lockouts`, an administrator sent 2,000 requests of 110 bytes, each of which made the safeguard `lifts_lockout` walk 99,000 groups. Her dismissal took 23 s.
+In `provider_renames_stall_lockouts`, a provider's 200 refused renames of a user with 260,000 grants made a suspension take 18 s.
+
+**Cause.** An administrator with `change` had no quota, and neither a safeguard nor a user's rename counted as costly.
+
+**Fix.** Admission gives each request a cost, and every caller a quota for the costly ones, whatever their rights. In each lane of a node, one caller may have 62 requests with `revoke_all` waiting for the log, 8 with `set_parent` or a guarded `leave` or `resume`, or 1 that mentions a `userName`.
+A rename takes the whole quota because one that succeeds can cost as much as the largest request. Both lock-outs now take 0.1 s.
+
+**Test.** Admission's `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights`.
+
+**Cost.** Bursts of such requests from one caller are slower. A provider's PUT of a user always has a `userName`, so a node commits one at a time in each lane. Several callers, or one who uses every node and lane, still add up.
