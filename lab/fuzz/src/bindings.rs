@@ -1,7 +1,11 @@
 //! Random requests to stores that follow the directory, and a provider's changes to names with tuples.
 
-use inforce_api::{Change, WriteRequest};
+use std::time::Duration;
+
+use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
 use inforce_ledger::MAX_BOUND_STORES;
+use inforce_node::standalone::Entry;
+use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -9,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::requests::{Family, patch};
-use crate::runner::Runner;
+use crate::runner::{Runner, thread_time};
 
 const USERS: Family = Family { kind: Kind::User, length: 1 };
 
@@ -79,4 +83,32 @@ fn offboard(runner: &mut Runner, store: &str, nth: usize, tuples: usize) {
 fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value>) {
     let changes = changes.into_iter().map(|it| serde_json::from_value::<Change>(it).unwrap());
     assert!(runner.write_patiently(what, &WriteRequest::new(changes.collect())), "{what}");
+}
+
+/// A release build takes 1.2 to 1.6 s with 2 bound stores. The tests' build is slower, so to tell
+/// whether a change has mended this, run it with `--release`.
+#[test]
+#[should_panic(expected = "held the log for over 1 s")]
+fn known_issue_the_largest_request_holds_the_log_for_over_a_second() {
+    let mut runner = Runner::new();
+    (0..MAX_BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
+    let firm = "-of-the-contracting-firm.example.org".repeat(2);
+    let mut hold = |series| {
+        let join = |n| Change::Join {
+            subject: format!("group/unit-{series}-{n}{firm}").parse().unwrap(),
+            group: format!("group/team-{series}-{n}{firm}").parse().unwrap(),
+        };
+        // Out of order, as names come in practice.
+        let joins = (0..MAX_CHANGES).map(|n| join(n * 7_919 % MAX_CHANGES));
+        let mut request = WriteRequest::new(joins.collect());
+        request.refuse = [Safeguard::UnknownSubject, Safeguard::LiftsLockout].into();
+        let entry = Entry::Write(&Actor::root(), &request).encode();
+        let began = thread_time();
+        let applied = runner.node.apply(&entry);
+        let held = thread_time() - began;
+        assert!(!applied.delta.is_empty(), "the request was refused");
+        held
+    };
+    let longest = (0..3).map(&mut hold).max().unwrap();
+    assert!(longest <= Duration::from_secs(1), "it held the log for over 1 s: {longest:?}");
 }

@@ -237,6 +237,6 @@ impl Size {
 }
 
 /// Unlike the time on the wall, this does not grow while other programs have the CPU.
-fn thread_time() -> Duration {
+pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }

@@ -1,0 +1,19 @@
+# One request at the limits holds the log for over 1 s
+
+State: open.
+
+**How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised. All that follows such a request waits for it:
+
+| behind requests of 250,000 tuples | measured | promised |
+| --- | --- | --- |
+| an expiry reaches the servers, with 3 nodes and their servers on 8 cores | up to 1.3 s late | 1 s |
+| a lock-out, where each follower has 1 core, or the agents share the nodes' 4 cores | up to 3.2 s | 2 s |
+
+No answer is wrong meanwhile, since [a check that an overdue expiry would change is refused](expired_grant_outlives_leader.md).
+
+**Cause.** A request applies at one position, on the log's one thread. Applying takes about 1.3 s of that time, the way to the log 50 ms, and a cache then needs 0.2 to 0.45 s.
+
+**Fix.** None. Pacing bounds the wait to [one such request](large_requests_queue_up.md). Sending its bytes as small entries first would gain about 3%, because the entry that commits still does the work.
+Only staging its application would help, with edges that stay invisible on nodes and caches until a last entry judges rights, safeguards and preconditions again. That is a redesign, and has not been tried. Lower limits would refuse requests that are promised.
+
+**Test.** The fuzzer's `known_issue_the_largest_request_holds_the_log_for_over_a_second` is expected to fail.
