@@ -119,9 +119,9 @@ async fn a_leader_that_is_too_slow_to_find_a_successor_resigns() {
     let slow = cluster.leader().await.unwrap();
     let index = cluster.nodes().iter().position(|node| node.name == slow.name).unwrap();
     // By steps, so that the followers never miss the heartbeats for long enough to campaign.
-    for ms in [250, 500, 750] {
+    for ms in (70..=700).step_by(70) {
         cluster.network.set_from(&slow.name, Flow::Delayed(Duration::from_millis(ms)));
-        sleep(Duration::from_millis(300)).await;
+        sleep(Duration::from_millis(120)).await;
     }
     let other = cluster.client.only((index + 1) % 3);
     eventually("another node leads", async || {
