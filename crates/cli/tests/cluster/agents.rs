@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, eventually, lease_if_fixed, reader};
+use crate::harness::{Cluster, Worker, eventually, final_log, lease_if_fixed, logged, reader};
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
@@ -72,6 +72,7 @@ async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_po
         let exists = async || dirs().any(|dir| dir.path().join("snapshot").exists());
         eventually("there is a snapshot", exists).await;
     }
+    logged(&server, "downloaded a snapshot").await;
 
     server.kill();
     cluster.nodes().iter().for_each(|node| node.kill());
@@ -80,7 +81,7 @@ async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_po
     cluster.wait_for_servers(&cluster.servers()).await.unwrap();
     cluster.write([]).await;
     assert_eq!(cluster.worker(0).check_waiting(&ana).await, Allow);
-    let log = std::fs::read_to_string(server.log()).unwrap();
+    let log = final_log(&server).await;
     assert_eq!(log.matches("downloaded a snapshot").count(), 1, "{log}");
 }
 

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use crate::backups::{restore, seal_a_segment};
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{BINARY, Cluster, Ran, Transcript, Worker, eventually, reader, reply};
+use crate::harness::{BINARY, Cluster, Ran, Transcript, Worker, eventually, logged, reader, reply};
 
 impl Cluster {
     /// Returns once the archiver has taken its first backup and has caught up.
@@ -339,8 +339,8 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
     cluster.wait_for_archive().await;
     cluster.write([reader("bo").revoke()]).await;
     cluster.wait_for_archive().await;
+    logged(&archiver, "THE ARCHIVE HAS A GAP").await;
     archiver.kill();
-    assert!(fs::read_to_string(archiver.log()).unwrap().contains("THE ARCHIVE HAS A GAP"));
     assert!(cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>() >= 1.0);
 
     let newest = cluster.backups().len() - 1;

@@ -4,7 +4,7 @@ use inforce_api::{AuditQuery, ReviewQuery};
 use reqwest::Method;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, eventually, reader, reply};
+use crate::harness::{Cluster, eventually, final_log, logged, reader, reply};
 
 const OPEN: &str = "break-glass open read ward/4 --reason unconscious";
 
@@ -85,7 +85,7 @@ async fn somebody_else_reviews_it_and_the_list_outlasts_a_snapshot() {
     cluster.run_as(&ana, OPEN).await.succeeded();
     let opened = cluster.run_as(&ana, &format!("{OPEN} --json")).await.json();
     let node = &cluster.nodes()[0];
-    assert!(node.log_tail().contains("the glass was broken"));
+    logged(node, "the glass was broken").await;
 
     let review = format!("break-glass review {} --note justified", opened["position"]);
     let auditor = cluster.appoint("otto", "--read").await;
@@ -133,6 +133,6 @@ async fn a_node_that_restarts_does_not_log_an_old_access_again() {
     node.stop().await;
     node.start().unwrap();
     cluster.write([reader(0).grant()]).await;
-    let log = std::fs::read_to_string(node.log()).unwrap();
+    let log = final_log(node).await;
     assert_eq!(log.matches("the glass was broken").count(), 1, "{log}");
 }

@@ -15,7 +15,7 @@ use inforce_faults::disk::reboot;
 use inforce_local::Node;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, reader};
+use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, final_log, logged, reader};
 
 async fn start() -> Cluster {
     Cluster::start_with(|config| {
@@ -69,7 +69,7 @@ async fn empty_old_and_damaged_disks_are_repaired_under_load_with_no_check_refus
         restart(2, &damage).await;
     });
     assert_eq!(refused.await, 0);
-    assert!(fs::read_to_string(nodes[2].log()).unwrap().contains("set aside"));
+    logged(&nodes[2], "set aside").await;
 }
 
 /// Under plain Raft the wiped node would elect the one that never had the revocation.
@@ -144,9 +144,12 @@ async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_it
     let nodes = cluster.nodes();
     let server = cluster.server(0);
     syncs::watch(&cluster).await;
+    let downloads = || fs::read_to_string(server.log()).unwrap().matches("downloaded").count();
+    server.stop().await;
+    let earlier = downloads();
     syncs::restart_watched(&cluster, &server, &server.data);
     eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
-    let downloads = || fs::read_to_string(server.log()).unwrap().matches("downloaded").count();
+    eventually("its download is logged", async || downloads() > earlier).await;
     let before = downloads();
     for _ in 0..60 {
         cluster.write([]).await;
@@ -164,7 +167,8 @@ async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_it
     server.start().unwrap();
     cluster.write([reader("ana").grant()]).await;
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Allow);
-    assert_eq!(downloads(), before, "{}", server.log_tail());
+    let log = final_log(&server).await;
+    assert_eq!(downloads(), before, "{log}");
 }
 
 /// After a power cut the nodes are ready one by one, and a write must not wait for the last.
@@ -260,7 +264,7 @@ async fn an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced() {
             .all(|it| advice.contains(it))
     })
     .await;
-    assert!(nodes[1].log_tail().contains("`inforce excuse node-3`"));
+    logged(&nodes[1], "`inforce excuse node-3`").await;
     let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
     let line = format!("excuse node-3 --peer {} --tls", peers.join(","));
     let excuse = || cluster.inforce(&line).arg(cluster.operator_tls());

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backups::restore;
 use crate::harness::Answer::Allow;
-use crate::harness::{Cluster, TIMEOUT, eventually, reader};
+use crate::harness::{Cluster, TIMEOUT, eventually, logged, reader};
 
 /// Changes the version that follows `mark` at the start of a file.
 fn set_version(file: &Path, mark: &str, version: &str) {
@@ -102,7 +102,7 @@ async fn a_worker_refuses_another_releases_region_and_an_agent_replaces_it_and_i
     check.run().await.ended(75, "has format 99, and this library reads format");
     server.start().unwrap();
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
-    assert!(fs::read_to_string(server.log()).unwrap().contains("another release's format"));
+    logged(&server, "another release's format").await;
 }
 
 #[tokio::test]

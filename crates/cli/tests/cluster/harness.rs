@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use inforce_api::client::Client;
 use inforce_api::{Change, Grant, WriteReply, WriteRequest};
 use inforce_faults::Network;
-use inforce_local::{Config, Fleet};
+use inforce_local::{Config, Fleet, Process};
 use inforce_protocol::LeaseLength;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
@@ -185,4 +185,18 @@ pub(crate) async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> b
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Waits until a member has logged `words`, and returns its log. A member writes its lines in order
+/// but a moment late, so only those up to these words are sure to be there, and a kill loses the rest.
+pub(crate) async fn logged(member: &Process, words: &str) -> String {
+    let log = || std::fs::read_to_string(member.log()).unwrap();
+    eventually(&format!("{words:?} is logged"), async || log().contains(words)).await;
+    log()
+}
+
+/// Stops a member, which makes it write every line, and returns its log.
+pub(crate) async fn final_log(member: &Process) -> String {
+    member.stop().await;
+    std::fs::read_to_string(member.log()).unwrap()
 }

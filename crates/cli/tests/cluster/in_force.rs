@@ -9,7 +9,7 @@ use inforce_protocol::{LeaseLength, MAX_LEASE};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, LEASE, Worker, eventually, leases_are_fixed, reader};
+use crate::harness::{Cluster, LEASE, Worker, eventually, leases_are_fixed, logged, reader};
 
 /// For the commit, the vouches and the scheduler, on top of a lease.
 const SLACK: Duration = Duration::from_millis(500);
@@ -152,8 +152,8 @@ async fn a_server_started_amid_revocations_after_compaction_misses_none() {
         assert_eq!(worker.check(&reader(n)).await, if n < revoked.get() { Deny } else { Allow });
     }
     for node in cluster.nodes() {
-        let log = std::fs::read_to_string(node.log()).unwrap();
-        assert!(log.contains("snapshot"), "{} never compacted its log", node.name);
+        // Or else it never compacted its log.
+        logged(node, "snapshot").await;
     }
 }
 

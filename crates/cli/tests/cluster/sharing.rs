@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, TIMEOUT, reader};
+use crate::harness::{Cluster, TIMEOUT, logged, reader};
 
 /// Enough for a snapshot of several parts.
 const READERS: usize = 30_000;
@@ -86,7 +86,7 @@ impl Fixture {
     /// Waits until the agent answers, and returns its log.
     async fn loaded(&self) -> String {
         assert_eq!(self.cluster.worker(0).check_waiting(&reader(READERS - 1)).await, Allow);
-        std::fs::read_to_string(self.cluster.server(0).log()).unwrap()
+        logged(&self.cluster.server(0), "downloaded a snapshot").await
     }
 }
 
