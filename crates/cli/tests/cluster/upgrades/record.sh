@@ -63,7 +63,8 @@ tuples() {
     write $1 user:flo treats patient:1 --condition on_site --context '{"network": "10.0.0.0/8"}'
     write $1 user:locum-$1 treats patient:1 --expires 2026-02-01T00:00:00Z
     write $1 'user:*' treats patient:2
-    write $1 user:gus-$1 blocked patient:2
+    # A block is unverified for as long as the binding is being copied.
+    remove grant user:gus-$1 blocked patient:2 --store store-$1
     remove revoke-all gus-$1
 }
 
