@@ -399,5 +399,6 @@ async fn watchers_pay_for_the_large_pages_that_they_have_not_read() {
         assert!(unread.len() < 20, "pages of 40 MB are held for nothing");
     }
     let mut first = unread.swap_remove(0);
+    drop(unread);
     while !first.chunk().await.unwrap().unwrap().contains(&b'\n') {}
 }
