@@ -219,8 +219,12 @@ async fn a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries()
     ];
     cluster.hospital(&tuples).await;
     let archiver = cluster.archiver().await;
+    cluster.inforce("store bind h member").run().await.succeeded();
+    // Until then, the block below would be unverified.
+    let is_copied =
+        async || cluster.inforce("store list").run().await.succeeded().contains("follows");
+    eventually("the memberships are copied", is_copied).await;
     for line in [
-        "store bind h member",
         "join cy group/firm",
         "grant group:firm#member blocked patient:1 --store h",
         "grant user:di treats patient:2 --expires 2d --store h",
