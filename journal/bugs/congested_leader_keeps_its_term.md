@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** A slow leader that cannot hand over resigns: it lets its term lapse as in D7, and the others elect a leader.
 
-**Test.** `slow_nodes::a_leader_that_is_too_slow_to_find_a_successor_resigns`.
+**Test.** The log's `a_leader_that_resigns_ends_its_term_although_every_follower_answers` covers resigning. No test covers the decision to resign: delaying a leader's packets by 700 ms replaced it without this fix too, so that test was dropped.
 
 **Cost.** Writes wait for an election instead of a hand-over. They still suffer for the 3 s that a leader takes to find itself slow.

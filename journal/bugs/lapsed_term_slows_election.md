@@ -6,8 +6,9 @@ State: mended.
 
 **Cause.** After a slow vote, a node holds back the next election for 3 syncs, so that the one under way can end. The vote that only ends a lapsed term (D7) was taken for such an election.
 
-**Fix.** A node waits only in a term in which it knows of a campaign: its pre-vote was granted, it was asked for its vote, or a leader handed over. A leader now comes after 9 s.
-A first attempt noted a node's own campaign when its first request left. That races with Raft's next pre-vote, and one run took 13.5 s.
+**Fix.** A node waits only in a term in which it knows of a campaign: its pre-vote was granted, it was asked for its vote, or a leader handed over.
+After a lapse only the former leader campaigns at once. In 24 runs a leader then came after 4.4 to 11.1 s.
+A first attempt let every node campaign at once. Their slow syncs end together, so they split the vote, and 2 of 21 runs took 20 and 31 s.
 
 **Test.** The log's `a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term`.
 

@@ -6,7 +6,7 @@ State: open.
 
 | behind requests of 250,000 tuples | measured | promised |
 | --- | --- | --- |
-| an expiry reaches the servers, with 3 nodes and their servers on 8 cores | up to 1.3 s late | 1 s |
+| an expiry reaches the servers, with all nodes and servers on 8 cores | up to 1.3 s late with 3 nodes, and 2.4 s with 5 | 1 s |
 | a lock-out, where each follower has 1 core, or the agents share the nodes' 4 cores | up to 3.2 s | 2 s |
 
 No answer is wrong meanwhile, since [a check that an overdue expiry would change is refused](expired_grant_outlives_leader.md).

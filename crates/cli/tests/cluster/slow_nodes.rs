@@ -108,25 +108,3 @@ async fn a_node_that_is_starved_of_time_stops_leading_and_feeding() {
     })
     .await;
 }
-
-#[tokio::test]
-async fn a_leader_that_is_too_slow_to_find_a_successor_resigns() {
-    let cluster = Cluster::start_with(|config| {
-        config.servers = 0;
-        config.proxied_nodes = true;
-    })
-    .await;
-    let slow = cluster.leader().await.unwrap();
-    let index = cluster.nodes().iter().position(|node| node.name == slow.name).unwrap();
-    // By steps, so that the followers never miss the heartbeats for long enough to campaign.
-    for ms in (70..=700).step_by(70) {
-        cluster.network.set_from(&slow.name, Flow::Delayed(Duration::from_millis(ms)));
-        sleep(Duration::from_millis(120)).await;
-    }
-    let other = cluster.client.only((index + 1) % 3);
-    eventually("another node leads", async || {
-        let leader = other.status().await.ok().and_then(|status| status.leader);
-        leader.is_some_and(|leader| leader.as_str() != slow.name)
-    })
-    .await;
-}

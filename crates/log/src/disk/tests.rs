@@ -303,8 +303,9 @@ async fn a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_it
     disk.note_campaign(1);
     disk.vote(Vote::new(2, 1.into())).await.unwrap();
     assert!(!disk.is_election_pending(), "the vote has only ended a term");
+    assert!(disk.may_campaign(2) && !disk.may_campaign(0), "the former leader goes first");
     disk.note_campaign(2);
-    assert!(disk.is_election_pending());
+    assert!(disk.is_election_pending() && !disk.may_campaign(2));
 }
 
 #[test]

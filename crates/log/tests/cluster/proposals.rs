@@ -155,3 +155,15 @@ async fn a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot() {
     tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     assert_eq!(log.status().snapshot, snapshot);
 }
+
+#[tokio::test]
+async fn a_leader_that_resigns_ends_its_term_although_every_follower_answers() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 1).await;
+    let log = cluster.log(cluster.leader(0).await);
+    let term = log.status().term;
+    log.resign();
+    until("the end of the term", || log.status().term > term).await;
+    log.barrier().await.unwrap();
+    cluster.agree(0..3).await;
+}
