@@ -12,11 +12,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit as Place, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::handshake::{HANDSHAKE_GRACE, Hello};
+use crate::pool::Place;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Acceptor, Credentials, Identity, Link, Purpose};
 
@@ -88,8 +89,11 @@ impl Reception {
     async fn accept(self: Arc<Self>, listener: TcpListener) -> Infallible {
         loop {
             match listener.accept().await {
+                Ok((socket, from)) if self.is_crowding(&socket, from) => {
+                    tracing::debug!(%from, "this address has too many unfinished handshakes");
+                }
                 Ok((socket, from)) => {
-                    let place = self.acceptor.handshakes.place().await;
+                    let place = self.acceptor.handshakes.place(from.ip()).await;
                     tokio::spawn(Arc::clone(&self).sort(socket, from, place));
                 }
                 Err(error) => {
@@ -98,6 +102,13 @@ impl Reception {
                 }
             }
         }
+    }
+
+    /// Behind a proxy on this machine, every member has the machine's own address. Turning that
+    /// away would leave them to race the strangers for each place, so it waits its turn.
+    fn is_crowding(&self, socket: &TcpStream, from: SocketAddr) -> bool {
+        self.acceptor.handshakes.has_had_its_share(from.ip())
+            && !socket.local_addr().is_ok_and(|own| own.ip() == from.ip())
     }
 
     async fn sort(self: Arc<Self>, socket: TcpStream, from: SocketAddr, place: Place) {

@@ -9,7 +9,7 @@ use inforce_link::{
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
 const NODE: &str = "a.node.inforce";
@@ -250,18 +250,59 @@ async fn nodes_shake_hands_while_more_caches_wait_than_there_are_places() {
     crowd.shutdown_background();
 }
 
-#[tokio::test]
-async fn strangers_that_stall_make_way_for_a_member_at_the_same_address() {
-    let world = World::new();
-    let (_listener, node) = listen(world.member(NODE)).await;
-    let mut hello = Vec::new();
+/// The first message of a cache's handshake with `node`.
+async fn overhear_hello(world: &World, node: &NodeAddress) -> Vec<u8> {
+    let mut hello = Vec::with_capacity(4_096);
     let spy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let route = format!("a={}", spy.local_addr().unwrap()).parse().unwrap();
     let overheard = Dialer::new(world.member(CACHE), vec![route]);
     tokio::select! {
-        _ = overheard.dial(&node, Purpose::Lease) => unreachable!(),
+        _ = overheard.dial(node, Purpose::Lease) => unreachable!(),
         _ = async { spy.accept().await.unwrap().0.read_buf(&mut hello).await } => {}
     }
+    hello
+}
+
+/// Whether a node's dial succeeds behind 400 strangers from this many `addresses`. If they all wait
+/// for the 24 places, they take 8 s, and a dial is given up after 5 s.
+async fn gets_past_strangers(addresses: u16) -> bool {
+    let world = World::new();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    let node = format!("a={address}").parse().unwrap();
+    let socket = socket.listen(1_024).unwrap();
+    let hello = overhear_hello(&world, &node).await;
+    let mut strangers = Vec::new();
+    for nth in 0..400 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 1, 1 + (nth % addresses) as u8], 0).into()).unwrap();
+        let mut stranger = socket.connect(address).await.unwrap();
+        stranger.write_all(&hello).await.unwrap();
+        strangers.push(stranger);
+    }
+    let limits = Limits { handshakes: 24, ..LIMITS };
+    let _listener = Listener::start(socket, world.member(NODE), limits, Handle::current());
+    let peer = Dialer::new(world.member("b.node.inforce"), Vec::new());
+    peer.dial(&node, Purpose::Raft).await.is_ok()
+}
+
+#[tokio::test]
+async fn strangers_at_one_address_keep_no_node_out_however_many_they_are() {
+    assert!(gets_past_strangers(1).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the node is kept out")]
+async fn known_issue_strangers_at_many_addresses_keep_a_node_out() {
+    assert!(gets_past_strangers(200).await, "the node is kept out");
+}
+
+#[tokio::test]
+async fn strangers_that_stall_make_way_for_a_member_at_the_same_address() {
+    let world = World::new();
+    let (_listener, node) = listen(world.member(NODE)).await;
+    let hello = overhear_hello(&world, &node).await;
     let dialer = Dialer::new(world.member(CACHE), Vec::new());
     let mut strangers = Vec::new();
     for said in [&hello[..0], &hello[..9], &hello] {
