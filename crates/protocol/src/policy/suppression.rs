@@ -146,10 +146,13 @@ impl Suppression {
     fn charge_straggler(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
         let holds_lease = record.holds_lease(now);
         let is_liable = holds_lease || !account.is_catching_up();
+        let scale = Scale::adaptive(self.fleet.asked.unwrap_or_default());
         if is_liable && self.charge_lateness(now, record, account) && holds_lease {
-            let scale = Scale::adaptive(self.fleet.asked.unwrap_or_default());
             let server = self.servers.entry(account.server).or_default();
             server.charge_wait(self.surveyed_at..now, scale);
+        } else if holds_lease && self.progress.late_since(now, record.applied(), scale).is_some() {
+            // Only its long lease keeps it from being late, and credit is what pays for that lease.
+            self.servers.entry(account.server).or_default().spend_credit(self.surveyed_at..now);
         }
         if now.since(record.heard_at()) >= OUTAGE.at(account.terms.scale) {
             self.charge_silence(now, record, account);

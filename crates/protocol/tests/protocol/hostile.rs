@@ -147,6 +147,25 @@ fn a_server_that_runs_for_a_fifth_of_the_time_on_short_leases_soon_stops_delayin
     }
 }
 
+/// It always trails by a little less than a fixed lease of 2 s tolerates.
+#[test]
+fn a_long_fixed_lease_is_no_licence_to_delay_every_write() {
+    let mut scene = Scene::new(Suppression::default());
+    assert_eq!(scene.behave(0, ms(1_000)), Some(MAX_LEASE));
+    let mut applied = scene.history.mark();
+    let mut trail = |it: &mut Scene| {
+        if it.waiting >= ms(240) {
+            applied = it.history.mark();
+        }
+        it.ask(0, applied);
+    };
+    scene.run(ms(10_000), &mut trail);
+    scene.waits.clear();
+    scene.run(ms(60_000), &mut trail);
+    let delayed: Duration = scene.waits.iter().sum();
+    assert!(delayed < ms(60_000) / 4, "{delayed:?}");
+}
+
 #[test]
 fn a_length_that_the_operator_trusts_is_never_shortened() {
     let mut scene = Scene::new(Suppression::trusting(Some(LeaseLength::MAX)));

@@ -18,6 +18,8 @@ pub(super) struct ServerAccount {
     pub(super) is_down: bool,
     /// When writes last waited for it.
     waited_at: Moment,
+    /// When it last spent credit.
+    spent_at: Moment,
     /// What is missing from the longest lease that it may have.
     spent: LeakyBucket<CREDIT_ONE_IN>,
     /// When this overflows, all of its caches are suppressed.
@@ -31,10 +33,17 @@ impl ServerAccount {
         let now = during.end;
         let span = now.since(during.start.max(self.waited_at));
         self.waited_at = now;
-        self.spent.add(now, span, MAX_LEASE);
+        self.spend_credit(during);
         if self.lately.add(now, span, DELAY_AT_ONCE.at(scale)) {
             self.overflowed_until = now + LATENESS_SUPPRESSION;
         }
+    }
+
+    /// Writes have waited for it `during` this time, for longer than its fleet's lease would allow.
+    pub(super) fn spend_credit(&mut self, during: Range<Moment>) {
+        let now = during.end;
+        self.spent.add(now, now.since(during.start.max(self.spent_at)), MAX_LEASE);
+        self.spent_at = now;
     }
 
     /// A process may die unseen, before it has caught up. So while the server is down, each one that
