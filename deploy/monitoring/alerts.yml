@@ -192,10 +192,10 @@ groups:
           runbook: somebody-broke-the-glass
 
       - alert: InforceStateFillingUp
-        expr: max(inforce_state_bytes / inforce_state_ceiling_bytes) >= 0.75
+        expr: max(inforce_state_bytes / inforce_state_ceiling_bytes) >= 0.75 or max(inforce_directory_bytes / inforce_state_ceiling_bytes) >= 0.75
         labels: {severity: warning}
         annotations:
-          summary: "The state takes {{ $value | humanizePercentage }} of its ceiling, at which grants are refused."
+          summary: "The state or the directory takes {{ $value | humanizePercentage }} of the ceiling, at which grants or new users are refused."
           runbook: a-full-state
 
       - alert: InforceAuditVolumesMissing

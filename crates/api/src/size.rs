@@ -12,9 +12,18 @@ pub struct StateSize {
     pub bytes: u64,
     /// From this size on, only removals, lock-outs, blocks and breaking the glass apply.
     pub ceiling_bytes: u64,
+    /// What the identity provider's users and groups take of each node's memory. They are not part
+    /// of `bytes`, and may take as much as the ceiling by themselves.
+    #[serde(default)]
+    pub directory_bytes: u64,
 }
 
 impl StateSize {
+    /// The directory's size, to be judged by the same ceiling.
+    pub fn of_directory(self) -> Self {
+        Self { bytes: self.directory_bytes, ..self }
+    }
+
     /// Whether it has reached the ceiling.
     pub fn is_full(self) -> bool {
         self.bytes >= self.ceiling_bytes

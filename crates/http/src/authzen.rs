@@ -1,8 +1,8 @@
 //! The HTTP headers that the AuthZEN standard requires, on agents and on nodes alike.
 
 use axum::extract::Request;
-use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use inforce_api::Problem;
@@ -11,10 +11,18 @@ const REQUEST_ID: &str = "x-request-id";
 
 /// A middleware that repeats a request's `X-Request-ID` in its reply, also in a failure.
 pub async fn echo_request_id(request: Request, next: Next) -> Response {
-    let id = request.headers().get(REQUEST_ID).cloned();
+    let id = request.headers().get(REQUEST_ID).map(detached);
     let mut response = next.run(request).await;
     id.map(|id| response.headers_mut().insert(REQUEST_ID, id));
     response
+}
+
+/// A copy that takes only what its reply is charged for. A clone would keep the buffer of all the
+/// request's headers alive, and the header compressor would keep a value that is not sensitive.
+fn detached(value: &HeaderValue) -> HeaderValue {
+    let mut copy = HeaderValue::from_bytes(value.as_bytes()).expect("it is a header's value");
+    copy.set_sensitive(true);
+    copy
 }
 
 /// Fails unless the request says that its body is JSON.

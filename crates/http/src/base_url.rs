@@ -7,6 +7,9 @@ use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 
+/// The longest name in the DNS, and a port. A reply may repeat its host thousands of times.
+const MAX_HOST_BYTES: usize = 253 + ":65535".len();
+
 /// Marks the requests of a listener that speaks TLS.
 #[derive(Clone, Copy)]
 pub(crate) struct OverTls;
@@ -23,7 +26,8 @@ impl<S: Sync> FromRequestParts<S> for BaseUrl {
             || request.headers.get("x-forwarded-proto").is_some_and(|scheme| scheme == "https");
         let header = || request.headers.get(HOST)?.as_bytes().try_into().ok();
         let host = request.uri.authority().cloned().or_else(header);
-        let host = host.as_ref().map_or("localhost", Authority::as_str);
+        let host = host.as_ref().map(Authority::as_str).filter(|it| it.len() <= MAX_HOST_BYTES);
+        let host = host.unwrap_or("localhost");
         Ok(Self(format!("{}://{host}", if is_secure { "https" } else { "http" })))
     }
 }

@@ -25,6 +25,9 @@ const PARSER_TIMEOUT: Duration = Duration::from_secs(60);
 /// What a parsed value can take, though its text may take 2.
 const VALUE_BYTES: usize = 160;
 
+/// The same for a value of a known type, such as a name in a list.
+const TYPED_VALUE_BYTES: usize = 64;
+
 /// This many fit in 240 MB, and are enough for a list of 250,000 objects with 2 fields each.
 const MAX_VALUES: usize = 1_501_000;
 
@@ -47,31 +50,42 @@ impl Bodies {
         Self { free_form: true, ..self }
     }
 
-    /// Reads and parses a body.
+    /// Reads and parses a body. The caller pays for the result until the request ends.
     pub async fn json<T>(&self, body: Body) -> Result<T, Problem>
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.json_into(body, Ok).await
+        self.parse(body, TYPED_VALUE_BYTES, Ok).await
     }
 
     /// Reads and parses a body, and runs `prepare` on it: off the async threads, if it is large.
+    /// So `prepare` must take time in proportion to the body, and return nothing much larger.
     pub async fn json_into<T: DeserializeOwned, U: Send + 'static>(
         &self,
         body: Body,
         prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
     ) -> Result<U, Problem> {
+        self.parse(body, 0, prepare).await
+    }
+
+    /// Charges `kept_bytes` for each value, or more for a free form, before it parses any.
+    async fn parse<T: DeserializeOwned, U: Send + 'static>(
+        &self,
+        body: Body,
+        kept_bytes: usize,
+        prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
+    ) -> Result<U, Problem> {
         let bytes = self.bytes(body).await?;
         let is_small = bytes.len() <= SMALL_BYTES;
         let free_form = self.free_form;
-        let charge = Charge::current();
+        let value_bytes = if free_form { VALUE_BYTES } else { kept_bytes };
         let parse = move || {
-            let values = if free_form { values_in(&bytes) } else { 0 };
-            if values > MAX_VALUES {
+            let values = if value_bytes > 0 { values_in(&bytes) } else { 0 };
+            if free_form && values > MAX_VALUES {
                 let detail = "this body has too many objects and items: send it in parts";
                 return Err(Problem::new(ProblemKind::TooLarge, detail));
             }
-            charge.map_or(Ok(()), |charge| charge.grow(values * VALUE_BYTES))?;
+            Charge::hold(values * value_bytes)?;
             let value =
                 serde_json::from_slice(&bytes).map_err(|it| ModelJson::advise(&bytes, it))?;
             drop(bytes);

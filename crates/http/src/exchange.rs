@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::SERVER;
-use axum::http::{HeaderValue, Request, Version};
+use axum::http::{HeaderMap, HeaderValue, Request, Version};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
@@ -27,7 +27,7 @@ const WINDOWLESS_BYTES: usize = 64 << 10;
 /// What a request takes beyond its headers and its body: its stream, its task and its place in queues.
 const REQUEST_BYTES: usize = 6 << 10;
 
-/// What a reply takes beyond its body.
+/// What a reply takes beyond its headers and its body.
 const REPLY_BYTES: usize = 2 << 10;
 
 /// What a header takes beyond its name and its value.
@@ -86,12 +86,12 @@ impl Exchange {
         let is_read = request.method().is_safe();
         let Ok(reply) = charge.clone().scope(router.call(request)).await;
         drop(window);
-        let Some(length) = reply.body().size_hint().exact() else {
+        if reply.body().size_hint().exact().is_none() {
             return Ok(reply.map(|body| charged_stream(body, connection, charge)));
-        };
+        }
         let payer = charge.payer();
         drop(charge);
-        let bytes = REPLY_BYTES + length as usize;
+        let bytes = reply_bytes(&reply);
         match Charge::new(&connection, payer, bytes) {
             Ok(charge) => charged_reply(reply, charge).await,
             // It is no larger than a refusal, and may be the only word of what a write did.
@@ -111,15 +111,22 @@ pub(crate) async fn over_budget(
     connection: &Arc<Connection>,
     reply: Response,
 ) -> Result<Response, Problem> {
-    let bytes = REPLY_BYTES + reply.body().size_hint().lower() as usize;
+    let bytes = reply_bytes(&reply);
     charged_reply(reply, Charge::new(connection, Payer::Stranger, bytes)?).await
 }
 
 fn head_bytes(request: &Request<Incoming>) -> usize {
-    let headers = request.headers().iter();
-    let headers = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
     let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-    REQUEST_BYTES + target + headers.sum::<usize>()
+    REQUEST_BYTES + target + header_bytes(request.headers())
+}
+
+/// A header can be as long as the client likes, if it repeats something from the request.
+fn reply_bytes(reply: &Response) -> usize {
+    REPLY_BYTES + header_bytes(reply.headers()) + reply.body().size_hint().lower() as usize
+}
+
+fn header_bytes(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len()).sum()
 }
 
 /// Bytes are charged as they arrive, so that a client cannot reserve memory by promising them.

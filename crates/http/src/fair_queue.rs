@@ -53,7 +53,7 @@ impl FairQueue {
         Self { timeout, quotas: Quotas::new(AT_ONCE), threads: Arc::new(Semaphore::new(AT_ONCE)) }
     }
 
-    /// Runs `job` for the caller of the current request.
+    /// Runs `job` for the caller of the current request, to whom it can [charge](Charge::hold).
     pub async fn run<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
@@ -66,7 +66,11 @@ impl FairQueue {
         let busy = |_| Problem::new(ProblemKind::Overloaded, "too many such requests are waiting");
         let turn = timeout(self.timeout, turn).await.map_err(busy)?;
         // The thread works on even if the client hangs up.
-        let answer = spawn_blocking(move || (job(), turn, charge).0).await;
+        let work = move || {
+            let _turn = turn;
+            if let Some(charge) = charge { charge.scope_job(job) } else { job() }
+        };
+        let answer = spawn_blocking(work).await;
         answer.map_err(|error| Problem::new(ProblemKind::Internal, error))
     }
 }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use inforce_api::{Problem, ProblemKind};
-use inforce_http::{Bodies, Budget, Endpoint, ListenError, Listener, Payer};
+use inforce_http::{BaseUrl, Bodies, Budget, Endpoint, ListenError, Listener, Payer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
@@ -35,6 +35,7 @@ fn router() -> axum::Router {
         bodies.json::<String>(body).await.map(|text| text.len().to_string())
     };
     let routes = OpenApiRouter::new().route("/length", post(length));
+    let routes = routes.route("/base", get(async |BaseUrl(base)| base));
     inforce_http::finish(routes.route("/page", get(async || text(MAX_BYTES))))
 }
 
@@ -118,6 +119,16 @@ async fn every_failure_is_a_problem_with_an_outcome() {
     }
     let largest = exchange(address, &request("POST /length", &text(MAX_BYTES))).await;
     assert!(largest.starts_with("HTTP/1.1 200"), "{largest}");
+}
+
+#[tokio::test]
+async fn no_reply_repeats_a_host_that_is_longer_than_a_name_can_be() {
+    let address = serve();
+    let longest = format!("{}:65535", "h".repeat(253));
+    for (host, shown) in [(&*longest, &*longest), (&"h".repeat(30_000), "localhost")] {
+        let request = format!("GET /base HTTP/1.1\r\nhost: {host}\r\nconnection: close\r\n\r\n");
+        assert!(exchange(address, &request).await.ends_with(&format!("\nhttp://{shown}")));
+    }
 }
 
 #[tokio::test]

@@ -3,9 +3,10 @@
 //! A region's true size depends on its history, so nodes would disagree about it. The size here
 //! depends only on the names and edges that there are, and so the log can judge by it.
 
+use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Relation, Space, View};
 
-use crate::{Ledger, Op, TupleKey};
+use crate::{Ledger, Op, TupleKey, also_covered};
 
 /// What a name takes besides its own bytes: its record, and its share of two tables.
 const BYTES_PER_NAME: u64 = 48;
@@ -15,6 +16,9 @@ const BYTES_PER_MENTION: u64 = 3;
 
 /// The deadline of an edge that expires.
 const BYTES_PER_EXPIRY: u64 = 8;
+
+/// What that deadline takes on each node besides, in the trees that find it by edge and by time.
+const NODE_BYTES_PER_EXPIRY: u64 = 192;
 
 /// No change that a scope allows makes edges that mention more names than this, but for a context.
 const MOST_MENTIONS: u64 = 16;
@@ -31,14 +35,23 @@ pub enum Growth {
 }
 
 impl Op<'_> {
-    /// The most that a grant, a parent or a tuple adds to the size: as if all its names were new.
-    /// Those are all that a scope allows, and other changes count as nothing here.
+    /// Whether it makes a grant or a tuple that expires.
+    pub fn expires(&self) -> bool {
+        matches!(
+            self,
+            Op::Grant { expires_unix_ms: Some(_), .. }
+                | Op::WriteTuple { expires_unix_ms: Some(_), .. }
+        )
+    }
+
+    /// The most that a grant, a parent or a tuple adds to the [footprint](Ledger::footprint): as if
+    /// all its names were new. Those are all that a scope allows, and others count as nothing here.
     pub fn most_growth(&self) -> u64 {
         let cost = |names: &[&str]| {
             let names = names.iter().map(|name| BYTES_PER_NAME + name.len() as u64);
             names.sum::<u64>() + MOST_MENTIONS * BYTES_PER_MENTION
         };
-        match *self {
+        let fact = match *self {
             Op::Grant { grant, .. } => cost(&[grant.subject, grant.action, grant.resource]),
             Op::SetParent { resource, parent } => cost(&[resource, parent]),
             Op::WriteTuple { tuple, condition, .. } => {
@@ -47,7 +60,8 @@ impl Op<'_> {
                 cost(&[tuple.user, tuple.object]) + terms
             }
             _ => 0,
-        }
+        };
+        fact + if self.expires() { NODE_BYTES_PER_EXPIRY } else { 0 }
     }
 }
 
@@ -58,6 +72,42 @@ impl Ledger {
         self.name_bytes
             + self.names.mention_count() * BYTES_PER_MENTION
             + expiries * BYTES_PER_EXPIRY
+    }
+
+    /// About how many bytes a node needs for the expiries, beyond what a cache does.
+    pub fn expiry_bytes(&self) -> u64 {
+        self.expiries.by_grant().len() as u64 * NODE_BYTES_PER_EXPIRY
+    }
+
+    /// The [size](Self::size), with each expiry at what it takes on a node.
+    pub fn footprint(&self) -> u64 {
+        self.size() + self.expiry_bytes()
+    }
+
+    /// Whether some fact mentions this subject.
+    pub fn knows_subject(&self, name: &str) -> bool {
+        self.index.view().id(Space::Subject, name).is_some()
+    }
+
+    /// The most that a lock-out or a block adds to the size. Suspending or deactivating a known
+    /// subject counts as nothing, since that can add only a few bytes for each.
+    pub fn protective_growth(&self, change: &Op<'_>, is_person: impl Fn(&str) -> bool) -> u64 {
+        let is_known = |name: &str| self.knows_subject(name) || is_person(name);
+        // `user:ana` is as known as `ana`. That goes only one step, or names could be made for ever.
+        let is_spelling = |name: &str| {
+            also_covered(name).is_some_and(|it| is_known(&it) && also_covered(&it).is_none())
+        };
+        let name_bytes = |name: &str| {
+            let is_free = name == DEACTIVATED || is_known(name) || is_spelling(name);
+            if is_free { 0 } else { BYTES_PER_NAME + name.len() as u64 }
+        };
+        match *change {
+            // It may cover a second spelling.
+            Op::Suspend { subject } => 2 * name_bytes(subject),
+            Op::Join { subject, group: DEACTIVATED } => name_bytes(subject),
+            Op::Join { subject, .. } => name_bytes(subject) + 2 * BYTES_PER_MENTION,
+            _ => change.most_growth(),
+        }
     }
 
     /// What `changes` would add to this state.

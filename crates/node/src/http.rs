@@ -73,6 +73,10 @@ struct Api {
     /// The bodies of AuthZEN, OpenFGA and SCIM.
     documents: Bodies,
     rate_limiter: RateLimiter,
+    /// The same for tokens that are not good now, by the name that they bear.
+    strangers_limiter: RateLimiter,
+    /// Checks of the types in a model, which can take seconds however short it is.
+    models: FairQueue,
     questions: FairQueue,
     /// A provider looks a user up before it deactivates them, so it must not queue behind questions.
     lookups: FairQueue,
@@ -112,6 +116,8 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         bodies: Bodies::new(MAX_REQUEST_BYTES),
         documents: Bodies::new(MAX_DOCUMENT_BYTES).free_form(),
         rate_limiter: RateLimiter::default(),
+        strangers_limiter: RateLimiter::default(),
+        models: FairQueue::new(QUEUE_TIMEOUT),
         questions: FairQueue::new(QUEUE_TIMEOUT),
         lookups: FairQueue::new(QUEUE_TIMEOUT),
         checks: FairQueue::new(QUEUE_TIMEOUT),

@@ -18,6 +18,11 @@ use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
 use crate::{Id, Kind, Object, PlainGroups};
 
+/// What a node needs for a record besides its text, for a key, and for a membership.
+const RECORD_BYTES: usize = 256;
+const KEY_BYTES: usize = 48;
+const MEMBERSHIP_BYTES: usize = 96;
+
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -40,6 +45,9 @@ pub struct Directory {
     #[serde(skip)]
     hasher: RandomState,
     plain_groups: PlainGroups,
+    /// The sum of [`Record::bytes`].
+    #[serde(skip)]
+    record_bytes: usize,
 }
 
 impl Serialize for Directory {
@@ -56,6 +64,7 @@ impl<'de> Deserialize<'de> for Directory {
         let mut keys: Vec<_> = keys.collect();
         keys.sort_unstable();
         directory.by_subject = keys.into_iter().collect();
+        directory.record_bytes = directory.records.iter().flatten().map(|it| it.1.bytes()).sum();
         Ok(directory)
     }
 }
@@ -78,6 +87,17 @@ pub struct Resource {
 }
 
 impl Directory {
+    /// About how many bytes a node needs for it. It is the same on every node.
+    pub fn size(&self) -> u64 {
+        let indexes = self.by_key.len() * KEY_BYTES + self.members.len() * MEMBERSHIP_BYTES;
+        (self.record_bytes + indexes) as u64
+    }
+
+    /// The subject of the user or the group that has this id.
+    pub fn subject(&self, id: Id) -> Option<&Name> {
+        self.record(id).map(|record| &record.subject)
+    }
+
     /// Whether `subject` is one of the provider's users.
     pub fn has_user(&self, subject: &str) -> bool {
         self.user(subject).is_some()
@@ -138,8 +158,15 @@ impl Directory {
         paired(&groups, id).for_each(|group| self.set_member(group, id, false));
     }
 
+    fn store(&mut self, id: Id, record: Record) {
+        self.record_bytes += record.bytes();
+        let old = self.records[id.kind as usize].insert(id, record.into());
+        self.record_bytes -= old.map_or(0, |old| old.bytes());
+    }
+
     fn take(&mut self, id: Id) -> Option<Arc<Record>> {
         let record = self.records[id.kind as usize].remove(&id)?;
+        self.record_bytes -= record.bytes();
         self.by_subject.remove(&(self.subject_key(&record.subject), id));
         for key in record.keys(id) {
             self.by_key.remove(&key);
@@ -159,6 +186,15 @@ impl Directory {
 }
 
 impl Record {
+    /// Its attributes, as JSON.
+    pub(crate) fn text(&self) -> &str {
+        &self.attributes
+    }
+
+    fn bytes(&self) -> usize {
+        RECORD_BYTES + self.subject.len() + self.attributes.len()
+    }
+
     pub(crate) fn attributes(&self) -> Object {
         serde_json::from_str(&self.attributes).expect("it was written from an object")
     }

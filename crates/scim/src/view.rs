@@ -1,6 +1,6 @@
 //! Renders a user or a group as SCIM JSON, with only the attributes that were asked for.
 
-use inforce_api::time;
+use inforce_api::{Problem, time};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
@@ -11,6 +11,9 @@ use crate::{Directory, Error, Id, Kind, Object, Resource};
 
 /// A list of attributes is read again for each value shown, so no more of it than this counts.
 const MAX_LIST_BYTES: usize = 2_048;
+
+/// What a JSON object takes as a tree and then as text, with a few short fields.
+const OBJECT_BYTES: usize = 1 << 10;
 
 /// Which attributes a reply shows.
 #[derive(Debug, Default, Deserialize, IntoParams)]
@@ -29,13 +32,24 @@ pub struct View {
     pub base: String,
     /// What it asked to see.
     pub projection: Projection,
+    /// Sets this much memory aside for a document that is about to be built, or refuses.
+    pub reserve: fn(usize) -> Result<(), Problem>,
 }
 
 impl View {
     /// The document of the resource that has this id.
     pub fn get(&self, directory: &Directory, id: Id) -> Result<Value, Error> {
         let with_members = self.projection.shows(id.kind, MEMBERS, Some("value"));
-        Ok(self.show(&directory.resource(id, with_members).ok_or(Error::NotFound)?))
+        let resource = directory.resource(id, with_members).ok_or(Error::NotFound)?;
+        (self.reserve)(self.bytes_to_show(&resource))?;
+        Ok(self.show(&resource))
+    }
+
+    fn bytes_to_show(&self, Resource { record, members, .. }: &Resource) -> usize {
+        // `meta` has a URL, as each member has.
+        let links = 1 + members.len();
+        let objects = links + record.text().matches('{').count();
+        objects * OBJECT_BYTES + 2 * (record.text().len() + links * self.base.len())
     }
 
     /// The document of a resource.

@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 pub struct Hoarder {
     client: SendRequest<Bytes>,
     token: String,
+    request_id: Option<String>,
     connection: JoinHandle<Result<(), h2::Error>>,
     unread: Vec<RecvStream>,
     unfinished: Vec<(ResponseFuture, SendStream<Bytes>)>,
@@ -27,6 +28,8 @@ pub struct Unread {
     pub status: u16,
     /// The length of its body, or 0 for a stream.
     pub bytes: usize,
+    /// The length of its headers' values.
+    pub header_bytes: usize,
 }
 
 impl Hoarder {
@@ -39,10 +42,17 @@ impl Hoarder {
         Ok(Self {
             client,
             token: format!("Bearer {token}"),
+            request_id: None,
             connection: tokio::spawn(connection),
             unread: Vec::new(),
             unfinished: Vec::new(),
         })
+    }
+
+    /// Gives every request an `X-Request-ID` of this length, which some replies repeat.
+    pub fn with_request_id(mut self, bytes: usize) -> Self {
+        self.request_id = Some("i".repeat(bytes));
+        self
     }
 
     /// Sends this many requests with no body at once, and waits for the heads of their replies.
@@ -91,7 +101,10 @@ impl Hoarder {
         is_whole: bool,
     ) -> Result<(ResponseFuture, SendStream<Bytes>)> {
         let request = Request::builder().method(method).uri(format!("http://server{path}"));
-        let request = request.header("content-type", "application/json");
+        let mut request = request.header("content-type", "application/json");
+        if let Some(id) = &self.request_id {
+            request = request.header("x-request-id", id);
+        }
         let request = request.header(AUTHORIZATION, &self.token).body(())?;
         poll_fn(|context| self.client.poll_ready(context)).await?;
         Ok(self.client.send_request(request, is_whole)?)
@@ -102,7 +115,8 @@ impl Hoarder {
         let length = head.headers.get(CONTENT_LENGTH).filter(|_| !body.is_end_stream());
         let bytes = length.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0);
         self.unread.push(body);
-        Unread { status: head.status.as_u16(), bytes }
+        let header_bytes = head.headers.values().map(|it| it.len()).sum();
+        Unread { status: head.status.as_u16(), bytes, header_bytes }
     }
 }
 

@@ -120,7 +120,8 @@ impl Runner {
 
     /// How many members the provider has given a resource, if it exists.
     pub(crate) fn members(&self, id: Id) -> Option<usize> {
-        let view = View { base: String::new(), projection: Projection::default() };
+        let view =
+            View { base: String::new(), projection: Projection::default(), reserve: |_| Ok(()) };
         Some(view.get(self.node.directory(), id).ok()?["members"].as_array().map_or(0, Vec::len))
     }
 

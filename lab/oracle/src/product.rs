@@ -250,7 +250,7 @@ fn kind_of(entity: Entity) -> Kind {
 }
 
 fn scim_view() -> View {
-    View { base: String::new(), projection: Projection::default() }
+    View { base: String::new(), projection: Projection::default(), reserve: |_| Ok(()) }
 }
 
 fn cache_of(pin: &Pin) -> Writer {

@@ -81,12 +81,19 @@ fn summary(status: &Status) -> String {
 
 fn fullness(size: StateSize) -> String {
     let [used, ceiling] = [size.bytes, size.ceiling_bytes].map(|bytes| bytes / MEGABYTE);
-    let figures = format!("The state takes {used} of {ceiling} MB.");
+    let mut figures = format!("The state takes {used} of {ceiling} MB.");
+    if size.directory_bytes >= MEGABYTE {
+        figures += &format!(" The directory takes {} MB.", size.directory_bytes / MEGABYTE);
+    }
     let advice = "See \"A full state\" in docs/runbook.md.";
     if size.is_full() {
         format!("FULL: {figures} Only removals, lock-outs and blocks apply. {advice}")
+    } else if size.of_directory().is_full() {
+        format!("FULL: {figures} The identity provider can add nothing. {advice}")
     } else if size.is_filling_up() {
         format!("WARNING: {figures} At the ceiling, grants are refused. {advice}")
+    } else if size.of_directory().is_filling_up() {
+        format!("WARNING: {figures} At the ceiling, new users are refused. {advice}")
     } else {
         figures
     }

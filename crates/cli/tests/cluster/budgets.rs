@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::{join_all, select_all};
 use inforce_api::{Change, Grant, WriteRequest};
 use inforce_faults::{Hoarder, Unread};
 use inforce_local::Process;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually, http};
+use crate::harness::{Cluster, eventually, http, reply};
 
 const MIB: usize = 1 << 20;
 
@@ -28,6 +29,9 @@ const SLACK_BYTES: usize = 256 * MIB;
 
 /// More than flow control lets through unread, and less than any route's limit.
 static BODY: [u8; 3 * MIB] = [b' '; 3 * MIB];
+
+/// It fits in one frame of HTTP/2 once it is compressed.
+const LONG_HEADER_BYTES: usize = 20_000;
 
 #[derive(Clone, Debug)]
 struct Route {
@@ -94,6 +98,27 @@ impl<'a> Target<'a> {
             unread += bytes(&replies);
         }
         unread
+    }
+
+    /// A stranger asks every route with a long header, and then the one that repeats most of it.
+    async fn leave_headers_unread(&self, budget: usize) {
+        let hoarder = Hoarder::connect(self.url, "wrong").await.unwrap();
+        let mut hoarder = hoarder.with_request_id(LONG_HEADER_BYTES);
+        // A reply without a body has left the server by the time that its head is seen.
+        let bytes = |replies: Vec<Unread>| -> usize {
+            replies.iter().filter(|it| it.bytes > 0).map(|it| it.header_bytes).sum()
+        };
+        let mut sums = Vec::new();
+        for route in &self.routes {
+            sums.push(bytes(hoarder.ask(&route.method, &route.path, 1).await.unwrap()));
+        }
+        let (longest, &most) = self.routes.iter().zip(&sums).max_by_key(|&(_, sum)| sum).unwrap();
+        assert!(most >= LONG_HEADER_BYTES, "no route repeats the header");
+        let mut unread = 0;
+        while let Ok(replies) = hoarder.ask(&longest.method, &longest.path, 32).await {
+            unread += bytes(replies);
+            assert!(unread <= budget, "{unread} bytes of headers wait");
+        }
     }
 
     /// Goes round the routes that read a body, until a whole body is refused. Bodies time out, so on
@@ -187,6 +212,7 @@ async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route()
     for path in ["/v1/export", "/stores/Users/check", "/scim/v2/Users", "/console/"] {
         assert!(target.routes.iter().any(|it| it.path == path), "{path} is not in the table");
     }
+    target.leave_headers_unread(STRANGERS_BYTES).await;
     for (token, budget) in &callers {
         target.attack(token, *budget, async || others_get_through(&cluster, &dean).await).await;
         // Until then, the next caller's peak would count this one's memory too.
@@ -218,6 +244,7 @@ async fn nobody_fills_an_agent_or_keeps_a_check_out_by_any_route() {
         let request = http(Method::POST, format!("{url}/v1/check")).json(&check);
         assert_eq!(request.bearer_auth("the workers' token").send().await.unwrap().status(), 200);
     };
+    target.leave_headers_unread(STRANGERS_BYTES / 2).await;
     target.attack("wrong", STRANGERS_BYTES / 2, check).await;
     target.attack("the workers' token", WORKER_BYTES, check).await;
 }
@@ -247,4 +274,86 @@ async fn readers_do_not_keep_a_backup_out_and_an_export_ends_with_its_readers_ri
     cluster.inforce("admin appoint auditor").run().await.succeeded();
     assert_eq!(cluster.status_for(&token, Method::GET, "/v1/stores").await, 403);
     assert!(export.bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn a_list_of_short_names_is_paid_for_before_it_is_parsed() {
+    let cluster = Cluster::start(0).await;
+    // The text fits in a budget many times over, and 7 million parsed names do not.
+    let body = format!(r#"{{"subjects":[{}"a"]}}"#, r#""a","#.repeat(7_000_000));
+    for path in ["/v1/impact", "/v1/people"] {
+        let (status, problem) = reply(cluster.http(0, Method::POST, path).body(body.clone())).await;
+        assert_eq!(status, 429, "{path}: {problem}");
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_groups_is_paid_for_before_it_is_built() {
+    let cluster = Cluster::start(0).await;
+    let create = async |kind: &str, document: Value| {
+        let request = cluster.http(0, Method::POST, &format!("/scim/v2/{kind}?attributes=id"));
+        let (status, created) = reply(request.json(&document)).await;
+        assert_eq!(status, 201, "{created}");
+        json!({"value": created["id"]})
+    };
+    let users = (0..200).map(|it| create("Users", json!({"userName": format!("person-{it}")})));
+    let members = join_all(users).await;
+    for team in 0..40 {
+        create("Groups", json!({"displayName": format!("team-{team}"), "members": members})).await;
+    }
+
+    // Unread replies leave about 1 MB of the budget, and the page takes 8 MB to build.
+    let mut hoarder = Hoarder::connect(&cluster.nodes()[0].url, cluster.token()).await.unwrap();
+    let mut ask = async || hoarder.ask(&Method::GET, "/v1/openapi.json", 16).await.unwrap();
+    while ask().await.iter().all(|it| it.status == 200) {}
+    let (status, error) = reply(cluster.http(0, Method::GET, "/scim/v2/Groups")).await;
+    assert_eq!(status, 429);
+    assert!(error["detail"].as_str().unwrap().contains("excludedAttributes=members"), "{error}");
+    let lean = "/scim/v2/Groups?count=1&excludedAttributes=members";
+    assert_eq!(reply(cluster.http(0, Method::GET, lean)).await.0, 200);
+}
+
+/// A request of under 16 KiB, whose conditions take seconds to check, and turn out to be valid.
+fn slow_model(id: usize) -> Value {
+    let expression = format!("[{}] == d", vec![["d"; 20].join("+"); 50].join(","));
+    let parameters = json!({"d": {"type_name": "TYPE_NAME_ANY"}});
+    let conditions = serde_json::Map::from_iter(('a'..='g').map(|name| {
+        (name.into(), json!({"name": name, "expression": expression, "parameters": parameters}))
+    }));
+    let types = json!([{"type": "user"}]);
+    let model =
+        json!({"schema_version": "1.1", "type_definitions": types, "conditions": conditions});
+    let change = json!({"op": "write_model", "store": "any", "definition": model});
+    json!({"id": id.to_string(), "changes": [change]})
+}
+
+#[tokio::test]
+async fn slow_models_hold_up_no_other_request_and_a_scope_has_none_checked() {
+    let cluster = Cluster::start(0).await;
+    let maria = cluster.appoint("maria", "--change-under ward").await;
+    assert_eq!(cluster.status_for(&maria, Method::GET, "/v1/whoami").await, 200);
+    cluster.inforce("store create h").run().await.succeeded();
+    let url = format!("{}/v1/changes", cluster.nodes()[0].url);
+    let send = |token: &str, id| {
+        let request = http(Method::POST, url.clone()).bearer_auth(token).json(&slow_model(id));
+        tokio::spawn(request.send())
+    };
+    let models = Vec::from_iter((0..16).map(|id| send(cluster.token(), id)));
+    // Should they be slower to arrive than this, the test is only easier to pass.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let refused = async {
+        let replies = join_all((0..4).map(|id| send(&maria, id))).await;
+        assert!(replies.into_iter().all(|it| it.unwrap().unwrap().status() == 403));
+    };
+    // Checking half of them takes 4 turns of the queue, so even a starved node answers her first.
+    let mut waiting = models;
+    let checked = async {
+        while waiting.len() > 8 {
+            waiting = select_all(waiting).await.2;
+        }
+    };
+    tokio::select! {
+        () = refused => {}
+        () = checked => panic!("her requests waited for the models"),
+    }
 }

@@ -339,6 +339,26 @@ async fn one_administrators_flood_is_turned_away_and_nobody_elses_requests_are()
     assert_eq!((whoami(&other).await, whoami(cluster.token()).await), (200, 200));
 }
 
+#[tokio::test]
+async fn a_token_that_has_stopped_working_does_not_use_up_its_holders_rate() {
+    let flags = ["--requests-per-second", "1"].map(String::from).into();
+    let cluster = Cluster::start_with(|config| config.node_args = flags).await;
+    let good = cluster.appoint("okta", "--provision").await;
+    let olga = cluster.appoint("olga", "--operate").await;
+    let dead = cluster.token_from(&olga, "okta").await;
+    cluster.run_all(&["suspend olga"]).await;
+    // This read returns once the node has applied that.
+    assert_eq!(cluster.status_for(cluster.token(), Method::GET, "/v1/stores").await, 200);
+    let whoami = async |token: &str| {
+        let url = format!("{}/v1/whoami", cluster.nodes()[0].url);
+        reply(http(Method::GET, url).bearer_auth(token)).await.0
+    };
+    eventually("the flood is turned away", async || whoami(&dead).await == 429).await;
+    for _ in 0..3 {
+        assert_eq!(whoami(&good).await, 200);
+    }
+}
+
 fn files_holding(secret: &str, path: &Path) -> Vec<String> {
     if let Ok(dir) = fs::read_dir(path) {
         return dir.flatten().flat_map(|file| files_holding(secret, &file.path())).collect();

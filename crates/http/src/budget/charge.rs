@@ -96,6 +96,11 @@ impl Charge {
         CURRENT.scope(self, handler)
     }
 
+    /// The same for a `job` on a thread of its own.
+    pub(crate) fn scope_job<T>(self, job: impl FnOnce() -> T) -> T {
+        CURRENT.sync_scope(self, job)
+    }
+
     /// The same bytes, which keep this charge for as long as they wait in anybody's queue.
     pub fn attach(self, bytes: Bytes) -> Bytes {
         struct Charged {

@@ -60,11 +60,8 @@ impl FromRequestParts<Arc<Api>> for Caller {
             (None, None) => return Err(Refusal::BadToken.into()),
         };
         request_log::note_caller(&actor.name);
-        if actor.credential != Credential::Root {
-            let cost = Duration::from_secs(1) / api.access.requests_per_second.get();
-            api.rate_limiter.charge(&actor.name, cost)?;
-        }
         let caller = Self(actor);
+        api.limit_rate(&caller)?;
         // A stranger's budget has no room for a body, so it is settled now who pays.
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
             api.screen(&caller).await?;
@@ -97,6 +94,17 @@ impl Api {
             None => self.access.provider.as_ref().and_then(|provider| provider.remembers(token)),
         };
         actor.map_or(Payer::Stranger, |actor| self.payer_for(&Caller(actor)))
+    }
+
+    /// Whoever has a token that is not good now is a stranger, and must not use up its holder's rate.
+    /// They have one of their own, since turning them away can take a question to the leader.
+    fn limit_rate(&self, caller @ Caller(actor): &Caller) -> Result<(), Problem> {
+        if actor.credential == Credential::Root {
+            return Ok(());
+        }
+        let is_good = self.judge(caller, Need::Nothing).is_ok();
+        let limiter = if is_good { &self.rate_limiter } else { &self.strangers_limiter };
+        limiter.charge(&actor.name, Duration::from_secs(1) / self.access.requests_per_second.get())
     }
 
     fn payer_for(&self, caller: &Caller) -> Payer {

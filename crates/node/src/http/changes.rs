@@ -9,7 +9,7 @@ use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteReque
 use inforce_http::Failures;
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position, Token, Version};
-use inforce_rights::Need;
+use inforce_rights::{Need, Refusal};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -54,6 +54,12 @@ pub(super) async fn write(
     api.commit_with_receipt(&caller, proposal, arrived, |_| ()).await.map(Json)
 }
 
+/// A proposal that may not go to the log before it has been [vetted](Api::vet).
+pub(super) struct Draft {
+    proposal: Proposal,
+    model: Option<Change>,
+}
+
 impl Api {
     /// Reads a request for changes, if the caller may make any, and says whether it is a dry run.
     pub(super) async fn receive(
@@ -66,16 +72,32 @@ impl Api {
         let encode = move |request: WriteRequest| {
             Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
         };
-        let (proposal, tried) = self.bodies.json_into(body, encode).await?;
-        Ok((proposal, tried.inspect(super::request_log::note_question).is_some()))
+        let (draft, tried) = self.bodies.json_into(body, encode).await?;
+        let is_dry_run = tried.inspect(super::request_log::note_question).is_some();
+        Ok((self.vet(caller, draft).await?, is_dry_run))
     }
 
-    /// What makes a proposal of the caller's request, if the caller may make any changes.
+    /// Checks the types of a draft's model, if it has one, for a caller who may write it.
+    ///
+    /// Anybody else is refused here. Left to the log, an unchecked model would apply if its sender
+    /// had gained the right by then.
+    pub(super) async fn vet(&self, caller: &Caller, draft: Draft) -> Result<Proposal, Problem> {
+        let Some(model) = draft.model else { return Ok(draft.proposal) };
+        let may_write = self.admit(caller, Need::Change).await?.change
+            || self.admit_afresh(caller, Need::Change).await?.change;
+        if !may_write {
+            return Err(Refusal::OutOfScope("change 0".to_owned()).into());
+        }
+        self.models.run(move || inforce_ledger::type_check(&[model])).await??;
+        Ok(draft.proposal)
+    }
+
+    /// What makes a draft of the caller's request, if the caller may make any changes.
     pub(super) async fn encoder(
         &self,
         caller: &Caller,
         first_sent: FirstSent,
-    ) -> Result<impl FnOnce(&WriteRequest) -> Result<Proposal, Problem> + use<>, Problem> {
+    ) -> Result<impl FnOnce(&WriteRequest) -> Result<Draft, Problem> + use<>, Problem> {
         let rights = self.admit(caller, Need::Change).await?;
         let writer = self.node.writer.clone();
         let actor = caller.0.clone();
@@ -84,8 +106,13 @@ impl Api {
             if !has_stores && request.changes.iter().any(Change::concerns_store) {
                 return Err(unavailable("stores need every node and server to be upgraded first"));
             }
-            inforce_ledger::type_check(&request.changes)?;
-            Ok(Proposal::write(&writer, (&actor, &rights), request, first_sent))
+            // The log refuses a model that does not come alone.
+            let model = match &request.changes[..] {
+                [model @ Change::WriteModel { .. }] => Some(model.clone()),
+                _ => None,
+            };
+            let proposal = Proposal::write(&writer, (&actor, &rights), request, first_sent);
+            Ok(Draft { proposal, model })
         })
     }
 

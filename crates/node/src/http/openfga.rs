@@ -26,9 +26,9 @@ use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
 
 use super::auth::Caller;
+use super::changes::Draft;
 use super::{Api, request_log};
 use crate::state::command::FirstSent;
-use crate::write::Proposal;
 
 /// OpenFGA has no such header. With it, a write that is sent twice applies once.
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -142,19 +142,20 @@ impl<P: Clone + Send + 'static> Call<P> {
         let encode = self.encoder().await?;
         let path = self.path.clone();
         let prepare = move |request| Ok(changes(request, path).and_then(encode));
-        let proposal = self.api.documents.json_into(self.body(), prepare).await?;
-        self.commit(proposal?).await
+        let draft = self.api.documents.json_into(self.body(), prepare).await?;
+        self.commit(draft?).await
     }
 
     async fn encoder(
         &self,
-    ) -> Result<impl FnOnce(Vec<Change>) -> Result<Proposal, Failure> + use<P>, Failure> {
+    ) -> Result<impl FnOnce(Vec<Change>) -> Result<Draft, Failure> + use<P>, Failure> {
         let encode = self.api.encoder(&self.caller, self.first_sent).await?;
         let id = self.id.clone().unwrap_or_else(RequestId::random);
         Ok(move |changes| Ok(encode(&WriteRequest { id, ..WriteRequest::new(changes) })?))
     }
 
-    async fn commit(&self, proposal: Proposal) -> Result<Option<Ulid>, Failure> {
+    async fn commit(&self, draft: Draft) -> Result<Option<Ulid>, Failure> {
+        let proposal = self.api.vet(&self.caller, draft).await?;
         let reply = self.api.commit(proposal.clone(), self.arrived, |_| ()).await?;
         Ok(proposal.created(reply.position))
     }

@@ -43,7 +43,7 @@ pub(super) async fn change(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
-    let change = api.bodies.json_into(body, well_formed).await?;
+    let change = well_formed(api.bodies.json(body).await?)?;
     Ok(Json(driver(&api.node).change(actor, &change).await?))
 }
 
@@ -62,7 +62,7 @@ pub(super) async fn drain(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<Json<Progress>, Problem> {
-    let drain = api.bodies.json_into(body, Ok::<Drain, _>).await?;
+    let drain = api.bodies.json::<Drain>(body).await?;
     Ok(Json(driver(&api.node).drain(actor, &drain).await?))
 }
 

@@ -13,7 +13,8 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use inforce_http::{BaseUrl, Path, Query};
+use inforce_api::{Problem, ProblemKind};
+use inforce_http::{BaseUrl, Charge, Path, Query};
 use inforce_rights::Need;
 use inforce_scim::{Error, Id, Kind, View};
 use serde::Deserialize;
@@ -80,9 +81,15 @@ impl FromRequestParts<Arc<Api>> for Scim {
         let Path(target) = Path::from_request_parts(request, api).await?;
         let Query(projection) = Query::from_request_parts(request, api).await?;
         let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;
-        let view = View { base: format!("{here}{BASE}"), projection };
+        let view = View { base: format!("{here}{BASE}"), projection, reserve };
         Ok(Self { arrival, caller, target, view })
     }
+}
+
+fn reserve(bytes: usize) -> Result<(), Problem> {
+    let detail = "this reply would take more memory than you have left: finish other requests, \
+                  or ask with a lower `count` or with `excludedAttributes=members`";
+    Charge::hold(bytes).map_err(|_| Problem::new(ProblemKind::Overloaded, detail))
 }
 
 impl Target {

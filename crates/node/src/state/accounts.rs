@@ -75,7 +75,7 @@ pub(crate) struct Account {
     pub(crate) logged: Used,
     /// What their entries added to the size of the state, less what they removed.
     pub(crate) stored: Used,
-    /// The blocks that their share of the state had no room for.
+    /// The lock-outs and blocks that the state, or their share of it, had no room for.
     pub(crate) reserve: Used,
     /// What they added to the list of revoked certificates, which never shrinks.
     pub(crate) revocations: usize,

@@ -6,6 +6,7 @@ mod tests;
 use inforce_api::{Administration, Name, RightsChange, StateSize};
 use inforce_ledger::{Growth, Op, Request};
 use inforce_rights::Refusal;
+use inforce_scim::{Operation, Provisioned};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Allowance;
@@ -21,7 +22,7 @@ const UNSCOPED_DIVISOR: u64 = 8;
 /// has taken, the slower it goes, and the others always have a share.
 const SHARE_DIVISOR: u64 = 32;
 
-/// What each may add in blocks beyond that share, even to a full state.
+/// What each administrator may add in lock-outs and blocks beyond their share, or to a full state.
 const RESERVE: Allowance = Allowance::daily(1_000_000);
 
 /// The size in bytes from which the state takes only what removes or protects.
@@ -36,28 +37,46 @@ impl Default for Ceiling {
 }
 
 impl Ceiling {
-    fn share(self, size: u64) -> Allowance {
-        let room = (self.0 - self.0 / UNSCOPED_DIVISOR).saturating_sub(size);
-        Allowance::daily(room / SHARE_DIVISOR)
+    fn scoped_room(self, size: u64) -> u64 {
+        (self.0 - self.0 / UNSCOPED_DIVISOR).saturating_sub(size)
     }
+
+    fn share(self, size: u64) -> Allowance {
+        Allowance::daily(self.scoped_room(size) / SHARE_DIVISOR)
+    }
+}
+
+/// What the ledger took before an entry.
+#[derive(Clone, Copy)]
+pub(super) struct Usage {
+    size: u64,
+    footprint: u64,
 }
 
 impl State {
     pub(crate) fn size(&self) -> StateSize {
-        StateSize { bytes: self.ledger.size(), ceiling_bytes: self.ceiling.0 }
+        let directory_bytes = self.directory.size();
+        StateSize { bytes: self.ledger.size(), ceiling_bytes: self.ceiling.0, directory_bytes }
     }
 
-    /// Charges `sender` for an entry of `bytes`, before which the state had `size_before`.
-    pub(super) fn charge(&mut self, sender: &Name, bytes: usize, size_before: u64, now_ms: u64) {
+    pub(super) fn usage(&self) -> Usage {
+        Usage { size: self.ledger.size(), footprint: self.ledger.footprint() }
+    }
+
+    /// Charges `sender` for an entry of `bytes`, and for what the state has grown by.
+    pub(super) fn charge(&mut self, sender: &Name, bytes: usize, before: Usage, now_ms: u64) {
         let Some(rights) = self.administrators.rights(sender) else { return };
         let account = self.accounts.open(sender);
         let logged = (bytes + ENTRY_OVERHEAD_BYTES) as i64;
         account.logged.add(logged, now_ms, Allowance::for_log(rights));
+        let grown = self.ledger.footprint() as i64 - before.footprint as i64;
+        if rights.change && before.size >= self.ceiling.0 {
+            account.reserve.add(grown, now_ms, RESERVE);
+        }
         if rights.change || rights.change_under.is_empty() {
             return;
         }
-        let share = self.ceiling.share(size_before);
-        let grown = self.ledger.size() as i64 - size_before as i64;
+        let share = self.ceiling.share(before.size);
         if grown <= account.stored.left(now_ms, share) as i64 {
             account.stored.add(grown, now_ms, share);
         } else {
@@ -69,33 +88,88 @@ impl State {
     pub(super) fn admit_size(&self, request: &Request<'_>, now_ms: u64) -> Result<(), Refusal> {
         match self.administrators.rights(request.actor) {
             Some(rights) if !rights.change => self.admit_scoped_growth(request, now_ms),
-            _ => self.admit_growth(&request.changes),
+            Some(_) => {
+                self.admit_growth(&request.changes)?;
+                self.admit_protective_growth(request, now_ms)
+            }
+            None => self.admit_growth(&request.changes),
         }
     }
 
+    /// Lock-outs of invented names would otherwise grow a full state until no server could hold it.
+    fn admit_protective_growth(&self, request: &Request<'_>, now_ms: u64) -> Result<(), Refusal> {
+        if !self.size().is_full() {
+            return Ok(());
+        }
+        let growth = |change| self.ledger.protective_growth(change, |it| self.is_person(it));
+        let at_most = request.changes.iter().map(growth).sum::<u64>();
+        let left = self.accounts.of(request.actor).reserve.left(now_ms, RESERVE);
+        if at_most <= left {
+            return Ok(());
+        }
+        Err(Refusal::NoRoom(format!(
+            "the state has reached its ceiling, this could add {at_most} bytes, and {left} are left \
+             of your daily reserve: suspend only names that are known, or use the root token"
+        )))
+    }
+
+    /// Whether there is room for what a provider's `operation` has come to.
+    pub(super) fn admit_provisioned(
+        &self,
+        operation: &Operation,
+        Provisioned { directory, changes, .. }: &Provisioned,
+    ) -> Result<(), Refusal> {
+        let size = self.size();
+        if size.of_directory().is_full() && directory.size() > size.directory_bytes {
+            return Err(Refusal::NoRoom(
+                "the directory has reached the ceiling: delete users or groups, or raise it with \
+                 `inforce admin ceiling`"
+                    .to_owned(),
+            ));
+        }
+        if !size.is_full() {
+            return Ok(());
+        }
+        // Its deactivation could not be refused, and would add the name to the state for good.
+        let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) =
+            *operation;
+        let new_name = directory.subject(id).filter(|&it| Some(it) != self.directory.subject(id));
+        if new_name.is_some_and(|name| !self.ledger.knows_subject(name)) {
+            return Err(full());
+        }
+        self.admit_growth(&Vec::from_iter(changes.iter().map(Op::from)))
+    }
+
     /// Whether there is room for `changes` from somebody without a scope.
-    pub(super) fn admit_growth(&self, changes: &[Op<'_>]) -> Result<(), Refusal> {
+    fn admit_growth(&self, changes: &[Op<'_>]) -> Result<(), Refusal> {
         if !self.size().is_full() || self.ledger.growth(changes) < Growth::Ordinary {
             return Ok(());
         }
-        Err(Refusal::NoRoom(
-            "the state has reached its ceiling, so only removals, lock-outs and blocks apply: \
-             remove something, or raise it with `inforce admin ceiling`"
-                .to_owned(),
-        ))
+        Err(full())
     }
 
     fn admit_scoped_growth(&self, request: &Request<'_>, now_ms: u64) -> Result<(), Refusal> {
         let Request { actor, changes, .. } = request;
         let account = self.accounts.of(actor);
-        let left = account.stored.left(now_ms, self.ceiling.share(self.ledger.size()));
+        let share = self.ceiling.share(self.ledger.size());
+        // Expiries hardly add to the size, so shrinking shares would not stop them in time.
+        let has_too_many_expiries = self.ceiling.scoped_room(self.ledger.expiry_bytes()) == 0
+            && changes.iter().any(Op::expires);
+        let left = account.stored.left(now_ms, share);
         let at_most = changes.iter().map(Op::most_growth).sum::<u64>();
         let is_in_reserve = || {
             at_most <= account.reserve.left(now_ms, RESERVE)
                 && self.ledger.growth(changes) < Growth::Ordinary
         };
-        if at_most <= left || is_in_reserve() {
+        if (at_most <= left && !has_too_many_expiries) || is_in_reserve() {
             return Ok(());
+        }
+        if has_too_many_expiries {
+            return Err(Refusal::NoRoom(
+                "the nodes have no room for more expiries: remove some, or ask an operator to raise \
+                 the ceiling"
+                    .to_owned(),
+            ));
         }
         Err(Refusal::NoRoom(format!(
             "this could add {at_most} bytes to the state, and {left} are left of your daily share: \
@@ -111,6 +185,14 @@ impl State {
             _ => {}
         }
     }
+}
+
+fn full() -> Refusal {
+    Refusal::NoRoom(
+        "the state has reached its ceiling, so only removals, lock-outs and blocks apply: \
+         remove something, or raise it with `inforce admin ceiling`"
+            .to_owned(),
+    )
 }
 
 impl AppliedRights {

@@ -26,13 +26,13 @@ impl State {
         let (decoded, rest) =
             Command::decode(command).map_err(|error| unreadable(at.position, error))?;
         let sender = decoded.sender(rest);
-        let size_before = self.ledger.size();
+        let before = self.usage();
         let news_before = consequences.news.len();
         let rest = command.slice_ref(rest);
         let reply = self.carry_out(at, decoded, rest, consequences)?;
         if let Some(sender) = sender {
             let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
-            self.charge(&sender, command.len().max(recorded), size_before, at.unix_ms);
+            self.charge(&sender, command.len().max(recorded), before, at.unix_ms);
         }
         Ok(reply)
     }
@@ -224,7 +224,7 @@ impl State {
     }
 
     /// Whether somebody has this name even while they hold nothing.
-    fn is_person(&self, name: &str) -> bool {
+    pub(super) fn is_person(&self, name: &str) -> bool {
         self.directory.has_user(name) || self.administrators.contains(name)
     }
 

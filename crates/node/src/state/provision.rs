@@ -101,7 +101,7 @@ impl State {
         }
     }
 
-    /// In a full state a deletion still applies, and so does a deactivation, if need be without the
+    /// In a full state or directory a deletion still applies, and so does a deactivation, if need be without the
     /// rest of its request.
     fn within_ceiling(
         &self,
@@ -110,10 +110,9 @@ impl State {
     ) -> Result<Result<Provisioned, Error>, Refusal> {
         let whole = apply(operation);
         let is_deletion = matches!(operation, Operation::Delete(_));
-        if let Ok(Provisioned { changes, .. }) = &whole
-            && self.size().is_full()
+        if let Ok(provisioned) = &whole
             && !is_deletion
-            && let Err(refusal) = self.admit_growth(&Vec::from_iter(changes.iter().map(Op::from)))
+            && let Err(refusal) = self.admit_provisioned(operation, provisioned)
         {
             return operation.deactivation().map(|alone| apply(&alone)).ok_or(refusal);
         }

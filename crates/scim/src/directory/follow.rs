@@ -6,7 +6,6 @@ use inforce_api::DEACTIVATED;
 use inforce_ledger::{Ledger, Op};
 
 use super::{Directory, active_text};
-use crate::Kind;
 
 impl Directory {
     /// Takes note of an administrator's `changes`, which `ledger` has just applied.
@@ -53,7 +52,7 @@ impl Directory {
                 && !record.attributes.contains(active_text(false))
             {
                 let record = record.with_active(false);
-                self.records[Kind::User as usize].insert(id, record.into());
+                self.store(id, record);
                 self.deactivated_by_hand.insert(id);
             }
         }
@@ -69,7 +68,7 @@ impl Directory {
                 && !ledger.is_member(subject, DEACTIVATED)
             {
                 let record = record.with_active(true);
-                self.records[Kind::User as usize].insert(id, record.into());
+                self.store(id, record);
                 self.deactivated_by_hand.remove(&id);
             }
         }

@@ -116,7 +116,7 @@ impl Directory {
         };
         self.by_key.extend(record.keys(id));
         self.by_subject.insert((self.subject_key(&subject), id));
-        self.records[id.kind as usize].insert(id, record.into());
+        self.store(id, record);
 
         let before = old.as_ref().map_or(&subject, |old| &old.subject);
         if *before != subject {

@@ -19,7 +19,7 @@ pub(crate) struct Hospital {
 }
 
 fn view(projection: Projection) -> View {
-    View { base: "https://node".into(), projection }
+    View { base: "https://node".into(), projection, reserve: |_| Ok(()) }
 }
 
 pub(crate) fn reader(subject: &str) -> Grant {

@@ -39,8 +39,8 @@ pub(super) async fn store(call: Call) -> Reply<Store> {
 
 pub(super) async fn delete_store(call: Call) -> Result<StatusCode, Failure> {
     let delete = Change::DeleteStore { store: call.path.store.clone() };
-    let proposal = call.encoder().await?(vec![delete])?;
-    call.commit(proposal).await.map(|_| StatusCode::NO_CONTENT)
+    let draft = call.encoder().await?(vec![delete])?;
+    call.commit(draft).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 pub(super) async fn write(call: Call) -> Created<Value> {

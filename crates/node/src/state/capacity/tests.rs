@@ -228,6 +228,106 @@ fn blocks_beyond_a_share_have_a_small_reserve() {
     assert!((900..1_100).contains(&blocks), "{blocks}");
 }
 
+fn user(document: &Value) -> Revision {
+    Revision::of_replacement(Kind::User, document.as_object().unwrap()).unwrap()
+}
+
+#[test]
+fn a_full_state_takes_lock_outs_of_invented_names_only_from_a_reserve_or_from_root() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    let mallory = node.appoint("mallory", json!({"change": true}));
+    let hired = Operation::Create(Id::random(Kind::User), user(&json!({"userName": "hired"})));
+    node.provision(&hired).unwrap().unwrap();
+    node.given(change("grant", "ana"));
+    node.given(change("grant", "bo"));
+    node.given(json!({"op": "suspend", "subject": "out"}));
+    node.fill();
+    let suspend = |name: &str| json!({"op": "suspend", "subject": name});
+    let join = |name: &str| json!({"op": "join", "subject": name, "group": "out"});
+    let applies = |it: &usize| !has_no_room(&node.write(&mallory, [suspend(&long(*it))]));
+    let invented = (0..5_000).take_while(applies).count();
+    assert!((900..1_100).contains(&invented), "{invented}");
+    node.restart();
+    assert!(has_no_room(&node.write(&mallory, (9_000..9_010).map(|it| join(&long(it))))));
+
+    let applies = |it: &usize| !has_no_room(&node.write(&mallory, [join(&it.to_string())]));
+    assert!((0..100).take_while(applies).count() < 100, "the reserve is used up");
+    for known in ["ana", "user:bo", "hired"] {
+        assert_eq!(node.write(&mallory, [suspend(known)]), Ok(Outcome::Applied));
+    }
+    node.given(suspend(&long(9_000)));
+}
+
+#[test]
+fn a_provider_brings_no_unknown_name_to_a_full_state() {
+    let mut node = Node::with_ceiling(u64::MAX);
+    let id = Id::random(Kind::User);
+    node.provision(&Operation::Create(id, user(&json!({"userName": "hired"})))).unwrap().unwrap();
+    node.write(&Actor::root(), (0..100).map(|it| change("grant", long(it)))).unwrap();
+    node.given(json!({"op": "suspend", "subject": inforce_api::DEACTIVATED}));
+    node.fill();
+    let create = |name: &str| {
+        Operation::Create(Id::random(Kind::User), user(&json!({"userName": name, "active": false})))
+    };
+    assert!(has_no_room(&node.provision(&create("invented"))));
+    let rename = Operation::Revise(id, user(&json!({"userName": "invented"})));
+    assert!(has_no_room(&node.provision(&rename)));
+
+    node.provision(&create(&long(0))).unwrap().unwrap();
+    node.provision(&Operation::Delete(id)).unwrap().unwrap();
+    assert!(node.state.ledger.locks_out(&long(0)) && node.state.ledger.locks_out("hired"));
+}
+
+#[test]
+fn the_directory_stops_at_the_ceiling_and_still_takes_what_removes_or_protects() {
+    let mut node = Node::with_ceiling(1_000_000);
+    let emails = Vec::from_iter((0..10).map(|it| json!({"value": long(it)})));
+    let bulky = |name: usize| json!({"userName": name.to_string(), "emails": emails});
+    let ids = Vec::from_iter((0..500).map(|_| Id::random(Kind::User)));
+    let create = |name: usize| Operation::Create(ids[name], user(&bulky(name)));
+    let users = (0..500).take_while(|&it| !has_no_room(&node.provision(&create(it)))).count();
+    assert!((90..110).contains(&users), "{users}");
+
+    let leaver = json!({"userName": "0", "emails": emails, "displayName": "x", "active": false});
+    node.provision(&Operation::Revise(ids[0], user(&leaver))).unwrap().unwrap();
+    assert!(node.state.ledger.locks_out("0"));
+    node.provision(&Operation::Revise(ids[1], user(&bulky(1)))).unwrap().unwrap();
+    node.given(change("grant", "ana"));
+    let size = node.state.size();
+    node.restart();
+    assert_eq!(node.state.size(), size);
+    assert!(has_no_room(&node.provision(&create(users))));
+
+    for &id in &ids[..users] {
+        node.provision(&Operation::Delete(id)).unwrap().unwrap();
+    }
+    assert_eq!(node.state.size().directory_bytes, 0);
+    node.provision(&create(users)).unwrap().unwrap();
+}
+
+#[test]
+fn a_scope_pays_for_an_expiry_what_it_takes_on_a_node() {
+    const CEILING: usize = 500_000;
+    const EXPIRY_BYTES: usize = 192;
+    let mut node = Node::with_ceiling(CEILING as u64);
+    let maria = node.appoint("maria", json!({"change_under": ["ward"]}));
+    // Few names, so that the expiries are nearly all that she adds.
+    let mut grants = (0..).map(|it| {
+        let [subject, action] = [it / 50, it % 50].map(|it| it.to_string());
+        let expires_at = "2100-01-01T00:00:00Z";
+        json!({"op": "grant", "subject": subject, "action": action, "resource": "ward", "expires_at": expires_at})
+    });
+    let mut flood = |node: &mut Node| {
+        node.now_ms += 24 * HOUR_MS;
+        let applies = |grant: &Value| !has_no_room(&node.write(&maria, [grant.clone()]));
+        grants.by_ref().take(5_000).take_while(applies).count()
+    };
+    let days = Vec::from_iter((0..100).map(|_| flood(&mut node) * EXPIRY_BYTES));
+    assert!(days.iter().all(|&bytes| bytes < CEILING / 32), "{days:?}");
+    assert!((CEILING / 2..CEILING).contains(&days.iter().sum()), "{days:?}");
+    assert_eq!(node.write(&maria, [change("grant", "ana")]), Ok(Outcome::Applied));
+}
+
 #[test]
 fn refused_requests_use_up_an_allowance_of_the_log_that_refills() {
     let mut node = Node::with_ceiling(u64::MAX);

@@ -1,0 +1,13 @@
+# An identity provider's users filled the nodes' memory, whatever the ceiling
+
+State: mended.
+
+**How it showed.** Under a ceiling of 1 MB, a provider made 30,000 users in 35 s. The node then took 1,600 MB, even after a restart, and `status` said that the state had 0 bytes.
+
+**Cause.** The size counted only what servers hold, and the directory is only on the nodes.
+
+**Fix.** The directory has a size of its own, which may reach the ceiling. From there on a request that would add to it is refused, but deletions and deactivations apply. `status`, a metric and the alert show it.
+
+**Test.** `the_directory_stops_at_the_ceiling_and_still_takes_what_removes_or_protects`.
+
+**Cost.** A lower ceiling now limits the directory too: 3 million users need about 2,200 MB, and each membership 96 bytes more. The status has a new field, `directory_bytes`.

@@ -1,0 +1,13 @@
+# One list of SCIM groups took a node past 3,000 MB
+
+State: mended.
+
+**How it showed.** A provider listed 400 groups of 400 members, with a `Host` header of 30 kB.
+
+**Cause.** Each member's `$ref` repeats the host. A page was bounded only by its count, and was charged only after it had been built, at 1 kB or more for each member.
+
+**Fix.** A host that is longer than a name in the DNS is ignored, like a malformed one. Each document is charged to its caller before it is built.
+
+**Test.** `no_reply_repeats_a_host_that_is_longer_than_a_name_can_be`, and the cluster test `a_page_of_groups_is_paid_for_before_it_is_built`.
+
+**Cost.** A page or a group with over about 300,000 members always gets a 429, which says to ask with a lower `count` or without the members.
