@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -22,6 +23,9 @@ const SLACK_BYTES: usize = 32 << 10;
 /// a system call.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long the writer waits for standard error, which a stalled collector may never read.
+const COMPLAINT_TIMEOUT: Duration = Duration::from_millis(500);
+
 pub(crate) struct Sink {
     ours: UnforkedFlag,
     source: Vec<u8>,
@@ -41,6 +45,7 @@ struct Writer {
     /// How many of the dropped lines the log itself has told of.
     reported: u64,
     is_failing: bool,
+    complaints: Complaints,
 }
 
 impl Sink {
@@ -53,7 +58,13 @@ impl Sink {
             source: Line::source(),
             buffers: std::array::from_fn(|_| Buffer(Mutex::new(buffer()))),
             dropped: AtomicU64::new(0),
-            writer: Mutex::new(Writer { files, spare: buffer(), reported: 0, is_failing: false }),
+            writer: Mutex::new(Writer {
+                files,
+                spare: buffer(),
+                reported: 0,
+                is_failing: false,
+                complaints: Complaints::default(),
+            }),
             thread: OnceLock::new(),
         })
     }
@@ -74,7 +85,7 @@ impl Sink {
         });
         match spawned {
             Ok(writer) => _ = self.thread.set(writer.thread().clone()),
-            Err(error) => complain(&error),
+            Err(error) => write_to_stderr(&complaint(&error)),
         }
     }
 
@@ -128,7 +139,8 @@ impl Writer {
     fn write_spare(&mut self) -> u64 {
         let failure = self.files.append(&self.spare).err();
         if let Some(error) = failure.as_ref().filter(|_| !self.is_failing) {
-            complain(error);
+            let message = complaint(error);
+            self.complaints.make(move || write_to_stderr(&message));
         }
         self.is_failing = failure.is_some();
         let lost = failure.map_or(0, |_| self.spare.iter().filter(|&&it| it == b'\n').count());
@@ -137,8 +149,46 @@ impl Writer {
     }
 }
 
-fn complain(error: &io::Error) {
+fn complaint(error: &io::Error) -> Vec<u8> {
     let mut message = Vec::new();
     _ = writeln!(message, "inforce: the decision log is dropping lines: {error}");
-    write_to_stderr(&message);
+    message
+}
+
+/// Complains from a thread that can be left behind. Holds a channel that closes when that one ends.
+#[derive(Default)]
+struct Complaints(Option<Receiver<()>>);
+
+impl Complaints {
+    /// Does nothing while the last complaint is still stuck.
+    fn make(&mut self, say: impl FnOnce() + Send + 'static) {
+        if self.0.as_ref().is_none_or(|last| last.try_recv() != Err(TryRecvError::Empty)) {
+            let (saying, said) = mpsc::channel();
+            _ = thread::Builder::new().spawn(move || {
+                say();
+                drop(saying);
+            });
+            _ = self.0.insert(said).recv_timeout(COMPLAINT_TIMEOUT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_complaint_that_is_stuck_holds_up_nothing_and_is_not_joined_by_more() {
+        let mut complaints = Complaints::default();
+        let (unstick, stuck) = mpsc::channel::<()>();
+        let (say, heard) = mpsc::channel();
+        let again = say.clone();
+        complaints.make(move || {
+            _ = stuck.recv_timeout(Duration::from_secs(20));
+            say.send("first").unwrap();
+        });
+        complaints.make(move || again.send("second").unwrap());
+        drop(unstick);
+        assert_eq!(Vec::from_iter(heard), ["first"]);
+    }
 }
