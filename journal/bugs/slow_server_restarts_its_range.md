@@ -6,8 +6,10 @@ State: mended.
 
 **Cause.** The nodes warned it that it was late, and one period of 125 ms without a whole part of 64 KiB made it try another feeder. Under 128 kB a second, the feed also passed for quiet.
 
-**Fix.** Any KiB of a range counts as news. A cache may still try one other feeder, since the first one's link may be what crawls. After that it leaves a range only if it stalls, and each new start doubles the pause that it bears, up to 4 s.
+**Fix.** Any KiB of a range counts as news. A cache may still try each other feeder once, since a feeder's link may be what crawls. After that it leaves a range only if it stalls, and each new start doubles the pause that it bears, up to 4 s.
 
-**Test.** `a_cache_on_a_slow_line_tries_one_other_feeder_and_then_lets_its_range_arrive` and `a_range_with_long_pauses_arrives_in_the_end_and_one_that_has_stopped_is_still_given_up` in the protocol's `feeders.rs`, and `a_long_message_shows_progress_before_it_is_whole` in `link`.
+**Test.** `a_cache_on_a_slow_line_tries_each_other_feeder_once_and_then_lets_its_range_arrive` and `a_range_with_long_pauses_arrives_in_the_end_and_one_that_has_stopped_is_still_given_up` in the protocol's `feeders.rs`, and `a_long_message_shows_progress_before_it_is_whole` in `link`.
 
 **Cost.** If two feeders in a row fail in the middle of one range, the second is left after about 1 s and not 500 ms. If the second only crawls, it is kept until that range has arrived.
+
+**Review.** A second reader found that a cache stayed with a second feeder that crawled, for hours if need be, although a third was sound. It now tries each node before it blames its own line. On a slow line that costs 1 more start of the range with 3 nodes, and 3 more with 5.

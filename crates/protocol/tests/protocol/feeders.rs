@@ -185,9 +185,9 @@ fn restarts_of_a_range(rounds: u32, arrive: fn(&mut Replica)) -> usize {
 }
 
 #[test]
-fn a_cache_on_a_slow_line_tries_one_other_feeder_and_then_lets_its_range_arrive() {
-    assert_eq!(restarts_of_a_range(2, Replica::part_arrived), 1);
-    assert_eq!(restarts_of_a_range(1, Replica::bytes_arrived), 1);
+fn a_cache_on_a_slow_line_tries_each_other_feeder_once_and_then_lets_its_range_arrive() {
+    assert_eq!(restarts_of_a_range(2, Replica::part_arrived), 2);
+    assert_eq!(restarts_of_a_range(1, Replica::bytes_arrived), 2);
 }
 
 #[test]

@@ -159,7 +159,7 @@ impl Replica {
         let has_warned = |node: &_| self.nodes.get(node).is_some_and(Leases::has_warned);
         let roster = &self.head.membership.roster;
         if roster.reached_by_majority(has_warned) {
-            self.feeders.heed_warning(now, &self.nodes);
+            self.feeders.heed_warning(now, roster, &self.nodes);
         }
         let applied = self.head.history.position();
         let better = self.feeders.review(now, self.rota.period, applied, roster, &self.nodes);
