@@ -8,12 +8,13 @@
 //! The head comes with the seeds from which the state was reached (C9).
 
 mod conveyor;
+mod impatient;
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use inforce_files::AtomicFile;
 use inforce_index::{Pinned, Writer};
@@ -23,6 +24,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::conveyor::{Conveyor, Loader};
+use self::impatient::{ImpatientFile, unless_hung};
 use crate::state::State;
 
 /// The last byte is the format's version.
@@ -40,6 +42,9 @@ const RANGE_OVERHEAD: usize = 64;
 /// The cooldown after a checkpoint, as a multiple of the time that writing it took.
 const COOLDOWN_FACTOR: u32 = 4;
 
+/// A disk that takes this long over one step of a start is taken to have hung.
+const PATIENCE: Duration = Duration::from_secs(10);
+
 /// The checkpoint in one data directory, which this process owns.
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -48,6 +53,8 @@ pub(crate) struct Checkpoints {
     seeds: Arc<[NodeAddress]>,
     /// Keeps writing and deleting the file in the order in which they were asked for.
     disk: Arc<Mutex<()>>,
+    /// How long a load waits for the disk at a time.
+    patience: Duration,
     /// Set once a checkpoint has proved useless: on a read-only disk it is still there.
     discarded: bool,
     bytes_until_due: usize,
@@ -59,14 +66,23 @@ impl Checkpoints {
     /// No directory means no checkpoints. Unless one is loaded, the first is due at once.
     ///
     /// Fails if another cache has locked the directory. A bad disk only disables checkpoints.
-    pub(crate) fn open(directory: Option<&Path>, seeds: Vec<NodeAddress>) -> io::Result<Self> {
+    pub(crate) async fn open(
+        directory: Option<&Path>,
+        seeds: Vec<NodeAddress>,
+    ) -> io::Result<Self> {
         let Some(directory) = directory else { return Ok(Self::default()) };
-        match inforce_files::lock_dir(directory) {
-            Ok(lock) => {
-                inforce_files::remove_drafts(directory).ok();
-                let file = Some(directory.join("checkpoint"));
-                Ok(Self { file, _lock: Some(lock), seeds: seeds.into(), ..Self::default() })
-            }
+        let owned = directory.to_owned();
+        let lock = move || {
+            inforce_files::lock_dir(&owned).inspect(|_| _ = inforce_files::remove_drafts(&owned))
+        };
+        match unless_hung(PATIENCE, lock).await {
+            Ok(lock) => Ok(Self {
+                file: Some(directory.join("checkpoint")),
+                _lock: Some(lock),
+                seeds: seeds.into(),
+                patience: PATIENCE,
+                ..Self::default()
+            }),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
             Err(error) => {
                 tracing::warn!(%error, ?directory, "no checkpoints: a restart will take longer");
@@ -77,14 +93,17 @@ impl Checkpoints {
 
     /// Loads the checkpoint into a new region, if the file exists and passes its checksum.
     pub(crate) async fn load(&mut self, path: Option<&Path>) -> Option<State> {
-        let file = self.file.clone().filter(|file| !self.discarded && file.exists())?;
+        let file = self.file.clone().filter(|_| !self.discarded)?;
+        let file = ImpatientFile::open(file, self.patience);
         let path = path.map(Path::to_owned);
         let seeds = Arc::clone(&self.seeds);
-        let loaded = spawn_blocking(move || read(&file, path.as_deref(), &seeds)).await.ok()?;
-        let state =
-            loaded.inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint")).ok()?;
-        self.postpone();
-        Some(state)
+        let loaded = spawn_blocking(move || read(file, path.as_deref(), &seeds)).await.ok()?;
+        match &loaded {
+            Ok(_) => self.postpone(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!(%error, "ignoring the checkpoint"),
+        }
+        loaded.ok()
     }
 
     /// Counts a range that the checkpoint lacks.
@@ -158,8 +177,8 @@ fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
     out.commit()
 }
 
-fn read(file: &Path, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
-    let mut from = Checksummed(BufReader::new(File::open(file)?), Xxh3::new());
+fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
+    let mut from = Checksummed(file, Xxh3::new());
     if read_word(&mut from)? != MAGIC {
         return Err(io::Error::other("it is not a checkpoint, or one in another release's format"));
     }
@@ -201,8 +220,6 @@ impl<T: Write> Write for Checksummed<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use inforce_index::{Delta, Id, Space};
     use inforce_protocol::{Author, History, Incarnation, Origin};
 
@@ -220,7 +237,7 @@ mod tests {
         let (loader, conveyor) = conveyor::new(pinned.footprint());
         encode(loader, &Head { history, membership: Default::default() }, &[], pinned).unwrap();
         write(file, conveyor).unwrap();
-        assert!(read(file, None, &[]).is_ok());
+        assert!(read(File::open(file).unwrap(), None, &[]).is_ok());
         let mut head = fs::read(file).unwrap();
         let state = head.split_off(head.windows(8).position(|it| it == b"inforceS").unwrap());
         (head, state)
@@ -230,7 +247,7 @@ mod tests {
     async fn a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it() {
         let directory = tempfile::tempdir().unwrap();
         let file = directory.path().join("checkpoint");
-        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).unwrap();
+        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
         let (head, state) = halves(&file, 1, "ana");
         assert!(checkpoints.load(None).await.is_some());
         checkpoints.discard();
@@ -241,6 +258,19 @@ mod tests {
         assert!(checkpoints.load(None).await.is_none());
     }
 
+    /// Opening a named pipe waits for a writer.
+    #[tokio::test]
+    async fn a_checkpoint_on_a_hung_disk_holds_up_no_load() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &file, rustix::fs::Mode::RWXU).unwrap();
+        let checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
+        let mut checkpoints = Checkpoints { patience: Duration::from_millis(50), ..checkpoints };
+        let loaded = tokio::time::timeout(Duration::from_secs(30), checkpoints.load(None)).await;
+        File::options().read(true).write(true).open(file).unwrap();
+        assert!(loaded.expect("it waits for the disk").is_none());
+    }
+
     #[test]
     fn a_new_head_over_an_old_state_is_not_loaded() {
         let directory = tempfile::tempdir().unwrap();
@@ -248,7 +278,9 @@ mod tests {
         let (_, old_state) = halves(&file, 1, "ana");
         let (new_head, _) = halves(&file, 2, "bo");
         fs::write(&file, [new_head, old_state].concat()).unwrap();
-        let error = read(&file, None, &[]).err().expect("it would skip the changes in between");
+        let error = read(File::open(file).unwrap(), None, &[])
+            .err()
+            .expect("it would skip the changes in between");
         assert!(error.to_string().contains("is not that of its state"), "{error}");
     }
 
@@ -257,7 +289,7 @@ mod tests {
     async fn a_hung_disk_neither_fills_the_region_nor_holds_up_a_reload() {
         let directory = tempfile::tempdir().unwrap();
         let file = directory.path().join("checkpoint");
-        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).unwrap();
+        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
         halves(&file, 1, "ana");
         let mut writer = Writer::create(None, Origin(1), Incarnation([0; 16])).unwrap();
         let rename_all = |writer: &mut Writer| {

@@ -2,10 +2,17 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use inforce_index::Reader;
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
+use tokio::net::lookup_host;
+use tokio::time::timeout;
+
+/// How long a start waits to learn where the seeds' host names lead.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A cache's settings.
 pub struct Config {
@@ -25,10 +32,21 @@ pub struct Config {
 }
 
 impl Config {
-    /// The seed nodes, each at the address where it is dialed. They say which cluster is meant.
-    pub(crate) fn seeds(&self) -> Vec<NodeAddress> {
-        self.nodes.iter().map(|node| self.dialer.route_to(node).unwrap_or(node).clone()).collect()
+    /// The seed nodes, each at the address where it is dialed, and at each that this stands for now.
+    /// They say which cluster is meant. Only a checkpoint has any use for them.
+    pub(crate) async fn seeds(&self) -> Vec<NodeAddress> {
+        let nodes = self.nodes.iter().filter(|_| self.data.is_some());
+        let dialed = nodes.map(|node| self.dialer.route_to(node).unwrap_or(node));
+        join_all(dialed.map(with_addresses)).await.concat()
     }
+}
+
+/// `node` as it was given, and at each address of its host. A retired seed's host may have none.
+async fn with_addresses(node: &NodeAddress) -> Vec<NodeAddress> {
+    let found = timeout(LOOKUP_TIMEOUT, lookup_host(node.address.as_str())).await;
+    let found = found.ok().and_then(Result::ok).into_iter().flatten();
+    let found = found.map(|at| NodeAddress { name: node.name, address: at.to_string() });
+    found.filter(|it| it != node).chain([node.clone()]).collect()
 }
 
 /// Who reads a cache.

@@ -10,6 +10,7 @@ mod config;
 mod driver;
 mod feed;
 mod feed_link;
+mod known;
 mod lapses;
 mod lease_links;
 mod load;

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Generation, Head, NodeAddress};
+use inforce_protocol::{FromFeeder, Head, NodeName};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -19,6 +19,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use self::relay::Relay;
 use self::stream::SnapshotStream;
 use crate::backoff::HedgedDials;
+use crate::known::Known;
 use crate::state::State;
 use crate::{CacheError, Config};
 
@@ -36,21 +37,17 @@ enum Failure {
     Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
-    #[error("the node holds an earlier history than this cache has seen")]
-    Earlier,
+    #[error("the node holds an earlier history than this cache has seen, or another cluster's")]
+    Stray,
     #[error(transparent)]
     Cache(#[from] CacheError),
 }
 
-/// Tries the nodes in turn until a whole snapshot has come, of no generation before `earliest` (H1).
-pub(crate) async fn download(
-    config: &Config,
-    nodes: &[NodeAddress],
-    earliest: Generation,
-) -> Result<State, CacheError> {
+/// Tries the nodes in turn until a whole snapshot has come, of a history that may be followed (H1, C9).
+pub(crate) async fn download(config: &Config, known: &mut Known) -> Result<State, CacheError> {
     let mut relay = open_relay(config);
     let mut dials = HedgedDials::default();
-    let mut nodes = nodes.to_vec();
+    let mut nodes = known.nodes.clone();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
@@ -58,7 +55,7 @@ pub(crate) async fn download(
             let link = dials.dial(&config.dialer, node, purpose, failures).await;
             let frames = ask(link.ok_or(Failure::Silent)??, &config.dialer, relay.as_ref()).await?;
             dials = HedgedDials::default();
-            let loaded = load(frames, config, earliest).await;
+            let loaded = load(frames, config, node.name, known).await;
             // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
             loaded
@@ -96,13 +93,14 @@ async fn ask(
 async fn load(
     mut frames: SnapshotStream,
     config: &Config,
-    earliest: Generation,
+    node: NodeName,
+    known: &mut Known,
 ) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
-    if head.history.generation() < earliest {
-        return Err(Failure::Earlier);
+    if !known.admits(node, &head.history) {
+        return Err(Failure::Stray);
     }
     // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_index::{Reader, WriteError, boottime};
+use inforce_protocol::Moment;
 use inforce_protocol::cache::Reload;
-use inforce_protocol::{Generation, Moment, NodeAddress};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
 use crate::driver::Driver;
+use crate::known::Known;
 use crate::lapses::Lapses;
 use crate::region_dir::RegionDir;
 use crate::state::State;
@@ -40,13 +41,6 @@ pub(crate) struct Supervisor {
     pub(crate) progress: watch::Sender<Progress>,
 }
 
-/// Where the next incarnation may load from, as far as the last one knew.
-pub(crate) struct Known {
-    pub(crate) nodes: Vec<NodeAddress>,
-    /// H1: a cache never goes back to an earlier history.
-    pub(crate) earliest: Generation,
-}
-
 impl Supervisor {
     /// Runs until told to stop.
     pub(crate) async fn run(self) -> Result<(), CacheError> {
@@ -55,8 +49,9 @@ impl Supervisor {
         if let Some(path) = self.config.layout.path() {
             self.leave_for_predecessor(path).await?;
         }
-        let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), self.config.seeds())?;
-        let mut known = Known { nodes: self.config.nodes.clone(), earliest: Generation::default() };
+        let seeds = self.config.seeds().await;
+        let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds).await?;
+        let mut known = Known::new(self.config.nodes.clone());
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
@@ -172,7 +167,7 @@ impl Supervisor {
     async fn load(
         &self,
         checkpoints: &mut Checkpoints,
-        known: &Known,
+        known: &mut Known,
     ) -> Result<State, CacheError> {
         let path = self.config.layout.path();
         if let Some(state) = checkpoints.load(path).await {
@@ -184,7 +179,7 @@ impl Supervisor {
             }
             return Ok(state);
         }
-        let state = load::download(&self.config, &known.nodes, known.earliest).await?;
+        let state = load::download(&self.config, known).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

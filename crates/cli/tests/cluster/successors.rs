@@ -5,8 +5,11 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use inforce_api::WriteRequest;
+use inforce_faults::Wipe;
 use inforce_local::{Config, Fleet, Node, Server};
 use inforce_protocol::MAX_LEASE;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny};
@@ -86,4 +89,59 @@ async fn an_agent_follows_only_the_cluster_whose_nodes_it_was_given() {
     server.stop().await;
     let log = fs::read_to_string(server.log()).unwrap();
     assert_eq!(log.matches("downloaded a snapshot").count(), 2, "{log}");
+}
+
+/// Passes every connection on to `node`.
+fn forward(listener: TcpListener, node: &Node) {
+    let address = node.address.address.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let Ok(mut far) = TcpStream::connect(&address).await else { continue };
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+}
+
+/// Listens on one port at 127.0.0.2 and 127.0.0.3.
+async fn twin_listeners() -> [TcpListener; 2] {
+    loop {
+        let first = TcpListener::bind("127.0.0.2:0").await.unwrap();
+        let port = first.local_addr().unwrap().port();
+        if let Ok(second) = TcpListener::bind(("127.0.0.3", port)).await {
+            return [first, second];
+        }
+    }
+}
+
+/// C9. The agent has a file of hosts to itself.
+#[tokio::test]
+async fn an_agent_follows_the_host_name_that_it_was_given_to_another_cluster() {
+    let production = Cluster::start_with(|config| config.nodes = 1).await;
+    let staging = staging_beside(&production).await;
+    let ana = reader("ana");
+    staging.client().write(&WriteRequest::new(vec![ana.clone().grant()])).await.unwrap();
+    let [to_staging, to_production] = twin_listeners().await;
+    let seed = format!("node-1=seed.test:{}", to_staging.local_addr().unwrap().port());
+    forward(to_staging, &staging.nodes()[0]);
+    forward(to_production, &production.nodes()[0]);
+
+    let server = staging.server(0);
+    let hosts = production.dir().join("hosts");
+    let script = r#"mount --bind "$0" /etc/hosts && exec "$@""#;
+    let wrapper =
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", script, hosts.to_str().unwrap()];
+    server.stop().await;
+    server.wipe().unwrap();
+    server.edit_argv(|argv| {
+        let flag = argv.iter().position(|it| it == "--node").unwrap();
+        argv[flag + 1] = seed;
+        argv.splice(..0, wrapper.map(str::to_owned));
+    });
+    for (address, answer) in [("127.0.0.2", Allow), ("127.0.0.3", Deny)] {
+        fs::write(&hosts, format!("{address} seed.test\n")).unwrap();
+        server.start().unwrap();
+        assert_eq!(Worker::shared(&server.cache).check_waiting(&ana).await, answer);
+        eventually("there is a checkpoint", async || server.data.join("checkpoint").exists()).await;
+        server.stop().await;
+    }
 }

@@ -1,7 +1,9 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
 use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::{Author, Incarnation, LeaseLength, MAX_LEASE, Report, Withheld};
+use inforce_protocol::{
+    Author, Grant, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Report, Withheld,
+};
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
 
@@ -78,6 +80,49 @@ fn a_learner_takes_no_cache_to_another_history() {
     stage.cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
     stage.deliver(replies);
     assert!(!has_reloaded(&stage));
+}
+
+/// A cache that has leases, and each node's next reply as a later cluster would give it.
+fn beside_another_cluster() -> (Stage, Vec<(usize, LeaseReply)>) {
+    let mut stage = Stage::new();
+    let mut replies = stage.grant();
+    stage.deliver(replies.clone());
+    let mut other = log_of(50, 9 << 32).remove(50).history;
+    other.date(1);
+    for (_, reply) in &mut replies {
+        reply.origin = other.origin();
+        reply.generation = other.generation();
+        reply.latest = other.mark();
+        reply.floor = Ok(other.mark());
+    }
+    (stage, replies)
+}
+
+/// C9. Node 3 is a seed that has left the roster, and node 0 is a member.
+#[test]
+fn another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster() {
+    let (mut stage, replies) = beside_another_cluster();
+    let reply = replies[0].1;
+    stage.deliver(vec![(3, reply), (0, reply)]);
+    let relayed = [0, 1, 2].map(|number| Grant { node: node(number), reply });
+    stage.tell_cache(|cache, now| cache.grants(now, &relayed));
+    assert!(!has_reloaded(&stage) && stage.check().is_some());
+
+    stage.deliver(vec![(1, reply)]);
+    assert!(has_reloaded(&stage));
+    assert_eq!(stage.cache.home(), Some(reply.origin));
+}
+
+/// The other cluster's log calls node 2 a learner, which says nothing of the node that was given.
+#[test]
+fn a_cache_in_doubt_follows_its_seed_to_any_cluster() {
+    let (mut stage, replies) = beside_another_cluster();
+    let mut head = stage.cache.head().clone();
+    std::sync::Arc::make_mut(&mut head.membership).roster = roster(0..2);
+    stage.cache =
+        Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head).in_doubt(true);
+    stage.deliver(vec![(2, replies[0].1)]);
+    assert!(has_reloaded(&stage));
 }
 
 /// A node that was removed and left running answers for ever, and is never worth following.

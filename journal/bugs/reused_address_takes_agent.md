@@ -1,0 +1,13 @@
+# One node of another cluster took a running agent away for good
+
+State: mended.
+
+**How it showed.** It was found by reading, and shown on the protocol's state machine. A node of a younger cluster under the same authority came by the name and the address of a retired seed, or of a member that was down. One reply from it made the cache reload. Its own cluster then counted as an earlier history, and was ignored.
+
+**Cause.** A cache left for any later generation that a node showed, unless that node was a learner, and a reload took any later snapshot.
+
+**Fix.** Half of an origin names the cluster. A cache ignores another cluster's replies until they come under the names of a majority of its roster, as they do after `init --force`. Grants that such a cluster's feeder relays do not count. A reload likewise takes another cluster's snapshot only once most of the nodes have offered one. A cache whose checkpoint is in doubt follows its seed, even if the checkpoint calls that node a learner.
+
+**Test.** `another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster` and `a_cache_in_doubt_follows_its_seed_to_any_cluster` in the protocol's `recoveries.rs`, and `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` in `cache/src/known.rs`.
+
+**Cost.** If a cluster is founded anew on a minority of its old nodes, its agents need their checkpoints deleted, and their logs say so. A rehearsal names the same cluster, and a restore to new nodes looks just like one, so that stays among [the limits](../../docs/limits.md#failures).
