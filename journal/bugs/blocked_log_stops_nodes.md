@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_stalled_standard_error_holds_up_no_line_no_error_and_no_abort` and `each_line_is_either_written_or_counted`, in `cli/src/startup.rs`.
 
 **Cost.** Lines are lost while the reader is stalled, and a process that is killed can lose its very last ones. The audit trail does not depend on them.
+
+**Review.** A second reader went through every test that reads a member's log. Those that read it at once could now fail at random, and [wait for the line or stop the member first](changed-tests/leases.md). By reading, every exit and every panic flushes the queue, but an abort for want of memory or of stack does not. The decision log [could still block](blocked_log_stops_decision_log.md).

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `successors::a_nodes_silence_begins_only_once_it_owns_its_data`, among the cluster tests.
 
 **Cost.** A data directory has one more directory. A restart that overlaps its predecessor vouches up to 2 s later.
+
+**Review.** By reading, the lock is taken before the grantor starts, and is held for as long as that exists. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `every_child_follows_its_parent_from_region_to_region`, in `worker/src/mailbox.rs`.
 
 **Cost.** A private cache has two more descriptors, and a refused check makes two more system calls.
+
+**Review.** By reading, the old region leaves the mailbox before the new one comes, so no child goes back. Nothing was found.

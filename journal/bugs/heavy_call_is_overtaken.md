@@ -11,3 +11,5 @@ State: mended.
 **Test.** `large_batches_leave_young_garbage_alone_within_a_bound`, in the index's `memory.rs`.
 
 **Cost.** A region can be larger by that much. A call is still refused if more than that is replaced during each of its 8 attempts.
+
+**Review.** By reading, the change only delays the reuse of memory, within a bound, and so cannot change an answer. Nothing was found.

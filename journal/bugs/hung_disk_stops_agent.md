@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_hung_disk_neither_fills_the_region_nor_holds_up_a_reload`, in `cache/src/checkpoint.rs`.
 
 **Cost.** A checkpoint takes a second thread and 1 MiB of buffers. Under an import a slow disk may finish none, and a restart then replays more.
+
+**Review.** By reading, a checkpoint that is given up never replaces a whole one, and a deletion never overtakes a write. [A start on a hung disk](hung_disk_stops_a_start.md) still waited for ever, and is mended.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_range_may_take_minutes_as_long_as_it_moves`, in `node/src/feed/pieces.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, a cache that takes nothing is still cut off after 30 s, and does not hold its server's place in the line for the allowance meanwhile. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `successors::an_agent_follows_only_the_cluster_whose_nodes_it_was_given`, among the cluster tests.
 
 **Cost.** The checkpoint has a new format. At the first start after a change of `--node`, one of those nodes must be up.
+
+**Review.** A second reader found two more ways to another cluster, which are mended: [a host name that has moved](repointed_host_keeps_old_cluster.md), and [an address that is reused](reused_address_takes_agent.md). By reading, a checkpoint that is in doubt is never written again under the new seeds.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_worker_that_was_paused_for_an_hour_asks_again_within_3_s`, in `worker/src/neighbours.rs`.
 
 **Cost.** With a timeout of over 500 ms, a dead neighbour can take more than a fifth of a worker's time.
+
+**Review.** By reading, the pause now has a bound whatever the failure took. Nothing was found.

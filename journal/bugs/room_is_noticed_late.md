@@ -11,3 +11,5 @@ State: mended.
 **Test.** `room_that_is_made_ends_the_pause_and_nothing_else_does`, in `cache/src/supervisor.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, the pause ends early only when the room rises from too little to enough, so a fleet does not download in a loop. Nothing was found.

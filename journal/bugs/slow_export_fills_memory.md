@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_download_ends_once_its_view_keeps_too_much_alive` in `node/src/http/download.rs`, and `a_pin_knows_the_size_of_its_state_and_of_what_it_keeps_alive` in the index.
 
 **Cost.** An export that overlaps heavy writing can fail, and has to be repeated. It never looks like a whole file.
+
+**Review.** By reading, the cost of the view is looked at before each chunk and while the client is waited for, and an export that is cut off does not end as a whole one does. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_name_that_comes_and_goes_under_a_pin_does_no_damage` and `a_name_that_takes_id_after_id_under_a_pin_does_no_damage_and_soon_makes_the_pin_costly`, in the index's `memory.rs`.
 
 **Cost.** A new name reads its bucket once more.
+
+**Review.** By reading, a repeated hint is removed only with its last use, and a count that has reached its limit is never lowered. Nothing was found.

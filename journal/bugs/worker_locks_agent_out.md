@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_lock_that_a_worker_can_take_keeps_the_next_writer_out`, in the index's `lifecycle.rs`.
 
 **Cost.** The index has one more `unsafe` call.
+
+**Review.** By reading, a worker's descriptor can take no lock that the probe sees. Nothing was found.

@@ -1,0 +1,17 @@
+# Tests that changed with the fixes to the feed, the caches and logging
+
+| test | change | verdict |
+| --- | --- | --- |
+| `checkpoint::a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it` | It waits for the deletion, which is now done on a spare thread. | It was needed, and is as strict. |
+| `checkpoint::a_new_head_over_an_old_state_is_not_loaded` | It follows new signatures. | It was needed, and is as strict. |
+
+The second reader changed the following, and nobody else has checked them. A member now writes its lines a moment after it logs them. Each test demands the same words as before.
+
+| test | change |
+| --- | --- |
+| `agents::a_checkpoint_from_before_the_nodes_snapshots…`, `disks::a_power_cut_that_drops_every_unsynced_byte…` | They wait for the first download's line before the kill, and stop the agent before they count the lines. |
+| `break_glass::a_node_that_restarts_does_not_log_an_old_access_again` | It stops the node before it counts the lines. |
+| `archives::a_gap_is_reported…` | It waits for the line before it kills the archiver. |
+| `break_glass::somebody_else_reviews_it…`, `disks::an_excuse_that_would_lose…`, the test in `disks.rs` that looks for "set aside", `formats::a_worker_refuses_another_releases_region…`, `in_force::a_server_started_amid_revocations…` | They wait for the line. |
+| the tests in `sharing.rs` | They wait for the line that ends the load, which follows all that they look for. |
+| the protocol's `a_cache_on_a_slow_line_tries_each_other_feeder_once…` | It demands exactly 2 new starts in place of 1, since [the rule has changed](../slow_server_restarts_its_range.md). |
