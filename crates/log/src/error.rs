@@ -48,7 +48,7 @@ pub enum ChangeError {
     BadAddress(String),
 }
 
-/// Why [`init`](crate::init), [`restore`](crate::restore) or [`excuse`](crate::excuse) did nothing.
+/// Why [`init`](crate::init), [`restore`](crate::restore) or [`excuse`](crate::excuse()) did nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OperateError {
     /// A node did not answer. It may still be starting.
