@@ -331,8 +331,9 @@ fn slow_model(id: usize) -> Value {
 async fn slow_models_hold_up_no_other_request_and_a_scope_has_none_checked() {
     let cluster = Cluster::start(0).await;
     let maria = cluster.appoint("maria", "--change-under ward").await;
-    assert_eq!(cluster.status_for(&maria, Method::GET, "/v1/whoami").await, 200);
     cluster.inforce("store create h").run().await.succeeded();
+    // After this read the node knows her, and that the cluster takes models.
+    assert_eq!(cluster.status_for(cluster.token(), Method::GET, "/v1/stores").await, 200);
     let url = format!("{}/v1/changes", cluster.nodes()[0].url);
     let send = |token: &str, id| {
         let request = http(Method::POST, url.clone()).bearer_auth(token).json(&slow_model(id));
