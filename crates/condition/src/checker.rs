@@ -4,7 +4,7 @@
 
 mod rules;
 
-use std::thread;
+use std::{io, thread};
 
 use cel_core::parser::{MacroRegistry, ParseOptions, parse_with_options};
 use cel_core::{CelType, Env, Expr, FunctionDecl, OverloadDecl, SpannedExpr};
@@ -31,10 +31,18 @@ const MACROS: [(&str, usize, bool); 7] = [
 /// The most of the checker's message that is passed on.
 const MAX_MESSAGE_BYTES: usize = 500;
 
-/// Why the first of these named conditions that is invalid is so.
-pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> {
+/// Why the first of these named conditions that is invalid is so. The outer error says that no
+/// thread could be started, which is no verdict.
+pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> io::Result<Result<(), String>> {
+    check_on_stack(conditions, STACK_BYTES)
+}
+
+fn check_on_stack<'a>(
+    conditions: &[(&'a str, Condition<'a>)],
+    stack_bytes: usize,
+) -> io::Result<Result<(), String>> {
     if conditions.is_empty() {
-        return Ok(());
+        return Ok(Ok(()));
     }
     let each = || {
         conditions.iter().try_for_each(|&(name, condition)| {
@@ -46,9 +54,8 @@ pub fn check<'a>(conditions: &[(&'a str, Condition<'a>)]) -> Result<(), String> 
         })
     };
     thread::scope(|scope| {
-        let thread = thread::Builder::new().name("conditions".into()).stack_size(STACK_BYTES);
-        let thread = thread.spawn_scoped(scope, each).map_err(|error| error.to_string())?;
-        thread.join().expect("panics are contained")
+        let thread = thread::Builder::new().name("conditions".into()).stack_size(stack_bytes);
+        Ok(thread.spawn_scoped(scope, each)?.join().expect("panics are contained"))
     })
 }
 
@@ -129,4 +136,16 @@ fn cel_type(kind: Type<'_>) -> CelType {
 
 fn address() -> CelType {
     CelType::abstract_type("ipaddress", &[])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_cannot_start_makes_no_condition_invalid() {
+        let conditions = [("c", Condition("\ntrue"))];
+        assert_eq!(check(&conditions).unwrap(), Ok(()));
+        assert!(check_on_stack(&conditions, usize::MAX / 4).is_err());
+    }
 }

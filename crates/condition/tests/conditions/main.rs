@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 const STACK_BYTES: usize = 128 << 10;
 
 fn checked(parameters: &str, expression: &str) -> Result<(), String> {
-    check(&[("c", Condition(&format!("{parameters}\n{expression}")))])
+    check(&[("c", Condition(&format!("{parameters}\n{expression}")))]).unwrap()
 }
 
 /// Evaluates on a small stack, whether or not the condition is valid.

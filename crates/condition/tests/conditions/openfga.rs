@@ -41,7 +41,7 @@ impl Case {
         let parameters =
             Vec::from_iter(self.parameters.iter().map(|(name, kind)| format!("{name}:{kind}")));
         let text = format!("{}\n{}", parameters.join(" "), self.expression);
-        let is_refused = check(&[("c", Condition(&text))]).is_err();
+        let is_refused = check(&[("c", Condition(&text))]).unwrap().is_err();
         let verdict = |context: &Value| {
             let context: Context = context.to_string().parse().unwrap();
             match Evaluator::new(&context).holds(Condition(&text), Context::EMPTY) {

@@ -32,7 +32,10 @@ pub fn type_check(changes: &[Change]) -> Result<(), Problem> {
     }
     let conditions =
         Vec::from_iter(conditions.iter().map(|(name, text)| (&**name, Condition(text))));
-    inforce_condition::check(&conditions).map_err(|why| invalid(why.to_string()))
+    // Clients take `invalid_model` to hold for their earlier attempts too.
+    let unchecked =
+        |error| Problem::new(ProblemKind::Unavailable, format!("cannot check the model: {error}"));
+    inforce_condition::check(&conditions).map_err(unchecked)?.map_err(invalid)
 }
 
 impl Ledger {

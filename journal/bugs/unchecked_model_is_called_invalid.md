@@ -1,0 +1,11 @@
+# A node that could not start a thread called a model invalid
+
+State: mended.
+
+**How it showed.** It was found by reading. Clients take `invalid_model` to hold for every attempt under an id. So a retry at such a node would say that nothing was changed, of a model that an earlier attempt had written.
+
+**Cause.** Conditions are checked before the log, on a thread with a stack of 64 MiB. A failure to start it was passed on as the verdict.
+
+**Fix.** That failure is now `unavailable`, so the client tries another node.
+
+**Test.** `a_thread_that_cannot_start_makes_no_condition_invalid` in `crates/condition` holds the checker's half, and does not compile against the old signature. No test starves a real node of threads.
