@@ -6,6 +6,7 @@ A test of one language has that language's driver in its name, by which its stag
 import socket
 import subprocess
 import sys
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from cluster import ROOT, TIMEOUT, grant
@@ -15,6 +16,7 @@ from stand_ins import StandIn, serving
 from test_writes import NOBODY
 
 MODEL = ROOT / "sdks/conformance/hospital.json"
+FORBIDDEN = b'{"type": "forbidden", "detail": "", "outcome": "not_applied"}'
 
 # With 1 or 2 processors a JVM would not use its common pool.
 POOL = "-Djava.util.concurrent.ForkJoinPool.common"
@@ -76,14 +78,28 @@ sys.addaudithook(sleep_on_connecting)
 inforce.Admin([sys.argv[1]], "token").write([])
 """
 
+# A tenth of the burst that a client must land, in a tenth of the usual timeout.
+ASYNC_BURST = """
+import asyncio, inforce, os, sys
+
+async def burst():
+    admin = inforce.Admin([sys.argv[1]], "token", timeout=3)
+    writes = [asyncio.create_task(admin.write_async([])) for _ in range(2000)]
+    done, _ = await asyncio.wait(writes, timeout=3)
+    print(sum(it.exception() is None for it in done), flush=True)
+    os._exit(0)
+
+asyncio.run(burst())
+"""
+
 
 def printed_by(*argv):
     ran = subprocess.run(argv, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT, check=True)
     return ran.stdout.split()
 
 
-def host(*words):
-    return printed_by(*JAVA, *STRICT_AND_QUICK_TO_START, *SMALL_POOL, "Hosts", *words)
+def host(*words, flags=SMALL_POOL):
+    return printed_by(*JAVA, *STRICT_AND_QUICK_TO_START, *flags, "Hosts", *words)
 
 
 def test_java_starts_only_a_few_threads_for_a_burst():
@@ -103,6 +119,26 @@ def test_java_writes_from_a_common_pool_that_has_no_thread_to_spare():
         assert host("from_pool", *urls) == ["OK"]
 
 
+def test_java_doubts_a_write_though_the_jdk_may_send_it_again_unseen():
+    bodies = []
+
+    class Node(BaseHTTPRequestHandler):
+        """Takes the first request without a reply, and turns down the others."""
+
+        def do_POST(self):
+            bodies.append(self.rfile.read(int(self.headers["content-length"])))
+            if len(bodies) > 1:
+                self.wfile.write(b"HTTP/1.1 403 \r\ncontent-length: %d\r\n\r\n" % len(FORBIDDEN))
+                self.wfile.write(FORBIDDEN)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        in_background(node.serve_forever)
+        url = f"http://127.0.0.1:{node.server_port}"
+        outcome = host("write", url, flags=["-Djdk.httpclient.enableAllMethodRetry=true"])
+        node.shutdown()
+    assert outcome == ["UNKNOWN"]
+
+
 def test_java_throws_when_a_check_in_a_store_finds_the_stack_full():
     assert host("deep_stack", MODEL) == ["StackOverflowError"]
 
@@ -118,6 +154,16 @@ def test_golang_keeps_a_handle_and_a_fake_open_for_their_copies():
 
 def test_python_gives_the_places_in_its_window_in_order():
     assert printed_by(sys.executable, "-c", OVERTAKING_HOST) == ["True", "False", "True"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(AssertionError, subprocess.TimeoutExpired),
+    reason="write_async has at most 32 writes under way, so these take over 6 s on any machine",
+)
+def test_known_issue_python_lands_a_burst_within_its_timeout():
+    with serving(StandIn(write_seconds=0.1)) as urls:
+        assert printed_by(sys.executable, "-c", ASYNC_BURST, *urls) == ["2000"]
 
 
 @pytest.mark.parametrize(

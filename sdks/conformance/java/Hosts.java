@@ -31,6 +31,7 @@ final class Hosts {
   public static void main(String[] args) throws Exception {
     System.out.println(
         switch (args[0]) {
+          case "write" -> writes(admin(args[1], 30_000), 1, Runnable::run);
           case "burst" -> threadsOfABurst(args[1]);
           case "blocked_pool" -> besideABlockedPool(args[1], Long.parseLong(args[2]));
           case "from_pool" -> writes(admin(args[1], 30_000), 20, ForkJoinPool.commonPool());

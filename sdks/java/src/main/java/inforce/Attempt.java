@@ -3,6 +3,7 @@ package inforce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -132,9 +133,14 @@ final class Attempt {
     return null;
   }
 
+  /**
+   * Only one connection gets the body. A system property can make the HTTP client send it again by
+   * itself, and the reply to that would say nothing about the first.
+   */
   private synchronized boolean take() {
-    isTaken |= !isAbandoned;
-    return !isAbandoned;
+    boolean isFree = !isTaken && !isAbandoned;
+    isTaken |= isFree;
+    return isFree;
   }
 
   /** A body that no connection gets once the attempt has been abandoned. */
@@ -158,6 +164,8 @@ final class Attempt {
       } else if (take()) {
         liveness.progressed();
         bytes.subscribe(subscriber);
+      } else {
+        fail(new IOException("the connection has ended"));
       }
     }
   }
