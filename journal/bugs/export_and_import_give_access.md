@@ -10,4 +10,7 @@ State: mended.
 
 **Test.** `import::an_export_carries_its_expiries_and_lockouts_to_an_import` and `import::a_stores_export_carries_what_denies_from_outside_it`.
 
-**Cost.** The format of `inforce export` depends on the state, so a script that wants CSV must say `--csv`. The default reply of `GET /v1/export` is unchanged. Choosing the format may read every grant once more, and changes are imported one batch at a time, where CSV has 4 in flight.
+**Cost.** The format of `inforce export` depends on the state, so a script that wants CSV must say `--csv`, whose header differs. The default reply of `GET /v1/export` is unchanged. Choosing the format may read every grant once more, and changes are imported one batch at a time, where CSV has 4 in flight.
+
+**Review.** Two real clusters gave no more access in the copy, for cycles of groups, typed names, `scim/deactivated`, an offboarding and a role. But `export --csv | import` still lost lock-outs and expiries, with exit code 0.
+A report's first column is now `reported_subject`, and an import refuses it. `import::a_report_is_not_imported_since_it_lacks_the_lockouts` failed before. The default reply of `GET /v1/export` must keep its header, which is [a limit](../../docs/limits.md#tools).

@@ -1,14 +1,19 @@
 //! `inforce import` and `inforce export`.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::io::{self, Write};
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use inforce_api::{Grant, GrantsReader, GrantsWriter, Timestamp};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::io::AsyncReadExt;
+use tokio::process::Child;
+use tokio::sync::mpsc::Sender;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, eventually, inforce, reader};
+use crate::harness::{Cluster, Inforce, Ran, eventually, inforce, reader};
 
 fn file(grants: impl IntoIterator<Item = Grant>) -> String {
     let mut file = GrantsWriter::new(Vec::new()).unwrap();
@@ -183,29 +188,43 @@ async fn a_stores_export_carries_what_denies_from_outside_it() {
     }
 }
 
-#[tokio::test]
-async fn half_a_row_from_an_export_that_broke_off_is_never_imported() {
-    const HALF: &str = "subject,action,resource\nana,read,ward";
+const HEADER: &str = "subject,action,resource";
+const HALF: &str = "subject,action,resource\nana,read,ward";
+
+/// An export from a stand-in that sends `start`, and then whatever the sender is given.
+async fn stalled_export(start: &'static str) -> (Inforce, Sender<io::Result<&'static str>>) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let export = format!("export --url http://{}", listener.local_addr().unwrap());
-    // The reply breaks off only once the command has passed on what came before.
     let (chunks, body) = tokio::sync::mpsc::channel(1);
-    chunks.send(Ok(HALF)).await.unwrap();
     let body = std::sync::Arc::new(tokio::sync::Mutex::new(body));
     let reply = move || async move {
         let next = async |mut body: tokio::sync::OwnedMutexGuard<
             tokio::sync::mpsc::Receiver<_>,
         >| { Some((body.recv().await?, body)) };
-        let chunks = futures_util::stream::unfold(body.lock_owned().await, next);
+        let rest = stream::unfold(body.lock_owned().await, next);
+        let chunks = stream::iter([Ok(start)]).chain(rest);
         ([(inforce_api::POSITION_HEADER, "1")], axum::body::Body::from_stream(chunks))
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
-    let mut export = inforce(&export).env("INFORCE_TOKEN", "t").spawn();
-    let mut stdout = BufReader::new(export.stdout.take().unwrap());
-    let mut file = String::new();
-    stdout.read_line(&mut file).await.unwrap();
-    chunks.send(Err(std::io::Error::other("the node has died"))).await.unwrap();
-    stdout.read_to_string(&mut file).await.unwrap();
+    (inforce(&export).env("INFORCE_TOKEN", "t"), chunks)
+}
+
+/// All that `export` prints, if `fault` strikes once it has begun to.
+async fn printed(export: Inforce, fault: impl AsyncFnOnce(&mut Child)) -> String {
+    let mut export = export.spawn();
+    let mut stdout = export.stdout.take().unwrap();
+    let mut file = vec![0; HEADER.len()];
+    stdout.read_exact(&mut file).await.unwrap();
+    fault(&mut export).await;
+    stdout.read_to_end(&mut file).await.unwrap();
+    String::from_utf8(file).unwrap()
+}
+
+#[tokio::test]
+async fn half_a_row_from_an_export_that_broke_off_is_never_imported() {
+    let (export, chunks) = stalled_export(HALF).await;
+    let died = io::Error::other("the node has died");
+    let file = printed(export, async |_| chunks.send(Err(died)).await.unwrap()).await;
     assert!(file.starts_with(HALF), "{file}");
 
     let cluster = Cluster::start(0).await;
@@ -214,4 +233,54 @@ async fn half_a_row_from_an_export_that_broke_off_is_never_imported() {
     // An export that is killed cannot say so.
     cluster.inforce("import -").feed(HALF).await.ended(2, "cut short");
     assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_pipe_whose_export_was_killed_between_rows_is_not_imported() {
+    let (export, _chunks) = stalled_export("subject,action,resource\nana,read,ward/4\n").await;
+    let file = printed(export, async |export| export.kill().await.unwrap()).await;
+    unheard_import("-", &file).await.ended(2, "bad input");
+}
+
+#[tokio::test]
+async fn a_file_whose_export_was_killed_is_not_imported() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let (export, _chunks) = stalled_export(HALF).await;
+    let mut export = export.stdout(file.reopen().unwrap()).spawn();
+    let has_begun = async || file.as_file().metadata().unwrap().len() > 0;
+    eventually("the export has begun", has_begun).await;
+    export.kill().await.unwrap();
+    unheard_import(file.path(), "").await.ended(2, "the export is incomplete");
+}
+
+/// An import reads its whole file before it looks for a node.
+async fn unheard_import(file: impl AsRef<OsStr>, input: &str) -> Ran {
+    let import = inforce("import --url http://127.0.0.1:1 --timeout 100ms").arg(file);
+    import.env("INFORCE_TOKEN", "t").feed(input).await
+}
+
+#[tokio::test]
+async fn standard_output_may_be_any_file() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["grant ana read ward/4"]).await;
+    let path = cluster.dir().join("out.csv");
+    for append in [false, true] {
+        fs::write(&path, "").unwrap();
+        let mut file = fs::File::options().write(true).append(append).open(&path).unwrap();
+        file.write_all(b"earlier\n").unwrap();
+        cluster.inforce("export").stdout(file).run().await.succeeded();
+        let written = fs::read_to_string(&path).unwrap();
+        assert_eq!(written, format!("earlier\n{HEADER}\nana,read,ward/4\n"));
+    }
+}
+
+#[tokio::test]
+async fn a_report_is_not_imported_since_it_lacks_the_lockouts() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["grant ana read ward/4", "suspend ana"]).await;
+    let report = cluster.inforce("export --csv").run().await.succeeded();
+    unheard_import("-", &report).await.ended(2, "it is a report");
+    cluster.inforce("export --csv --out out.csv").run().await.succeeded();
+    assert_eq!(fs::read_to_string(cluster.dir().join("out.csv")).unwrap(), report);
+    assert_eq!(report, "reported_subject,action,resource\nana,read,ward/4\n");
 }

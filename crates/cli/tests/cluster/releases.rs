@@ -95,12 +95,12 @@ async fn assert_answers(cluster: &Cluster) {
 
 async fn assert_recorded_answers(cluster: &Cluster) {
     let recorded = |name| fs::read_to_string(cluster.dir().join("answers").join(name)).unwrap();
-    for (file, export) in [
-        ("grants.csv", "export --csv"),
-        ("store-1.jsonl", "export --store store-1"),
-        ("store-2.jsonl", "export --store store-2"),
+    let export = async |line| cluster.inforce(line).run().await.succeeded();
+    for (file, exported) in [
+        ("grants.csv", export("export --csv").await.replacen("reported_", "", 1)),
+        ("store-1.jsonl", export("export --store store-1").await),
+        ("store-2.jsonl", export("export --store store-2").await),
     ] {
-        let exported = cluster.inforce(export).run().await.succeeded();
         assert_eq!(sorted_lines(&exported), sorted_lines(&recorded(file)));
     }
     for line in recorded("replies.txt").lines() {

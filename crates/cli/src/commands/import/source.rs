@@ -11,6 +11,8 @@ use inforce_api::{Change, ExportQuery, GrantsReader, MAX_REQUEST_BYTES};
 use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
+use crate::commands::export::REPORT;
+
 /// Far below what a request may hold, so that a revocation never waits long behind a batch.
 const BATCH_GRANTS: usize = 20_000;
 
@@ -46,7 +48,13 @@ impl Source {
     pub(super) fn check(path: &Path, bar: &ProgressBar) -> Result<Self> {
         let mut file = open_seekable(path)?;
         bar.set_length(file.metadata()?.len());
-        let has_changes = BufReader::new(&file).fill_buf()?.starts_with(b"{");
+        let start = BufReader::new(&file).fill_buf()?.to_vec();
+        ensure!(!start.starts_with(b"\0"), "the export is incomplete");
+        ensure!(
+            !start.starts_with(REPORT),
+            "it is a report, which lacks expiries and lock-outs: export without --csv"
+        );
+        let has_changes = start.starts_with(b"{");
         file.rewind()?;
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
         let mut is_export = false;

@@ -108,7 +108,7 @@ changes 2
 
 # Until the trail says when its last entry was in force, and the archive has that too.
 sleep 3
-inforce export --csv >answers/grants.csv
+api GET /v1/export >answers/grants.csv
 for day in 1 2; do inforce export --store store-$day >answers/store-$day.jsonl; done
 # Hal's entries in the trail are long, and the hashes of the later ones stand for them.
 audit=(/v1/audit?oldest_first=true\&{limit=30,after=$position})
