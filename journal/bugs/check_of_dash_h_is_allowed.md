@@ -11,3 +11,5 @@ State: mended.
 **Test.** `command_line::a_name_that_looks_like_a_request_for_help_does_not_exit_with_0`.
 
 **Cost.** `--help` can no longer be added to the end of a whole command.
+
+**Review.** `--help`, `-V`, `--version`, `--json` and `--stdin` in place of a name all made `check` exit with 2. A lone `-h` is [a limit](../../docs/limits.md#tools).

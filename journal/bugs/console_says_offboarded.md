@@ -9,3 +9,5 @@ State: mended.
 **Fix.** It gets the whole reply, and warns unless the verdict is `verified`.
 
 **Test.** "a suspension that is not verified is not shown in green", in `suspend.test.js`.
+
+**Review.** Nothing was found by reading.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A check, and a command whose change is in force, warn on standard error and keep their exit code.
 
 **Test.** `command_line::output_that_cannot_be_written_changes_no_exit_code`.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

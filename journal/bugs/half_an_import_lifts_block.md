@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_part_of_a_copy_lifts_a_block_on_a_tuple_that_can_also_deny` and `no_part_of_a_copy_lifts_a_block_on_the_bound_relation_itself`, among the ledger's tests.
 
 **Cost.** A store of that last kind can be moved only by a backup, or once those tombstones are deleted. The export of a bound store reads the tuples once more.
+
+**Review.** Nothing was found by reading.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `import::an_import_hides_no_lockout_or_removal_that_falls_short`.
 
 **Cost.** Removals need `inforce apply`, in requests of up to 250,000.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

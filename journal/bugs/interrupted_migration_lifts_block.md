@@ -11,3 +11,5 @@ State: mended.
 **Test.** `migration::an_interrupted_copy_is_deleted` and `migration::a_block_is_written_before_what_it_overrules`.
 
 **Cost.** The tuples take about 100 bytes each in a temporary file, and reading and writing no longer overlap.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

@@ -15,3 +15,5 @@ The other SDKs have no such pool: Go, Node and Rust use a fixed number of thread
 **Test.** The test that failed is unchanged. `test_java_starts_only_a_few_threads_for_a_burst` in `sdks/conformance/test_hosts.py` needs no busy machine: it counts the threads that a burst starts.
 
 **Cost.** A client has one more selector thread for each node.
+
+**Review.** By reading, an attempt is `not_applied` only if no connection has got its body, and none can later. A second connection [could get it too](java_resends_unseen.md), which is mended.

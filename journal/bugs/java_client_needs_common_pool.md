@@ -12,3 +12,5 @@ Whether a failed attempt is in doubt now depends on whether a connection took it
 **Test.** `test_java_writes_while_the_common_pool_is_blocked` and `test_java_writes_from_a_common_pool_that_has_no_thread_to_spare` in `sdks/conformance/test_hosts.py`.
 
 **Cost.** The JDK reports a refused or broken connection only through the pool. While the pool is blocked, the client learns of one from its probes after about 100 ms, or else at the attempt's timeout of 3 s.
+
+**Review.** Nothing was found by reading `Attempt.java`, and the tests with a blocked pool pass.

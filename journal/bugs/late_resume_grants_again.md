@@ -11,3 +11,5 @@ State: mended.
 **Test.** `import::a_batch_in_doubt_is_resent_only_while_the_nodes_know_its_key`.
 
 **Cost.** A late import must be finished from a new file, and the error says from which row. The bookmark has a new format, and is synced twice for each batch.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `migration::a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block`.
 
 **Cost.** Each changed tuple costs one request to the source, with 16 in flight. The command keeps a hash of 8 bytes for each tuple in memory.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases. With `--follow`, the copy lags by the source's horizon, and is exact only once the writes have stopped.

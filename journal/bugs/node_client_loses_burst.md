@@ -12,3 +12,5 @@ Those two were mended earlier, by the window. But on a busy machine Python still
 **Test.** `test_a_burst_waits_in_the_client_for_a_place_in_its_window` in `sdks/conformance/test_retries.py`, and `test_python_gives_the_places_in_its_window_in_order` in `sdks/conformance/test_hosts.py`.
 
 **Cost.** A write's timeout includes its time in the queue. So a client that is given more at once than it can send in 30 s fails the rest. Python takes about 1.7 ms of CPU for a write, so 20,000 threads at once are too many for it.
+
+**Review.** Python was measured through `write_async`, and [remains open](python_burst_outlasts_its_timeout.md). The other clients' bursts were not run again.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `idempotency::a_repeat_counts_its_expiry_from_the_first_attempt`.
 
 **Cost.** The command's keys have 61 characters, where they had 32.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

@@ -12,3 +12,5 @@ Simply adding the upload's time to the timeout would have kept a batch of 2 MB a
 **Test.** `test_a_large_write_is_sent_once_though_its_upload_outlasts_an_attempts_timeout` in `sdks/conformance/test_retries.py`. The test after it holds that such a write still leaves a frozen node.
 
 **Cost.** In Rust, C and the command, a large write leaves a frozen node after 3 s, where it took under 1 s. In every client, a large write whose own connection has gone silent, while the node answers probes, waits longer, and may end as unknown at the call's timeout.
+
+**Review.** On a real cluster, `apply` of 20,000 revocations left a frozen first node and was in force after 3.3 s, and an import passed over a dead one. The cluster tests of imports and limits pass on the new path. The slow link was not tried again.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `an_amendment_gives_back_nothing_that_was_taken_since_the_rights_were_read`, and "an edit on a page that is out of date appoints nobody again", in `changes.test.js`.
 
 **Cost.** The log, the audit trail and the API have a new kind of change of rights.
+
+**Review.** Nothing was found by reading.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Once it has sent a batch, an import that stops exits with 1 or 75, and gives no outcome but `unknown`.
 
 **Test.** `import::an_import_that_stops_does_not_say_that_nothing_was_applied`.
+
+**Review.** Nothing was found by reading, and the tests pass with fixed leases.

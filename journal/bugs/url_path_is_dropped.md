@@ -11,3 +11,5 @@ State: mended.
 **Test.** `test_a_url_is_refused_if_a_part_of_it_would_be_dropped` in `sdks/conformance/test_writes.py`. Its C case runs the Rust client.
 
 **Cost.** A setting with such a URL, which used to work by accident, is now an error.
+
+**Review.** Nothing was found by reading the Rust and Python clients, and Java's test passes.
