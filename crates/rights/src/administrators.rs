@@ -34,7 +34,7 @@ pub struct Administrators {
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
     /// For each holder of `provision`, the last of its tokens that ended with an issuer's dismissal,
-    /// until it is issued another.
+    /// or was revoked while it had no other, until it is issued another.
     lost_tokens: BTreeMap<Name, Position>,
     /// The idempotency keys of recent acts.
     pub attempts: Attempts,
@@ -47,7 +47,7 @@ pub struct Administrators {
 pub struct Context<'a> {
     /// The wall clock: for an entry of the log, the leader's.
     pub now_ms: u64,
-    /// Whether the subject of this name is suspended, itself or through a group.
+    /// Whether the person of this name is suspended, herself or through a group.
     pub locked_out: &'a dyn Fn(&str) -> bool,
 }
 
@@ -216,7 +216,7 @@ impl Administrators {
     pub fn stopped_providers(&self, context: Context<'_>) -> Vec<StoppedProvider> {
         let mut stopped = BTreeMap::new();
         for (holder, id) in &self.lost_tokens {
-            stopped.insert(holder, format!("token {id} ended when its issuer was dismissed"));
+            stopped.insert(holder, format!("token {id} was revoked, or its issuer was dismissed"));
         }
         for HeldToken { id, holder, .. } in self.tokens().filter(|it| it.rights.provision) {
             let judged = self.rights_of(holder, Credential::Token(id), context);
@@ -334,6 +334,10 @@ impl Administrators {
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
                 self.tokens.remove(id);
+                let is_provider = self.rights.get(name).is_some_and(|it| it.provision);
+                if is_provider && self.tokens.values().all(|it| it.to != *name) {
+                    self.lost_tokens.insert(name.clone(), *id);
+                }
             }
         }
         Ok(())

@@ -57,3 +57,18 @@ fn an_amendment_gives_back_nothing_that_was_taken_since_the_rights_were_read() {
     administrators.change(&stale).unwrap_err();
     assert_eq!(administrators.rights("maria"), None);
 }
+
+#[test]
+fn a_provider_whose_last_token_is_revoked_shows_as_stopped_until_it_has_another() {
+    let mut administrators = Administrators::default();
+    let now = context(NOW_MS);
+    let name = appoint(&mut administrators, "okta", 1, now).name;
+    appoint(&mut administrators, "okta", 2, now);
+    for (id, stopped) in [(1, 0), (2, 1)] {
+        let revoke = RightsChange::RevokeToken { name: name.clone(), id: Position(id) };
+        administrators.change(&revoke).unwrap();
+        assert_eq!(administrators.stopped_providers(now).len(), stopped, "token {id}");
+    }
+    appoint(&mut administrators, "okta", 3, now);
+    assert_eq!(administrators.stopped_providers(now), []);
+}
