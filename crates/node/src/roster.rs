@@ -105,9 +105,9 @@ impl RosterDriver<'_> {
         if actor.credential != Credential::Root {
             self.reader.apply_through(position).await?;
         }
-        let AppliedRights { administrators, suspensions, .. } = self.reader.rights.get();
+        let applied @ AppliedRights { administrators, .. } = &self.reader.rights.get();
         let now_ms = self.reader.leases.wall_clock.unix_ms();
-        let locked_out = &|it: &str| suspensions.lock_out(it);
+        let locked_out = &|it: &str| applied.locks_out(it);
         administrators.admit(actor, Need::Operate, Context { now_ms, locked_out })?;
         Ok(())
     }

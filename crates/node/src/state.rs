@@ -153,6 +153,7 @@ impl State {
             log_seconds: self.ledger.log_seconds(),
             administrators: self.administrators.clone(),
             suspensions: self.ledger.suspensions(),
+            directory: self.directory.clone().into(),
             accounts: self.accounts.clone(),
             size: self.size(),
             mode: self.mode,

@@ -206,6 +206,14 @@ impl Record {
         Self { subject: self.subject.clone(), attributes, ..*self }
     }
 
+    /// Parses only the one attribute, since this is asked for every request of an administrator.
+    fn has_external_id(&self, id: &str) -> bool {
+        self.attributes.split_once(r#""externalId":"#).is_some_and(|(_, value)| {
+            let value = String::deserialize(&mut serde_json::Deserializer::from_str(value));
+            value.is_ok_and(|it| it == id)
+        })
+    }
+
     fn keys(&self, id: Id) -> Vec<(u64, Id)> {
         let attributes = self.attributes();
         let names = [id.kind.named_by(), EXTERNAL_ID].map(|name| attributes.get(name));

@@ -253,6 +253,10 @@ async fn all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_d
             assert_eq!(refusal(&cluster, token).await, (!active).then_some(ProblemKind::Forbidden));
         }
     }
+    cluster.run_all(&["suspend ana@larkspur.example"]).await;
+    assert_eq!(refusal(&cluster, &signed).await, Some(ProblemKind::Forbidden));
+    cluster.run_all(&["resume ana@larkspur.example"]).await;
+    assert_eq!(refusal(&cluster, &signed).await, None);
     assert_eq!(scim.send(Method::DELETE, &path, Value::Null).await.0, 204);
     assert_eq!(refusal(&cluster, &api_token).await, Some(ProblemKind::Forbidden));
 }

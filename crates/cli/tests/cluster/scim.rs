@@ -277,6 +277,22 @@ async fn an_activation_that_lies_unread_in_a_frozen_node_does_not_undo_a_deactiv
     }
 }
 
+/// Thousands of requests can wait for a frozen node, and it reads the last of them seconds after it
+/// has woken. To the node that is the same as one that is sent only then.
+#[tokio::test]
+async fn an_activation_that_is_read_long_after_a_longer_pause_does_not_undo_a_deactivation() {
+    let cluster = Cluster::start(0).await;
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "ana"})).await;
+    let frozen = &cluster.nodes()[0];
+    frozen.freeze();
+    cluster.provider_at(1).patch_retrying(&user, active(false)).await;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    frozen.thaw();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let (status, reply) = cluster.provider().send(Method::PATCH, &user, patch(active(true))).await;
+    assert_eq!(status, 503, "{reply}");
+}
+
 #[tokio::test]
 async fn every_acknowledged_word_of_a_provider_holds_while_each_node_in_turn_is_killed() {
     let cluster = Cluster::start(1).await;

@@ -12,6 +12,7 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use inforce_api::{AGE_HEADER, Problem, check_age};
+use inforce_protocol::Position;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
@@ -37,13 +38,15 @@ pub(super) struct Arrivals {
 #[derive(Default)]
 struct Reading {
     log_seconds: u32,
+    /// What this node had applied at the same time.
+    applied: Position,
     last_ran: Duration,
     /// How much longer the node must run before the reading may move on.
     backlog: Duration,
 }
 
 impl Reading {
-    fn advance(&mut self, log_seconds: u32, now: Duration) -> u32 {
+    fn advance(&mut self, (applied, log_seconds): (Position, u32), now: Duration) -> u32 {
         let gap = now - std::mem::replace(&mut self.last_ran, now);
         self.backlog = if gap > PAUSE {
             MAX_BACKLOG.min(self.backlog + gap)
@@ -51,9 +54,14 @@ impl Reading {
             self.backlog.saturating_sub(gap)
         };
         if self.backlog.is_zero() {
+            self.applied = applied;
             self.log_seconds = log_seconds;
         }
         self.log_seconds
+    }
+
+    fn before_pause(&self) -> Option<Position> {
+        (!self.backlog.is_zero()).then_some(self.applied)
     }
 }
 
@@ -73,9 +81,15 @@ impl Arrivals {
     /// The earliest time, by the log's clock, at which a request that is read now can have arrived.
     pub(super) fn earliest(&self) -> u32 {
         let mut reading = self.reading.lock();
-        // The log's clock first, so that a pause in between makes it too old, and never too new.
-        let log_seconds = self.rights.log_seconds();
-        reading.advance(log_seconds, since_boot())
+        // The log first, so that a pause in between makes it too old, and never too new.
+        let progress = self.rights.progress();
+        reading.advance(progress, since_boot())
+    }
+
+    /// What this node had applied before a pause, if a request that is read now can have lain unread since.
+    pub(super) fn before_pause(&self) -> Option<Position> {
+        self.earliest();
+        self.reading.lock().before_pause()
     }
 }
 
@@ -111,10 +125,13 @@ mod tests {
     #[test]
     fn what_is_read_in_the_minute_after_a_long_pause_arrived_before_it() {
         let mut reading = Reading::default();
-        let mut at = |second: u32| reading.advance(second, Duration::from_secs(second.into()));
-        (0..=10).for_each(|second| assert_eq!(at(second), second));
-        (5_000..5_060).for_each(|second| assert_eq!(at(second), 10));
-        assert_eq!(at(5_060), 5_060);
+        let mut at = |second: u32| {
+            let progress = (Position(second.into()), second);
+            (reading.advance(progress, Duration::from_secs(second.into())), reading.before_pause())
+        };
+        (0..=10).for_each(|second| assert_eq!(at(second), (second, None)));
+        (5_000..5_060).for_each(|second| assert_eq!(at(second), (10, Some(Position(10)))));
+        assert_eq!(at(5_060), (5_060, None));
     }
 
     #[test]

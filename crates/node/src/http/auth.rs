@@ -161,9 +161,9 @@ impl Api {
 
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let AppliedRights { administrators, suspensions, mode, .. } = self.node.reader.rights.get();
+        let applied @ AppliedRights { administrators, mode, .. } = &self.node.reader.rights.get();
         let now_ms = self.leases.wall_clock.unix_ms();
-        let locked_out = &|it: &str| suspensions.lock_out(it);
+        let locked_out = &|it: &str| applied.locks_out(it);
         let rights = administrators.admit(actor, need, Context { now_ms, locked_out })?;
         mode.admit_need(actor.credential, need).map(|()| rights.clone())
     }

@@ -15,6 +15,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use inforce_api::{Problem, ProblemKind};
 use inforce_http::{BaseUrl, Charge, Path, Query};
+use inforce_protocol::Position;
 use inforce_rights::Need;
 use inforce_scim::{Error, Id, Kind, View};
 use serde::Deserialize;
@@ -54,6 +55,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 /// position of a change, and after the barrier of a read.
 struct Scim {
     arrival: Tick,
+    /// Reading all that has piled up in a long pause takes longer than the ticks look back.
+    before_pause: Option<Position>,
     caller: Caller,
     target: Target,
     view: View,
@@ -76,13 +79,14 @@ impl FromRequestParts<Arc<Api>> for Scim {
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
         let arrival = api.stalls.arrival(&api.node.reader.rights);
+        let before_pause = api.arrivals.before_pause();
         let caller = Caller::from_request_parts(request, api).await?;
         api.admit(&caller, Need::Provision).await?;
         let Path(target) = Path::from_request_parts(request, api).await?;
         let Query(projection) = Query::from_request_parts(request, api).await?;
         let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;
         let view = View { base: format!("{here}{BASE}"), projection, reserve };
-        Ok(Self { arrival, caller, target, view })
+        Ok(Self { arrival, before_pause, caller, target, view })
     }
 }
 

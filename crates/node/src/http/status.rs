@@ -72,7 +72,7 @@ impl Api {
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
             stopped_providers: rights.administrators.stopped_providers(inforce_rights::Context {
                 now_ms: self.leases.wall_clock.unix_ms(),
-                locked_out: &|it| rights.suspensions.lock_out(it),
+                locked_out: &|it| rights.locks_out(it),
             }),
             token_warnings: self.token_expiry.warnings(
                 &rights.administrators,

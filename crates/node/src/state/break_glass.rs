@@ -88,7 +88,7 @@ impl State {
     }
 
     fn admit(&self, act: &Act, need: Need, now_ms: u64) -> Result<(), Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         self.administrators.admit(&act.actor, need, Context { now_ms, locked_out })?;
         self.mode.admit_change()
     }

@@ -28,7 +28,7 @@ impl State {
         now_ms: u64,
     ) -> Result<Done, Refusal> {
         self.mode.admit_change()?;
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let may_operate = |issuer: &Actor, now_ms| {
             let context = Context { now_ms, locked_out };
             self.administrators.admit(issuer, Need::Operate, context).is_ok()

@@ -131,7 +131,8 @@ impl State {
             }
             _ => {
                 let min_retention = postcard::from_bytes(rest).unwrap_or_default();
-                let locked_out = &|it: &str| self.ledger.locks_out(it);
+                let locked_out =
+                    &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
                 let context = Context { now_ms, locked_out };
                 let appointable = self.admit_appointment(&act.action);
                 let administrators = Arc::make_mut(&mut self.administrators);
@@ -209,7 +210,7 @@ impl State {
         credential: Credential,
         Write { request, refuse }: &Write<'_>,
     ) -> Result<Option<Objection>, Refusal> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_write(credential, request)?;

@@ -35,7 +35,7 @@ impl State {
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let locked_out = &|it: &str| self.ledger.locks_out(it);
+        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms: unix_ms, locked_out };
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =

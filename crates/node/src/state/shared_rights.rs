@@ -6,6 +6,7 @@ use inforce_api::StateSize;
 use inforce_ledger::Suspensions;
 use inforce_protocol::Position;
 use inforce_rights::Administrators;
+use inforce_scim::Directory;
 use tokio::sync::watch;
 
 use super::accounts::Accounts;
@@ -19,9 +20,17 @@ pub(crate) struct AppliedRights {
     pub(crate) log_seconds: u32,
     pub(crate) administrators: Arc<Administrators>,
     pub(crate) suspensions: Suspensions,
+    pub(crate) directory: Arc<Directory>,
     pub(crate) accounts: Accounts,
     pub(crate) size: StateSize,
     pub(crate) mode: Mode,
+}
+
+impl AppliedRights {
+    /// Whether the administrator of this name is locked out.
+    pub(crate) fn locks_out(&self, name: &str) -> bool {
+        self.directory.locks_out(name, |it| self.suspensions.lock_out(it))
+    }
 }
 
 /// Hands out copies, and never a guard. A reader that held one while it read again would deadlock
@@ -38,9 +47,10 @@ impl SharedRights {
         self.0.borrow().clone()
     }
 
-    /// The log's clock, as far as this node has applied the log.
-    pub(crate) fn log_seconds(&self) -> u32 {
-        self.0.borrow().log_seconds
+    /// How far this node has applied the log, and the log's clock there.
+    pub(crate) fn progress(&self) -> (Position, u32) {
+        let rights = self.0.borrow();
+        (rights.applied, rights.log_seconds)
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut AppliedRights)) {

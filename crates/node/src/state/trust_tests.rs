@@ -226,3 +226,30 @@ fn a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_aft
     assert_eq!(node.write(&maria, "after", json!([])), Err(Refusal::LockedOut("00u17".into())));
     node.act(&Actor::root(), "", appointment("00u18", json!({"change": true}))).unwrap_err();
 }
+
+#[test]
+fn an_administrator_under_an_external_id_shares_every_lock_out_of_her_user() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    node.hire(json!({"userName": "maria", "externalId": "00u17"}));
+    // Neither an email nor another user's name makes anybody her.
+    node.hire(json!({"userName": "otto", "externalId": "bo", "emails": [{"value": "cy"}]}));
+    node.hire(json!({"userName": "bo"}));
+    let [maria, bo, cy] = ["00u17", "bo", "cy"].map(|it| node.appoint(it, json!({"change": true})));
+    let change = |op: &str, subject: &str| json!({"op": op, "subject": subject});
+    let locked_out = Err(Refusal::LockedOut("00u17".into()));
+
+    let suspend = json!([change("suspend", "maria"), change("suspend", "otto")]);
+    assert_eq!(node.write(&root, "suspend", suspend), APPLIED);
+    let resume = json!([change("resume", "maria")]);
+    assert_eq!(node.write(&maria, "resume", resume.clone()), locked_out, "she resumed herself");
+    assert!(node.state.applied_rights().locks_out("00u17"));
+    assert_eq!(node.write(&cy, "nothing", json!([])), APPLIED);
+    assert_eq!(node.write(&bo, "resume", resume), APPLIED);
+
+    // She now shows as inactive, so a provider that sends only what differs never deactivates her.
+    let join = json!({"op": "join", "subject": "maria", "group": "scim/deactivated"});
+    let dodge = json!([change("suspend", "scim/deactivated"), join]);
+    assert_eq!(node.write(&maria, "dodge", dodge), APPLIED);
+    assert_eq!(node.write(&maria, "after", json!([])), locked_out);
+}

@@ -153,13 +153,21 @@ impl Directory {
 
     /// Whether `name` is the `externalId` of a deactivated user, and would not be locked out with her.
     pub fn is_alias_of_deactivated(&self, name: &str, ledger: &Ledger) -> bool {
-        let users = self.called(Kind::User, name).take(MAX_NAMESAKES);
         !ledger.is_member(name, DEACTIVATED)
-            && !self.has_user(name)
-            && users.filter_map(|id| self.record(id)).any(|user| {
-                ledger.is_member(&user.subject, DEACTIVATED)
-                    && user.attributes().get(EXTERNAL_ID).is_some_and(|it| it == name)
-            })
+            && self.known_as(name).any(|user| ledger.is_member(user, DEACTIVATED))
+    }
+
+    /// Whether the administrator `name` is locked out: under that name, or as the user whose
+    /// `externalId` it is. She could otherwise end any lock-out that the provider had not made.
+    pub fn locks_out(&self, name: &str, subject_is_locked_out: impl Fn(&str) -> bool) -> bool {
+        subject_is_locked_out(name) || self.known_as(name).any(|user| subject_is_locked_out(user))
+    }
+
+    /// The subjects of the users whose `externalId` is `name`, unless that is a user's own name.
+    fn known_as<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Name> {
+        let ids = self.called(Kind::User, name).take(MAX_NAMESAKES);
+        let users = ids.filter(|_| !self.has_user(name)).filter_map(|id| self.record(id));
+        users.filter(move |it| it.has_external_id(name)).map(|it| &it.subject)
     }
 
     /// Suspends an administrator whose name `leaver` gives up, if it is another user's `externalId`.

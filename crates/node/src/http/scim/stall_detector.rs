@@ -20,7 +20,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// Nobody gives up on a request this soon. Two requests that are closer are simply concurrent.
 const PROMPT: Duration = Duration::from_millis(250);
 
-/// A node that has run for this many ticks since a pause has read what was waiting for it.
+/// A node that has run for this many ticks since a short pause has read what was waiting for it.
 const TICKS_KEPT: usize = 10;
 
 /// A time, and what this node had applied by then.

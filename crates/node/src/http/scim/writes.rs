@@ -83,7 +83,10 @@ async fn submit(
     body: Body,
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
-    let arrived = scim.arrival.position(api.node.log()).await;
+    let arrived = match scim.before_pause {
+        Some(applied) => applied,
+        None => scim.arrival.position(api.node.log()).await,
+    };
     let writer = api.node.writer.clone();
     let actor = scim.caller.0.clone();
     let encode =
