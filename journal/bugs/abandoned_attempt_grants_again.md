@@ -14,3 +14,5 @@ Having such a node exit would also empty its sockets. But it would stay down whe
 Every SDK passes `test_every_attempt_states_the_seconds_since_the_first` in `sdks/conformance`. A sleep while the client connects is tested for Node and Python only, in `test_an_attempts_age_counts_a_sleep_of_the_machine`.
 
 **Cost.** There is a new header, and an entry is up to 6 bytes longer. A node that was paused for over an hour answers writes with a 503 for 1 minute, and clients go to another. A call ends after 1 hour, whatever its timeout. A proxy that holds a request for an hour, or a client that retries so late and states no age, still cannot be told from a new request.
+
+**Review.** Three real nodes ran with their monotonic clocks 60 times as fast. A follower, and then a leader, was frozen with 300 abandoned grants in its sockets until a control showed that their keys were forgotten. Each refused all 300, and took writes again after 60 s. The keys of a write and of an appointment still held at minute 55, after the loss of a leader and a restart of all nodes. The clients' ages were checked only by reading. The same attack on SCIM [succeeded](scim_backlog_reactivates.md), and that is mended.

@@ -13,3 +13,5 @@ A second way was found by reading. An accomplice could join her to `scim/deactiv
 **Test.** `a_deactivation_by_hand_no_longer_shows_once_it_is_undone_by_hand` in `crates/scim/tests/scim/locks.rs`, and `only_root_makes_the_directory_forget_a_user` in `crates/node/src/state/trust_tests.rs`.
 
 **Cost.** Changes that a restore lost must be repeated with the root token, as the runbook now says. Snapshots have a new format.
+
+**Review.** By reading, only root can make the directory forget anybody. The second way was still open to an administrator who was appointed under her `externalId`, and needed no accomplice: see [that page](locked_out_admin_acts_under_her_sub.md).

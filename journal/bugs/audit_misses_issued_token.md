@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `a_search_for_an_actor_finds_what_was_done_with_a_token_that_she_issued`, and `a_sealed_segment_is_searched_for_the_issuers_of_its_tokens` in `crates/audit/tests/histories.rs`.
 
 **Cost.** A segment's filter holds more names.
+
+**Review.** By reading, the search and the filter take the issuers from one function. Nothing was found.

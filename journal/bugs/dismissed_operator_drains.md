@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A drain or a change of the roster judges its sender before each step, by rights that include all that was committed before.
 
 **Test.** The cluster test `an_operator_who_is_dismissed_while_her_drain_is_on_its_way_drains_nothing`.
+
+**Review.** By reading, the sender is judged before every step, and the test forces its order with `Expect: 100-continue`. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_token_that_has_ended_cannot_take_the_place_of_a_valid_one` in `crates/node/src/state/enrolments.rs`. It replaces a test that demanded the old behaviour.
 
 **Cost.** Tokens, the entry of an enrolment and snapshots have new formats.
+
+**Review.** By reading, a token that names no position, or another entry's, matches no invitation. Nothing was found.

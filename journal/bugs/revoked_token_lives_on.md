@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `revoking_a_token_names_those_that_may_have_been_issued_with_it`, and one of the same name for the console.
 
 **Cost.** The command reads the list of administrators before and after the revocation.
+
+**Review.** By reading, the list is complete, since every token down a chain keeps the holder among its issuers. The listed tokens do go on working. Ending them would not put the thief out either: whoever can issue a token can also appoint an account of his own, so a leak of such a token always needs a review of the trail.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `an_appointment_is_remembered_however_many_follow_it` and `an_emergency_access_is_remembered_when_the_review_list_has_dropped_it` in `crates/node/src/state/trust_tests.rs`, and `a_full_table_forgets_no_key_early_and_refuses_no_dismissal` in `crates/rights/src/attempts.rs`.
 
 **Cost.** Snapshots have a new format. Appointments are limited to about 25 a second, over an hour. A retry of an emergency access that has left the review list applies nothing, but gets a 503, since its reply is made from that list.
+
+**Review.** By reading, no key goes before its time, and a dismissal is never refused. On real nodes with fast clocks, an appointment's key held at minute 55, after a change of leader and a restart. Nothing was found.

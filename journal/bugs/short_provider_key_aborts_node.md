@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A node leaves out an Ed25519 key of any other length when it fetches the keys.
 
 **Test.** `an_ed25519_key_that_is_too_short_is_left_out` in `crates/node/src/http/oidc.rs`.
+
+**Review.** By reading, every published key passes the check of its length. Nothing was found.
