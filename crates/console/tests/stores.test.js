@@ -44,7 +44,14 @@ async function ward(cluster, store, nurse) {
 async function bind(cluster, store, nurse) {
   const tuple = { user: `user:${nurse}`, relation: "member", object: `group:${store}` };
   await cluster.write([{ op: "delete_tuple", store, ...tuple }]);
+  await follow(cluster, store);
+}
+
+/** Returns once the memberships are copied. Until then, a removal in the store is unverified. */
+async function follow(cluster, store) {
   await cluster.write([{ op: "bind_groups", store, relation: "member" }]);
+  const groups = async () => (await cluster.api(`stores?store=${store}`)).stores[0].groups;
+  await expect.poll(async () => Boolean((await groups()).is_copying)).toBe(false);
 }
 
 test("a store shows its rules in words, and its tuples page by page", async ({ page, cluster }) => {
@@ -281,7 +288,7 @@ test("previews, profiles and the trail cover what tuples give", async ({ page, c
       object: "group:cove-team",
     },
   ]);
-  await cluster.write([{ op: "bind_groups", store: "cove", relation: "member" }]);
+  await follow(cluster, "cove");
   await addToGroup();
   await expect(preview(page)).toContainText(/The group gives, in the store cove.*hospital:annex/);
   await expect(preview(page)).not.toContainText(/gives nothing|new name/);
