@@ -13,3 +13,7 @@ and stopped after 8 million direct memberships. A search that gives up suspends 
 **Test.** `lockouts::an_offboarding_from_very_many_groups_suspends_only_if_one_is_locked_out`, in the ledger's tests.
 
 **Cost.** The time for which an offboarding holds the log grows with the number of the subject's groups again.
+
+**Review.** A second reader found that the safeguard `lifts_lockout` then read all those groups too, before it refused the request as too large to judge. With 750,000 groups, a request of 63 bytes held the log for 0.6 s in a debug build, and could be repeated.
+The safeguard now refuses it first. The fuzzer's `a_safeguard_refuses_an_offboarding_from_very_many_groups_before_it_reads_them_all` failed without that.
+By reading, a subject with over 500,000 memberships *above* its own groups is still suspended. That bound is [documented](../../docs/grants.md), errs on the safe side, and shows in the receipt.

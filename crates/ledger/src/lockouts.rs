@@ -150,6 +150,10 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
     let first = ops.iter().position(may_lift)?;
     // By itself `revoke_all` keeps up every lock-out, so it is not refused for having many groups.
     ops.iter().find(|op| matches!(op, Op::Leave { .. } | Op::Resume { .. }))?;
+    let steps = STEPS + STEPS_PER_CHANGE * ops.len();
+    if offboards_from_too_many(view, ops, steps) {
+        return Some((Hazard::MayLiftLockout, first));
+    }
     let draft = Draft::of(view, ops);
     // This one name stands for everyone whom the provider has ever deactivated.
     let deactivated = draft.deactivated;
@@ -157,7 +161,7 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
     {
         return ops.iter().rposition(resumes).map(|change| (Hazard::LiftsLockout, change));
     }
-    let Some(ancestry) = Ancestry::of(&draft, STEPS + STEPS_PER_CHANGE * ops.len()) else {
+    let Some(ancestry) = Ancestry::of(&draft, steps) else {
         return Some((Hazard::MayLiftLockout, first));
     };
     let before = ancestry.locked_since(|membership| membership.before);
@@ -167,6 +171,25 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
         before[place].is_some_and(|since| since < time) && after[place].is_none()
     };
     draft.leavers.iter().find(is_freed).map(|&(_, time)| (Hazard::LiftsLockout, time as usize - 1))
+}
+
+/// Whether an [`Ancestry`] would give up on the offboarded subjects' own groups. A [`Draft`] reads all
+/// of those first, which a request that is refused, and so can be repeated, must not make it do.
+fn offboards_from_too_many(view: View<'_>, ops: &[Op<'_>], steps: usize) -> bool {
+    let names = ops.iter().filter_map(|op| match *op {
+        Op::RevokeAll { subject } => Some(covered(subject)),
+        _ => None,
+    });
+    let mut seen = HashSet::default();
+    let subjects = names.flatten().filter_map(|name| view.id(Space::Subject, &name));
+    let subjects = subjects.filter(|&it| seen.insert(it));
+    let mut groups = HashSet::default();
+    // Each change has at most 2 leavers, which may be among the groups.
+    let most = MAX_GROUPS + 2 * ops.len();
+    subjects.flat_map(|it| view.edges(Relation::Groups, it)).enumerate().any(|(read, edge)| {
+        groups.insert(edge.to);
+        read >= steps || groups.len() > most
+    })
 }
 
 /// A change's number, counted from 1. What was so before the request dates from 0.

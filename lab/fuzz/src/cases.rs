@@ -1,7 +1,7 @@
 //! Requests that once broke their budget, written out so that they outlive changes to the generator.
 
 use inforce_api::{
-    Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, WriteRequest,
+    Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, Safeguard, WriteRequest,
 };
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
@@ -144,4 +144,21 @@ fn a_request_of_offboardings_that_all_leave_tombstones_applies_cheaply() {
     assert!(send(&mut runner, "blocks", (0..MAX_CHANGES).map(|n| block("write_tuple", n))));
     assert!(send(&mut runner, "offboardings", (0..MAX_CHANGES).map(offboard)));
     assert!(send(&mut runner, "clearings", (0..MAX_CHANGES).map(|n| block("delete_tuple", n))));
+}
+
+/// It changes nothing, and so can be sent again and again.
+#[test]
+fn a_safeguard_refuses_an_offboarding_from_very_many_groups_before_it_reads_them_all() {
+    let mut runner = Runner::new();
+    let join = |n| Change::Join { subject: USERS.name(0), group: GROUPS.name(n) };
+    for first in [0, MAX_CHANGES, 2 * MAX_CHANGES] {
+        write(&mut runner, (first..first + MAX_CHANGES).map(join));
+    }
+    let changes = vec![
+        Change::RevokeAll { subject: USERS.name(0) },
+        Change::Leave { subject: USERS.name(1), group: GROUPS.name(0) },
+    ];
+    let request =
+        WriteRequest { refuse: [Safeguard::LiftsLockout].into(), ..WriteRequest::new(changes) };
+    assert!(!runner.write("a guarded offboarding", &Actor::root(), &request));
 }
