@@ -47,7 +47,7 @@ pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;
 pub use idempotency::KEPT_SECONDS;
 pub use ledger::{Error, Ledger, Outcome};
-pub use lineage::LineageError;
+pub use lineage::{LineageError, may_move_many};
 pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;

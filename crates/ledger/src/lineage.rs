@@ -22,6 +22,29 @@ const MAX_VISITS: u32 = 768;
 /// The reads that judging one request may take: few enough to take well under a second.
 const MAX_STEPS: usize = 1_000_000;
 
+/// The same for a request that admission takes for a cheap one: about a millisecond.
+const FEW_STEPS: usize = 10_000;
+const FEW_STEPS_PER_CHANGE: usize = 64;
+
+/// Whether a scope's new tuple with this `user` may take long to judge, however short its request.
+///
+/// Admission cannot see the model, so it takes a person for no link. A model may say otherwise, and
+/// a request that names only people therefore gets few reads.
+pub fn may_move_many(user: &str) -> bool {
+    !user.starts_with("user:") || user.contains('#')
+}
+
+fn steps_for(changes: &[Op<'_>]) -> usize {
+    let is_costly = |op: &Op<'_>| match op {
+        Op::WriteTuple { tuple, .. } => may_move_many(tuple.user),
+        _ => false,
+    };
+    if changes.iter().any(is_costly) {
+        return MAX_STEPS;
+    }
+    MAX_STEPS.min(FEW_STEPS + FEW_STEPS_PER_CHANGE * changes.len())
+}
+
 /// Why new usersets or links are refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
@@ -117,7 +140,7 @@ impl<'a> Graph<'a> {
         });
         let added = HashMap::default();
         let removed = HashSet::default();
-        let mut after = Self { before, stores, added, removed, steps_left: MAX_STEPS };
+        let mut after = Self { before, stores, added, removed, steps_left: steps_for(changes) };
         // The last change to a tuple wins.
         for (tuple, change) in BTreeMap::from_iter(tuples) {
             let edge @ Edge { from: user, to: label, action: object, .. } = from_user(tuple);

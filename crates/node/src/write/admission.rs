@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use inforce_api::{Change, MAX_CHANGES, MAX_REQUEST_BYTES, Safeguard, WriteRequest};
 use inforce_http::{Payer, Quotas};
+use inforce_ledger::may_move_many;
 use inforce_log::SHORT_COMMAND_BYTES;
 use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
@@ -102,6 +103,10 @@ impl Demand {
             // Judging a new parent visits every resource under the one that moves.
             Change::SetParent { .. } if may_change_all => Some(Cost::Search),
             Change::SetParent { .. } => Some(Cost::OpenEnded),
+            // So does judging a scope's new userset or link.
+            Change::WriteTuple { user, .. } if !may_change_all && may_move_many(user.as_str()) => {
+                Some(Cost::OpenEnded)
+            }
             // The safeguard visits every group above whoever leaves one, or is offboarded beside a `resume`.
             Change::Leave { .. } | Change::Resume { .. } if is_guarded => Some(Cost::Search),
             Change::RevokeAll { .. } => Some(Cost::Usual),
@@ -300,6 +305,21 @@ mod tests {
             (patch("displayName"), 62),
         ] {
             assert_eq!(fill(&Admission::default(), &demand, 2).await.len(), at_once, "{demand:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_scopes_usersets_and_links_wait_for_the_log_one_at_a_time() {
+        for (user, may_change_all, at_once) in [
+            ("unit:1", false, 1),
+            ("user:ana#deputy", false, 1),
+            ("user:ana", false, 62),
+            ("unit:1", true, BACKLOG),
+        ] {
+            let tuple = json!({"op": "write_tuple", "store": "s", "user": user, "relation": "r", "object": "unit:0"});
+            let request = serde_json::from_value(json!({"id": "1", "changes": [tuple]})).unwrap();
+            let demand = Demand::of_write(&Actor::root(), may_change_all, &request, 100);
+            assert_eq!(fill(&Admission::default(), &demand, 2).await.len(), at_once, "{user}");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What an administrator with a scope may leave above an object.
 
 use inforce_api::WriteRequest;
-use inforce_ledger::LineageError::{self, TooDeep, TooWide};
+use inforce_ledger::LineageError::{self, TooDeep, TooManyMoved, TooWide};
 use inforce_ledger::Request;
 use serde_json::Value;
 
@@ -78,4 +78,20 @@ fn plain_groups_nest_to_any_depth() {
     let mut node = hospital();
     node.write_in_scope(nested.chain(["group:0#member banned unit:0".to_owned()])).unwrap();
     assert_eq!(node.check(READS), Ok(true));
+}
+
+#[test]
+fn a_request_that_admission_takes_for_a_cheap_one_moves_few_objects() {
+    let model = [
+        "user#deputy: [user]",
+        "unit#parent: [unit]",
+        "unit#head: [user]",
+        "unit#staff: deputy/head or staff/parent",
+    ];
+    let mut node = Node::new();
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.write_in_scope((1..=5_000).map(|n| parent(0, n))).unwrap();
+    assert_eq!(node.write_in_scope(["user:ana head unit:0".to_owned()]), Err(TooManyMoved));
+    assert_eq!(node.write_in_scope(["user:ana head unit:1".to_owned()]), Ok(()));
+    assert_eq!(node.write_in_scope([parent(9_999, 0)]), Ok(()));
 }
