@@ -11,3 +11,5 @@ State: mended.
 **Test.** `openfga::a_batch_at_an_agent_sees_no_half_of_a_write`, among the cluster tests.
 
 **Cost.** A batch that meets a write does its work twice. Its items must then together fit the limit on one call's work, or they all fail as too complex. AuthZEN's items after a short circuit are evaluated, and so are in the decision log, as they already were for grants.
+
+**Review.** By reading, all the answers of a batch have one token, and an item that failed at an earlier position never allows. The test passes with fixed leases, and no order of its writes can fail it.

@@ -13,3 +13,5 @@ A `join` during the copy revives all the member's groups, and one during the rem
 **Test.** `somebody_who_is_copied_or_removed_in_pieces_has_no_access_without_the_block`, `a_join_between_the_pieces_is_in_force_and_lifts_no_block` and `a_model_waits_while_somebody_is_half_copied`, in the ledger.
 
 **Cost.** Such a person takes twice as many entries. The audit trail shows the tombstones. A binding's cursor, in snapshots, has a new field.
+
+**Review.** By reading, a `leave`, a `revoke_all` or the provider's rename between the two passes lifts no block, and leaves no member with a tombstone once the copy is over.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_block_is_verified_while_its_group_may_lack_members`, in the ledger.
 
 **Cost.** During the copy, such a command exits with 3, even if it concerns no group.
+
+**Review.** A second reader went through all that binds a store, for a race with the copy. The console's tests had one, and now wait. The demo and the other tests wait already, or ask for no verdict during the copy.

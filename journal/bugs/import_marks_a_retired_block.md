@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Only a kind that one of the exported models subtracts comes first as a tombstone. The others that can be blocked come once, after the blocks.
 
 **Test.** `a_copy_makes_no_tombstone_of_a_tuple_that_none_of_its_models_subtracts`, in the ledger.
+
+**Review.** The oracle agreed on over 20,000 new seeds, after the other fixes were merged.

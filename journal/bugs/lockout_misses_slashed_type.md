@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_model_has_a_type_that_a_lock_out_would_know_by_another_name`, in the ledger.
 
 **Cost.** OpenFGA accepts such types. A store that has one must rename it before it can be migrated.
+
+**Review.** By reading, the refusal comes before the log, so a replay is unaffected. The second reader found nothing.

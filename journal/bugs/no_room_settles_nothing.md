@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_lack_of_room_has_no_status_that_settles_an_earlier_attempt`, in the `api` crate.
 
 **Cost.** The status changes, for SCIM too. The type is as it was.
+
+**Review.** The second reader read the change, and found nothing.

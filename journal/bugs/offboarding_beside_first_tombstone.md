@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A request's tombstones mark their kinds before its first change, so both leave tombstones. That is the safe side: the import says that a model may subtract that kind, and a tombstone gives no access.
 
 **Test.** `an_offboarding_beside_a_labels_first_tombstone_does_the_same_whatever_its_size`, in the ledger.
+
+**Review.** The second reader read the change, and found nothing.

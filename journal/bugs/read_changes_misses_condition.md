@@ -11,3 +11,5 @@ State: mended.
 **Test.** `openfga::a_tuple_that_gets_another_condition_is_read_as_deleted_and_written`, among the cluster tests.
 
 **Cost.** An audit record can now have the same fact twice, so whoever applies effects must keep their order.
+
+**Review.** The test passes with fixed leases. By reading, the past undoes the two effects in the right order.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `revocations_of_many_actions_do_not_each_meet_every_grant_of_the_subjects_teams`, and the generator beside it in `lab/fuzz/src/receipts.rs`.
 
 **Cost.** A large burst of revocations of a role, or on a parent, can be `unverified` if each subject's small groups have over about 500 grants in all.
+
+**Review.** By reading, each loop ends once the steps are used up, and a claim that is cut short stays unchecked. The fuzzer's receipts stay within their budget on a busy machine.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `relations::lineage` in the ledger, and `a_scope_of_links_builds_no_chain_that_checks_cannot_follow` in the `rights` crate.
 
 **Cost.** Such a request is judged on the log's thread, with up to 1,000,000 reads. One that needs more, such as moving a ward of well over 50,000 patients, needs the right `change`. A label, in snapshots, has a new field.
+
+**Review.** The new search let a scope [stall lock-outs](scoped_links_stall_lockouts.md), which is mended. By reading, its verdict depends on no hash table's order, and usersets of plain groups do not count.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_removal_is_not_verified_while_the_other_spelling_keeps_the_access`, in the ledger. The oracle now holds those changes to this.
 
 **Cost.** The receipt of a revocation looks up 2 more names. Whoever uses the 2 spellings for different things gets a warning, and the exit code 3.
+
+**Review.** By reading, a finding needs a grant or a member that the other spelling really has. The oracle agrees on new seeds.
