@@ -100,6 +100,22 @@ fn a_feeder_that_becomes_slow_is_left_even_for_a_node_that_failed_a_moment_ago()
 }
 
 #[test]
+fn a_warned_cache_leaves_its_feeder_even_for_a_node_that_failed_a_moment_ago() {
+    for mut stage in subscribers() {
+        (0..3).for_each(|_| stage.tell_cache(Replica::feed_lost));
+        assert_eq!(stage.cache.feeder(), Some(node(0)));
+        for _ in 0..3 {
+            stage.wait(ROUND);
+            stage.tell_cache(Replica::tick);
+            let mut replies = stage.grant();
+            replies.iter_mut().for_each(|(_, reply)| reply.warning = true);
+            stage.deliver(replies);
+        }
+        assert_ne!(stage.cache.feeder(), Some(node(0)));
+    }
+}
+
+#[test]
 fn no_warning_sends_a_cache_to_a_slow_node() {
     let mut stage = new_cache(0);
     followed(&mut stage, ms(500), &[0]);
