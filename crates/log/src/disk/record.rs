@@ -38,8 +38,15 @@ impl<T: DeserializeOwned> Decode for Record<T> {
         if length > MAX_RECORD_BYTES {
             return Err(damaged(format!("a record claims {length} bytes")));
         }
-        let mut bytes = vec![0; length];
-        from.read_exact(&mut bytes)?;
-        postcard::from_bytes(&bytes).map(Self).map_err(damaged)
+        let mut bytes = Vec::with_capacity(length);
+        from.take(length as u64).read_to_end(&mut bytes)?;
+        // No value is the beginning of another. So a record that was cut short holds none, unlike
+        // one whose length has been damaged, which may have been acknowledged (D9).
+        match postcard::take_from_bytes(&bytes) {
+            Ok((value, [])) if bytes.len() == length => Ok(Self(value)),
+            Ok(_) => Err(damaged(format!("a record holds less than its {length} bytes"))),
+            Err(_) if bytes.len() < length => Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) => Err(damaged(error)),
+        }
     }
 }

@@ -254,6 +254,34 @@ fn a_hole_before_an_entry_and_a_flipped_bit_are_no_tears() {
     }
 }
 
+/// With a flipped length, the record seems to reach beyond the end of the file.
+#[test]
+fn a_last_record_may_be_cut_anywhere_but_no_flipped_bit_passes_for_a_cut() {
+    let (dir, _) = written();
+    let file = wal_file(dir.path());
+    let start = fs::read(&file).unwrap().len();
+    let disk = open(dir.path());
+    disk.write(Edit::Append(vec![entry(1, 10)]));
+    disk.close();
+    let whole = fs::read(&file).unwrap();
+    let torn = dir.path().join("torn");
+    let passes_for_a_cut = |bytes: &[u8]| {
+        fs::write(&file, bytes).unwrap();
+        super::tail::rewrite(file.parent().unwrap(), &torn).is_ok()
+            && fs::remove_file(&torn).is_err()
+    };
+    assert!(start < whole.len());
+    for at in start..whole.len() {
+        assert!(passes_for_a_cut(&whole[..at]));
+        assert_eq!(fs::read(&file).unwrap(), whole[..start]);
+        for bit in 0..8 {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1 << bit;
+            assert!(!passes_for_a_cut(&flipped), "bit {bit} of byte {}", at - start);
+        }
+    }
+}
+
 /// The second link stands for the disk's blocks, which lack what the page cache showed.
 #[test]
 fn a_start_relies_on_no_byte_whose_sync_may_have_failed() {
