@@ -11,3 +11,5 @@ State: mended.
 **Test.** `repair::tests::witnesses`, the simulation's `disasters`, and `histories::a_disk_from_before_init_…`, `…a_rehearsal_among_the_seeds_…` and `…a_leader_of_another_history_…`, all in `inforce-log`.
 
 **Cost.** The data directory's format is now 4, and the messages between nodes have changed. A member with the disk of a later history, or with that of an earlier cluster of 1, waits until an operator empties it.
+
+**Review.** A second reader put the disk of a later cluster on a voter, which [still won beside parked nodes and in a forced excuse](rehearsal_wins_a_skip_or_excuse.md). By reading, no other node leaves its history while that has a majority among its `--peer`s.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `histories::an_excuse_is_refused_without_a_majority_…` and `histories::an_excuse_reaches_a_node_that_has_only_just_started` in `inforce-log`.
 
 **Cost.** Every remaining voter must be named as a `--peer`.
+
+**Review.** A second reader restarted and emptied a voter between two forced excuses, and found [a state with no way out](forced_excuses_never_end.md). By reading, a crash of the command or of a node during a forced excuse is mended by repeating the command.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `histories::a_member_that_was_excused_by_force_…` in `inforce-log`, and the cluster test `disks::histories::an_excuse_waits_for_the_servers_…`.
 
 **Cost.** An excuse without `--force` takes 4 s. With 1 of 3 dead and 1 emptied, it always needs `--force`. Lease requests and spans carry a term.
+
+**Review.** A second reader found nothing in the test of the caches, by reading. The choice of the best log [preferred a rehearsal](rehearsal_wins_a_skip_or_excuse.md).

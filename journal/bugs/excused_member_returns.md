@@ -11,3 +11,5 @@ State: mended.
 **Test.** `histories::a_member_that_was_excused_by_force_undoes_nothing_when_it_returns` and `histories::nor_does_one_…` in `inforce-log`.
 
 **Cost.** A forced excuse stops any voter that is still running, and makes every server load the state again. A member that returns without a reboot may exit once before it repairs its disk.
+
+**Review.** A second reader brought the member back beside a disk from before the excuse, which undid later changes: see [that bug](old_disk_undoes_forced_excuse.md). By reading, an unforced excuse beside an old disk can still lose what only the dead node held. Nothing that remains shows that loss, so it is among [the limits](../../docs/limits.md#failures).

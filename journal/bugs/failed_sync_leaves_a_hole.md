@@ -11,3 +11,5 @@ State: mended.
 **Test.** `disk::tests::a_start_relies_on_no_byte_whose_sync_may_have_failed` in `inforce-log`.
 
 **Cost.** A start writes up to 16 MB and one entry, and needs room for that.
+
+**Review.** A second reader checked, by reading the pinned raft-log, that a new file gets its first byte only after the sync of the one before. So writing the last file anew is enough.

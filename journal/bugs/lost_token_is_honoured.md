@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `disks::histories::a_forced_excuse_ends_the_old_tokens_…`.
 
 **Cost.** Every version token from before a forced excuse is refused, even if nothing was lost.
+
+**Review.** By reading, every forced excuse that founds a history changes the origin. But with two members dead [it could fail to found one](forced_excuses_never_end.md). An unforced excuse keeps the origin, which matters only beside an old disk that nothing shows.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `repairs::two_torn_logs_need_no_operator_and_lose_nothing`, `disk::tests::a_torn_last_record_…` and `…a_hole_before_an_entry_…`, and the simulation's `disasters`, all in `inforce-log`.
 
 **Cost.** A hole in one unsynced entry with a whole unsynced entry behind it cannot be told from lost synced data. It counts as a corrupt disk, and on a majority of the nodes the cluster waits for an operator.
+
+**Review.** A second reader cut the last record at every byte and flipped each of its bits, and found that [a flipped length passed for a cut](flipped_length_passes_for_a_cut.md). A synced last record that later reads as zeroes cannot be told from a torn one, which [the limits](../../docs/limits.md#failures) now say.

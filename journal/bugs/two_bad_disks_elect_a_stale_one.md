@@ -11,3 +11,5 @@ State: mended.
 **Test.** `repair::tests::witnesses`, the simulation's `disasters`, `histories::two_emptied_disks_…` and `histories::a_lone_node_…`, all in `inforce-log`.
 
 **Cost.** These cases now refuse until an operator acts. A retired node that is left in `--peer` needs an `excuse` if 3 nodes reboot with one bad disk. If a member restarts during `init` or `restore` before it has the log, its empty disk is no witness.
+
+**Review.** A second reader followed each waiting phase to its way out, by reading, and ran the tests of the unattended recoveries and of a cluster of 1. [One state had no way out](forced_excuses_never_end.md). [The changed fault scenes](changed-tests/repair.md) were wrong, and the rule is right.

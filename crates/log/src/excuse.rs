@@ -55,15 +55,33 @@ pub async fn excuse(
         let is_last_round = force || Instant::now() >= deadline;
         let nodes = Nodes::once_met(&clients, member).await;
         nodes.check_majority().await?;
-        if !force {
+        if force {
+            check_lineage(nodes.voters().into_iter().map(|name| (name, &nodes.healths[&name])))?;
+        } else {
             nodes.rule_out_loss()?;
         }
-        if force && nodes.awaited().is_empty() && nodes.restart_running().await? {
+        if force && nodes.is_last_needed() && nodes.restart_running().await? {
             continue;
         } else if is_last_round {
             return nodes.excuse(force).await;
         }
         sleep(FORMATION_POLL).await;
+    }
+}
+
+/// D8: a founding replaces every log but one. Of a trial and a cluster the later is the real one,
+/// and of a cluster and its rehearsal the earlier, so only the operator can choose.
+pub(crate) fn check_lineage<'a>(
+    voters: impl Iterator<Item = (NodeName, &'a Health)>,
+) -> Result<(), OperateError> {
+    let mut histories = voters.filter_map(|(name, it)| Some((name, it.history?)));
+    let Some((first, history)) = histories.next() else { return Ok(()) };
+    match histories.find(|(_, it)| !it.shares_lineage(history)) {
+        None => Ok(()),
+        Some((second, _)) => Err(OperateError::Failed(format!(
+            "{first} and {second} hold logs of different clusters; stop the one that has the wrong \
+             log, move its data directory away, start it again, and repeat the command"
+        ))),
     }
 }
 
@@ -163,19 +181,33 @@ impl<'a> Nodes<'a> {
         awaited.filter(|name| *name != self.member && !voters.contains(name)).collect()
     }
 
+    /// Whether each other absent member has been excused at some node. A node that has restarted
+    /// since has forgotten that, and one that lacks witnesses names those that it has excused too.
+    fn is_last_needed(&self) -> bool {
+        let waiting = || self.healths.values().filter(|it| it.awaited.contains(&self.member));
+        let lacks_only_witnesses =
+            |it: &Health| it.outlook.as_ref().is_some_and(|seen| seen.unwitnessed == it.awaited);
+        let is_excused =
+            |name| waiting().any(|it| !it.awaited.contains(name) || lacks_only_witnesses(it));
+        self.awaited().iter().all(is_excused)
+    }
+
     async fn excuse(&self, force: bool) -> Result<Excused, OperateError> {
         let voters = self.voters();
-        let awaited = self.awaited();
-        let best = self.best().filter(|_| force && awaited.is_empty());
+        let mut awaited = self.awaited();
+        let mut members = BTreeSet::from([self.member]);
+        let best = self.best().filter(|_| force && self.is_last_needed());
         let mut joins = None;
         if let Some((founder, health)) = best {
             joins = Some(self.refound(founder, health).await?);
+            members.append(&mut awaited);
         }
         let repairing = self.healths.iter().filter(|(_, it)| it.outlook.is_some());
         let released: Vec<_> = repairing.map(|(name, _)| *name).collect();
-        let told = released.iter().map(|name| {
+        let told = released.iter().flat_map(|name| {
             let joins = joins.filter(|_| voters.contains(name));
-            command(&self.clients[name], Request::Excuse { member: self.member, joins })
+            let client = &self.clients[name];
+            members.iter().map(move |&member| command(client, Request::Excuse { member, joins }))
         });
         join_all(told).await.into_iter().collect::<Result<(), _>>()?;
         Ok(Excused { released, awaited, founder: best.map(|(name, _)| name) })
@@ -235,9 +267,12 @@ impl Run {
     /// The members whose word the repair lacks.
     pub(crate) fn awaited(&self) -> BTreeSet<NodeName> {
         match self.phase() {
-            Phase::WaitingFor(missing)
-            | Phase::RulingOutLeader(missing)
-            | Phase::TooFewWitnesses(missing) => missing,
+            Phase::WaitingFor(missing) if !self.outlook.lock().has_majority => missing,
+            // The phase shows an excuse only after the next round, and the next may come sooner.
+            Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing) => {
+                &missing - &self.excused.lock()
+            }
+            Phase::TooFewWitnesses(missing) => missing,
             _ => BTreeSet::new(),
         }
     }

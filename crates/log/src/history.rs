@@ -11,8 +11,12 @@ use crate::WallClock;
 pub(crate) struct HistoryId {
     /// The time of the founding in Unix milliseconds, or more if the clock was behind.
     pub(crate) generation: u64,
+    /// Its upper half names the lineage.
     pub(crate) random: u64,
 }
+
+/// What a skip and a forced excuse keep of the name. `init` and a restore draw it anew.
+const LINEAGE: u64 = u64::MAX << 32;
 
 impl HistoryId {
     /// A new history, which is later than `generation` whatever the clock says.
@@ -21,8 +25,19 @@ impl HistoryId {
         Self { generation, random: rand::random() }
     }
 
-    /// A new history, which is later than the one that it replaces.
+    /// A new history, which descends from the one that it replaces.
     pub(crate) fn replacing(old: Option<Self>) -> Self {
-        Self::after(old.map_or(0, |it| it.generation))
+        let Some(old) = old else { return Self::after(0) };
+        let new = Self::after(old.generation);
+        Self { random: (old.random & LINEAGE) | (new.random & !LINEAGE), ..new }
+    }
+
+    /// Whether this is a later history of the same lineage, which no rehearsed restore is.
+    pub(crate) fn descends_from(self, old: Self) -> bool {
+        self > old && self.shares_lineage(old)
+    }
+
+    pub(crate) fn shares_lineage(self, other: Self) -> bool {
+        self.random & LINEAGE == other.random & LINEAGE
     }
 }

@@ -5,6 +5,7 @@ use inforce_link::{Dialer, NodeAddress};
 
 use super::{Skip, Skipped};
 use crate::OperateError;
+use crate::excuse::check_lineage;
 use crate::net::{Reply, Request};
 use crate::operate::{client, command, unreachable};
 
@@ -29,11 +30,12 @@ pub async fn skip(
     if let Some(position) = skip.positions.iter().find(|position| is_harmless(*position)) {
         return Err(OperateError::NoCrash(*position));
     }
+    // Only for a voter do the others wait, should their holds end meanwhile.
+    let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
+    check_lineage(voters.clone().map(|(client, health)| (client.peer().name, health)))?;
     let park = |on| join_all(clients.iter().map(move |client| command(client, Request::Park(on))));
     park(true).await.into_iter().collect::<Result<(), _>>()?;
 
-    // Only for a voter do the others wait, should their holds end meanwhile.
-    let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
     let latest = voters.max_by_key(|(client, it)| (it.history, it.last, client.peer().name));
     let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
     let skipped = match founder.call(Request::Skip(skip.clone())).await {

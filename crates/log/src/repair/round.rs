@@ -29,8 +29,10 @@ impl Round<'_> {
         match self.own.history {
             _ if invited.is_some() => invited,
             None => self.history_to_copy(),
-            Some(_) if self.own.integrity == Parked => self.latest_among(&self.own.electorate),
-            Some(own) => self.successor_of(own).or(Some(own)),
+            Some(own) => {
+                let skipped = self.latest_heir(own).filter(|_| self.own.integrity == Parked);
+                skipped.or_else(|| self.successor_of(own)).or(Some(own))
+            }
         }
     }
 
@@ -57,20 +59,32 @@ impl Round<'_> {
         voters().filter(is_none).copied().collect()
     }
 
-    /// The seeds that may be voters without any witness knowing it, and do not show otherwise.
-    ///
-    /// A change of voters is on a majority of the disks. Those may all be the disks of
-    /// non-witnesses, and the one that is old with no watermark to show it.
-    pub(super) fn possible_voters(&self, history: HistoryId) -> BTreeSet<NodeName> {
+    /// Whether a majority may have done something that no witness shows. Its disks may all be those
+    /// of non-witnesses, and the one that is old with no watermark to show it.
+    fn may_hide_majority(&self, history: HistoryId) -> bool {
         let electorate = self.electorate(history);
         let lacking = self.non_witnesses(history);
         let may_hide_change = |old: &NodeName| {
             (lacking.contains(old) || matches!(self.integrity_in(history, old), Unknown | Torn))
                 && electorate.could_commit(|name| name == old || lacking.contains(name))
         };
-        if !electorate.voters.keys().any(may_hide_change) {
+        electorate.voters.keys().any(may_hide_change)
+    }
+
+    /// A peer whose history a skip or a forced excuse has made of this one, if a majority may have
+    /// gone over to it unseen.
+    pub(super) fn possible_heir(&self, history: HistoryId) -> Option<NodeName> {
+        let is_heir = |it: &Report| it.history.is_some_and(|it| it.descends_from(history));
+        let (heir, _) = self.rivals(history).find(|(_, it)| is_heir(it))?;
+        self.may_hide_majority(history).then_some(*heir)
+    }
+
+    /// The seeds that may be voters without any witness knowing it, and do not show otherwise.
+    pub(super) fn possible_voters(&self, history: HistoryId) -> BTreeSet<NodeName> {
+        if !self.may_hide_majority(history) {
             return BTreeSet::new();
         }
+        let electorate = self.electorate(history);
         let others = self.seeds.iter().filter(|name| !electorate.voters.contains_key(name));
         let is_open =
             |name: &&NodeName| self.heard.get(name).is_none_or(|it| self.is_rival(it, history));
@@ -89,13 +103,15 @@ impl Round<'_> {
     /// What the disk of `name` is worth as a record of its promises in `history`.
     fn integrity_in(&self, history: HistoryId, name: &NodeName) -> Integrity {
         let Some(report) = self.report_of(name) else { return KnownBad };
-        let is_superseded = || self.latest_among(self.electorate(history)) > Some(history);
+        let is_superseded = || self.latest_heir(history).is_some();
+        let is_parked_for_it = report.integrity == Parked
+            && report.history.is_some_and(|old| history.descends_from(old));
         if report.joins == Some(history) {
             // It was asked to join in this very run, and so has promised nothing yet.
             Intact
         } else if (report.joins.is_some() || report.integrity == Parked) && is_superseded() {
             KnownBad
-        } else if report.history == Some(history) || report.integrity == Parked {
+        } else if report.history == Some(history) || is_parked_for_it {
             report.integrity
         } else {
             KnownBad
@@ -127,6 +143,13 @@ impl Round<'_> {
         let leaders = self.rivals(own).filter(|(_, it)| it.leads);
         let later = leaders.filter_map(|(_, it)| it.history).filter(|it| *it > own).max();
         later.filter(|_| !self.electorate(own).has_majority(may_remain))
+    }
+
+    /// The latest history that a skip or a forced excuse has made of `old`, among its voters.
+    fn latest_heir(&self, old: HistoryId) -> Option<HistoryId> {
+        let voters = self.electorate(old).voters.keys().filter_map(|name| self.report_of(name));
+        let histories = voters.chain([self.own]).filter_map(|it| it.history);
+        histories.filter(|it| it.descends_from(old)).max()
     }
 
     fn latest_among(&self, electorate: &Electorate) -> Option<HistoryId> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use inforce_log::{Change, ChangeError, OperateError, Phase, Stopped, excuse, init, restore};
+use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init, restore};
 
 use crate::harness::{Cluster, copy_dir, name, until};
 
@@ -90,6 +90,38 @@ async fn a_member_that_was_excused_by_force_undoes_nothing_when_it_returns() {
     cluster.agree(0..3).await;
 }
 
+/// Nodes 1 and 2 are a majority of the old history, and nothing shows that node 1 has left it.
+#[tokio::test]
+async fn nor_does_it_beside_a_disk_that_has_gone_back_to_before_the_excuse() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    copy_dir(&cluster.data(1), &cluster.data(3));
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    excuse(&cluster.operator, &cluster.seeds(), name(2), true).await.unwrap();
+    cluster.write(0, 5).await;
+    cluster.agree(0..2).await;
+    for node in 0..2 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    empty(&cluster, 1);
+    copy_dir(&cluster.data(3), &cluster.data(1));
+    (0..3).for_each(|node| cluster.boot(node));
+    let rival = Phase::OtherHistory(name(0));
+    cluster.reaches(1..3, |phase| [&rival, &Phase::Running].contains(&phase)).await;
+    assert!((1..3).all(|node| cluster.log(node).status().phase == rival), "the old history runs");
+    cluster.reaches([0], lacks_witnesses).await;
+    let excused = excuse(&cluster.operator, &cluster.seeds(), name(1), true).await.unwrap();
+    assert_eq!(excused.founder, Some(name(0)));
+    cluster.agree(0..3).await;
+}
+
 /// Nothing shows that node 1's disk is old, so the excuse needs no force.
 #[tokio::test]
 async fn nor_does_one_that_was_excused_beside_an_old_disk() {
@@ -143,6 +175,54 @@ async fn a_forced_excuse_restarts_a_node_that_runs_without_a_leader() {
     });
     assert!(excused.unwrap().founder.is_some());
     cluster.agree(0..2).await;
+}
+
+/// Nodes 3 and 4 are dead, nodes 1 and 2 have rebooted, and node 0 is stopped or has no leader.
+async fn with_two_of_five_dead() -> Cluster {
+    let cluster = Cluster::start(5, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..5).await;
+    for node in 1..5 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    until("the leader's loss", || cluster.log(0).status().leader.is_none()).await;
+    (1..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(1..3, |phase| *phase == Phase::WaitingFor([3, 4].map(name).into())).await;
+    cluster
+}
+
+/// The restarted node has missed the first excuse.
+#[tokio::test]
+async fn the_second_of_two_forced_excuses_founds_a_history_though_it_restarts_a_node() {
+    let cluster = with_two_of_five_dead().await;
+    let nodes = cluster.seeds();
+    let first = excuse(&cluster.operator, &nodes, name(3), true).await.unwrap();
+    assert_eq!((first.awaited, first.founder), ([name(4)].into(), None));
+    let (second, ()) = tokio::join!(excuse(&cluster.operator, &nodes, name(4), true), async {
+        assert!(matches!(cluster.log(0).stopped().await, Stopped::ForExcuse));
+        cluster.stop(0).await;
+        cluster.boot(0);
+    });
+    let second = second.unwrap();
+    assert!(second.founder.is_some() && second.awaited.is_empty(), "{second:?}");
+    cluster.agree(0..3).await;
+}
+
+/// Node 0 has missed the first excuse, and is no witness, so the others cannot go on by themselves.
+#[tokio::test]
+async fn so_does_it_beside_a_node_that_was_emptied_in_between() {
+    let cluster = with_two_of_five_dead().await;
+    let nodes = cluster.seeds();
+    excuse(&cluster.operator, &nodes, name(3), true).await.unwrap();
+    cluster.stop(0).await;
+    empty(&cluster, 0);
+    cluster.boot(0);
+    cluster.reaches([0], |phase| *phase == Phase::WaitingFor([3, 4].map(name).into())).await;
+    cluster.reaches(1..3, |phase| *phase == Phase::WaitingFor([name(4)].into())).await;
+    let second = excuse(&cluster.operator, &nodes, name(4), true).await.unwrap();
+    assert!(second.founder.is_some() && second.awaited.is_empty(), "{second:?}");
+    cluster.agree(0..3).await;
 }
 
 #[tokio::test]
@@ -261,6 +341,41 @@ async fn a_rehearsal_among_the_seeds_overrules_nobody_and_is_not_added() {
     let add = Change::AddLearner(cluster.address(3));
     let added = log.change_members(add, log.status().members.since).await;
     assert!(matches!(added, Err(ChangeError::BadAddress(_))), "{added:?}");
+}
+
+/// Node 0's disk is of a later `init`, which says nothing about whose log is the real one.
+#[tokio::test]
+async fn neither_a_forced_excuse_nor_a_skip_chooses_between_two_clusters() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    empty(&cluster, 0);
+    cluster.boot(0);
+    cluster.reaches([0], |phase| *phase == Phase::AwaitingInit).await;
+    init(&cluster.operator, &[cluster.address(0)], true).await.unwrap();
+    cluster.runs([0]).await;
+    cluster.stop(0).await;
+    cluster.reboot(0);
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches([0], |phase| *phase == Phase::OtherHistory(name(1))).await;
+    cluster.reaches([1], |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    let refused = excuse(&cluster.operator, &cluster.seeds(), name(2), true).await;
+    assert!(refused.is_err_and(|it| it.to_string().contains("logs of different clusters")));
+    let refused =
+        inforce_log::skip(&cluster.operator, &cluster.seeds()[..2], &Skip::default()).await;
+    assert!(refused.is_err_and(|it| it.to_string().contains("logs of different clusters")));
+
+    cluster.stop(0).await;
+    empty(&cluster, 0);
+    cluster.boot(0);
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    let excused = excuse(&cluster.operator, &cluster.seeds(), name(2), true).await.unwrap();
+    assert_eq!(excused.founder, Some(name(1)));
+    cluster.agree(0..2).await;
 }
 
 /// The members are added while they are down, so the rehearsal's leader cannot know what they hold.

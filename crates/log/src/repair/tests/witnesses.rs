@@ -151,6 +151,29 @@ fn a_node_that_has_a_log_joins_only_a_history_that_one_of_its_voters_holds() {
 }
 
 #[test]
+fn a_history_that_a_majority_may_have_left_waits_but_not_for_a_rehearsal() {
+    let beside = |history, integrity| {
+        let own = disk(THREE, integrity);
+        judge(THREE, &own, &[foreign(history, THREE), own.clone()], &[])
+    };
+    let heir = HistoryId::replacing(Some(HISTORY));
+    assert_eq!(beside(heir, Unknown), Verdict::Wait(Phase::OtherHistory(name(1))));
+    assert_eq!(goes_on(beside(heir, Intact)), Some(HISTORY));
+    let rehearsal = HistoryId { random: !HISTORY.random, ..LATER };
+    assert_eq!(goes_on(beside(rehearsal, Unknown)), Some(HISTORY));
+}
+
+#[test]
+fn parked_nodes_do_not_take_a_rehearsal_for_a_skip() {
+    let parked = disk(THREE, Parked);
+    for voters in [THREE, &[1]] {
+        let rehearsal = foreign(HistoryId { random: !HISTORY.random, ..LATER }, voters);
+        let peers = [rehearsal, parked.clone()];
+        assert_eq!(goes_on(judge(THREE, &parked, &peers, &[])), Some(HISTORY));
+    }
+}
+
+#[test]
 fn a_disk_of_another_history_fails_its_watermark() {
     let watermark = Watermark::of(&log(1, &[THREE]));
     let mut trial = log(1, &[THREE, THREE]);

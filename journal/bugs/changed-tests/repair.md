@@ -1,0 +1,10 @@
+# Tests that changed with the fixes to the repair
+
+| test | change | verdict |
+| --- | --- | --- |
+| `members::a_change_of_voters_that_its_leader_left_half_done_is_completed` | The 2 new voters copy the log, and are stopped, before they are added. | The scene was wrong. Two empty voters of the new 3 look just like two that committed alone and were wiped, and `roster add` lets a node vote only once it has caught up. The change is still left half done, and the assertions are the same. |
+| `poison::nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged` | The log is put back on 2 nodes instead of 1, and the watermarks are cleared. | The scene was wrong. It wiped all nodes at once, which wipes in turn never do, and 2 empty disks of 3 must wait. Every node still begins its evidence beside an empty log, so it is as strict. |
+| `repair::tests::excuses_count_only_while_a_majority_remains` | With 1 empty and 2 excused of 5, it expects a wait. A new case has 1 empty and 1 excused go on. | The old expectation was the bug: those 3 may have committed alone. It still shows that an excuse counts, and that it does not without a majority. |
+| `disk::tests::a_log_of_another_version_is_refused_and_left_alone` | It tries format 3 too, and compares every file. | It is stricter. |
+| `repairs::a_member_that_is_gone_can_be_excused_while_a_majority_remains` | It reads the new result. | It is stricter, since it also demands that no history is founded. |
+| The fixtures of `disk::tests`, `repair::tests` and `fallbacks`, and `parking_is_remembered_…` | Logs and watermarks name a history, and parking has a watermark of its own. | These were needed, and are as strict. |
