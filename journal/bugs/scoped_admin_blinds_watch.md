@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Effects are weighed as JSON spells them, and a watch sends a page in pieces. A page that a caller cannot pay for is refused with a 429.
 
 **Test.** `effects_are_weighed_as_json_spells_them`, in `inforce-audit`.
+
+**Review.** By reading, a client's changes and the limited effects together stay within a caller's budget. On real processes, a provider's changes did not: see [scim_rename_blinds_watch](scim_rename_blinds_watch.md).

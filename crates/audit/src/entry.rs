@@ -22,6 +22,10 @@ const ROLE_EFFECTS_BYTES: usize = 32 << 20;
 /// nothing limits what a `revoke_all` or an expiry removes.
 const EFFECTS_BYTES: usize = 128 << 20;
 
+/// Past this [`weight`] an entry shows its effects in the place of its changes. A client's request
+/// always fits, but an identity provider's short one can stand for a write of any length.
+const CHANGES_BYTES: usize = 128 << 20;
+
 /// What a name takes in a reply besides its text.
 const NAME_OVERHEAD: usize = 32;
 
@@ -82,12 +86,16 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
         return None;
     }
     let shown = filter.query.changes_each.unwrap_or(usize::MAX);
+    let asked_bytes = changes().take(shown).map(weight_of_change).sum::<usize>();
+    // A search for tuples needs the changes for their conditions, and sends none of them.
+    let lists_changes = asked_bytes <= CHANGES_BYTES || tuples.is_some();
+    let lists_effects = !lists_changes || !record.did_as_asked();
     let mut bytes = 0;
     let mut listed = Vec::new();
     let mut effects_omitted = 0;
     let is_first = filter.query.after == Some(linked.link.position.previous());
     let skipped = tuples.filter(|_| is_first).map_or(0, |it| it.skipped);
-    let most = if record.did_as_asked() { 0 } else { tuples.map_or(shown, |it| it.most) };
+    let most = if lists_effects { tuples.map_or(shown, |it| it.most) } else { 0 };
     for (fact, added) in effects().skip(skipped).take(most) {
         let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
         if bytes < limit {
@@ -97,7 +105,8 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
             effects_omitted += 1;
         }
     }
-    bytes += changes().take(shown).map(weight_of_change).sum::<usize>();
+    bytes += asked_bytes;
+    let shown = if lists_changes { shown } else { 0 };
     let created =
         record.request.created(linked.link.position).filter(|_| record.effective == [true]);
     let entry = AuditEntry {
@@ -111,7 +120,7 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
         outcome: record.outcome,
         changes: changes().take(shown).map(|op| change(op, created.as_ref())).collect(),
         change_count: record.request.changes.len(),
-        effects: (!record.did_as_asked()).then_some(listed),
+        effects: lists_effects.then_some(listed),
         effects_omitted,
         administration: record.administration.clone(),
         hash: linked.link.hex(),
@@ -124,11 +133,11 @@ fn weight<'a>(names: impl IntoIterator<Item = &'a str>) -> usize {
     names.into_iter().map(|name| escaped_length(name) + NAME_OVERHEAD).sum()
 }
 
-/// The most that JSON makes of `text`, which can be 6 times its length.
+/// What JSON makes of `text`, which can be 6 times its length.
 fn escaped_length(text: &str) -> usize {
     let length = |byte| match byte {
+        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 2,
         ..b' ' => r"\u0000".len(),
-        b'"' | b'\\' => 2,
         _ => 1,
     };
     text.bytes().map(length).sum()

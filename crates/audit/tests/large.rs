@@ -125,3 +125,23 @@ fn effects_are_weighed_as_json_spells_them() {
     assert!(bytes < 129 << 20, "{bytes} bytes");
     assert_eq!(effects.len() + entries[0].effects_omitted, 9_000);
 }
+
+/// No client can send the first request, but the rename of a SCIM user comes to as much.
+#[test]
+fn changes_that_no_caller_could_pay_for_are_only_counted_and_can_still_be_searched() {
+    let name = |fill: &str, n: usize| Name::new(format!("{}{n:04}", fill.repeat(1_020))).unwrap();
+    let (trail, _dir) = trail_of(["\u{1}", "\n"].map(|fill| {
+        let grant =
+            |n| Grant { subject: name(fill, 0), action: name(fill, 0), resource: name(fill, n) };
+        (0..7_500).map(|n| grant(n).grant()).collect()
+    }));
+    let (entries, next) = trail.follow(Position::ZERO).unwrap();
+    let huge = &entries[0];
+    assert_eq!((huge.changes.len(), huge.change_count), (0, 7_500));
+    assert_eq!(huge.effects.as_ref().unwrap().len() + huge.effects_omitted, 7_500);
+
+    let (entries, _) = trail.follow(next).unwrap();
+    assert_eq!((entries[0].changes.len(), entries[0].effects.is_none()), (7_500, true));
+    let query = AuditQuery { resource: Some(name("\u{1}", 7_499)), ..AuditQuery::default() };
+    assert_eq!(trail.search(&query).unwrap().entries[0].changes.len(), 1);
+}
