@@ -70,6 +70,14 @@ impl Readings {
         };
         if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
     }
+
+    /// The same, except that of two halves that have never agreed the later counts.
+    fn latest(&self, own: u64, now: Instant) -> u64 {
+        match self.undisputed.is_none().then(|| self.middle(own, now)) {
+            Some([early, late]) if late - early > MAX_SKEW_MS => late,
+            _ => self.agreed(own, now),
+        }
+    }
 }
 
 impl WallClock {
@@ -88,9 +96,17 @@ impl WallClock {
         self.0.lock().peers.retain(|&peer, _| is_member(peer));
     }
 
-    /// How many clocks the time is judged by, this node's own included.
-    pub fn witnesses(&self) -> usize {
-        self.0.lock().peers.len() + 1
+    /// The time, once it is judged by a `majority` of clocks, this node's own included.
+    pub fn witnessed_ms(&self, majority: usize) -> Option<u64> {
+        let readings = self.0.lock();
+        let is_witnessed = readings.peers.len() + 1 >= majority;
+        is_witnessed.then(|| readings.agreed(Self::local_ms(), Instant::now()))
+    }
+
+    /// The latest that the time may be. Servers refuse what has expired by then (C8), so a grant
+    /// that the nodes cannot yet end in good faith does not go on allowing.
+    pub fn latest_ms(&self) -> u64 {
+        self.0.lock().latest(Self::local_ms(), Instant::now())
     }
 
     /// The time, in milliseconds since 1970.
@@ -154,7 +170,28 @@ mod tests {
                 readings.hear(1.into(), Reading { unix_ms: 1_000_000, at: began }, 1_000_000);
                 readings.hear(1.into(), Reading { unix_ms: peer, at }, own);
                 assert_eq!(readings.agreed(own, at), right, "{own} against {peer}");
+                assert_eq!(readings.latest(own, at), right, "{own} against {peer}");
             }
         }
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_from_the_start_delays_an_expiry_but_not_its_being_overdue() {
+        let at = Instant::now();
+        let right = 1_000_000;
+        for [own, peer] in [[right, 0], [0, right]] {
+            let mut readings = Readings::default();
+            readings.hear(1.into(), Reading { unix_ms: peer, at }, own);
+            assert_eq!([readings.agreed(own, at), readings.latest(own, at)], [0, right]);
+        }
+    }
+
+    #[test]
+    fn there_is_no_time_to_expire_by_until_a_majoritys_clocks_have_been_heard() {
+        let clock = WallClock::default();
+        assert_eq!(clock.witnessed_ms(2), None);
+        clock.hear(1.into(), 0);
+        assert!(clock.witnessed_ms(2).unwrap() < WallClock::local_ms() / 2);
+        assert_eq!(clock.witnessed_ms(3), None);
     }
 }

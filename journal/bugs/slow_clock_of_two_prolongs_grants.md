@@ -1,0 +1,13 @@
+# One clock of two that was behind kept an expired grant allowing
+
+State: mended.
+
+**How it showed.** One node of 3 was dead, and the others were restarted, one with its clock an hour behind. A grant still allowed 4 s after its expiry, and would have for the hour.
+
+**Cause.** This came with the fix of [one_wrong_clock_ends_grants](one_wrong_clock_ends_grants.md). Of two clocks that have never agreed the earlier counts, and both nodes also put that time in their leases. So no server saw that the expiry was overdue.
+
+**Fix.** In that case a lease carries the later time. The grant is not ended, and the checks that depend on it are refused (rule C8).
+
+**Test.** `a_clock_that_is_behind_from_the_start_delays_an_expiry_but_not_its_being_overdue`, in `inforce-log`.
+
+**Cost.** If the later clock is the wrong one, checks that depend on a grant which expires between the two times are refused, until that clock is set or the third node is back. Tokens still go by the earlier time.
