@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_node_leaves_before_a_majority_of_those_that_stay_has_the_audit_trail` and `a_look_from_before_a_snapshot_does_not_make_the_trail_whole`, in `inforce-node`.
 
 **Cost.** The second of several replacements waits until a new node has the trail, which can take hours. Gossip has one more field.
+
+**Review.** On real processes, a second reader made [a forced removal wait for ever](forced_removal_never_ends.md), which is mended.

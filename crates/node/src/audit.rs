@@ -5,6 +5,7 @@ mod copy;
 mod stamper;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -64,20 +65,21 @@ impl Audit {
             let trail = self.trail.latest();
             let position = trail.position();
             let looked = blocking(move || trail.missing()).await;
-            let rest = POLL_INTERVAL.max(started.elapsed() * RESTS_PER_LOOK);
+            let rest = started.elapsed() * RESTS_PER_LOOK;
             match looked {
-                Ok(missing) => {
+                Ok(mut missing) => {
                     self.missing.store(missing.len() as u64, Ordering::Relaxed);
                     let mut copy = TrailCopy::Whole;
                     if !missing.is_empty() {
-                        self.copy.note_look(position, TrailCopy::Fetching);
-                        copy = self.fetch_from_peers(own, state.clone(), &dialer, missing).await;
+                        self.copy.note_attempt(&file_names(&missing));
+                        copy =
+                            self.fetch_from_peers(own, state.clone(), &dialer, &mut missing).await;
                     }
-                    self.copy.note_look(position, copy);
+                    self.copy.note_look(position, copy, file_names(&missing));
                 }
                 Err(error) => tracing::warn!(%error, "cannot list the audit segments"),
             }
-            sleep(rest).await;
+            self.copy.rest(rest).await;
         }
     }
 
@@ -86,14 +88,13 @@ impl Audit {
         own: NodeName,
         state: SharedState,
         dialer: &Dialer,
-        mut missing: Vec<SegmentMeta>,
+        missing: &mut Vec<SegmentMeta>,
     ) -> TrailCopy {
         let mut all_answered = true;
         let membership = with_state(state, |state| state.head.membership.clone()).await;
         for peer in membership.nodes.iter().filter(|peer| peer.name != own) {
-            let fetching = async {
-                self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, &mut missing).await
-            };
+            let fetching =
+                async { self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, missing).await };
             if let Err(error) = fetching.await {
                 tracing::debug!(peer = %peer.name, %error, "cannot fetch audit segments");
                 all_answered = false;
@@ -127,10 +128,15 @@ impl Audit {
             }
             tracing::info!(segment = segment.file_name(), "fetched an audit segment");
             missing.swap_remove(index);
+            self.copy.note_progress();
             self.missing.store(missing.len() as u64, Ordering::Relaxed);
         }
         link.send(&None::<SegmentMeta>).await
     }
+}
+
+fn file_names(segments: &[SegmentMeta]) -> BTreeSet<String> {
+    segments.iter().map(SegmentMeta::file_name).collect()
 }
 
 async fn blocking<T: Send + 'static>(
