@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `holds::a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server`.
 
 **Cost.** Servers load the state only after the release, so they refuse for that much longer, and during the hold their reason is that of a cache which is loading, and not `held`. The archiver, the provider's other requests and other administrators get a 503 until the release.
+
+**Review.** By reading, neither `suspend`, `revoke_all` nor the deletion of a user gives anybody access. `during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in` and `a_held_cluster_gives_no_server_a_certificate`, in `inforce-node`, are new, and found no bug. A provider that reads a user before it deactivates her gets a 503 for that read, since a dismissed administrator could otherwise read the directory. docs/backups.md now says what to do about that.

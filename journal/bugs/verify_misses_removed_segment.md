@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_segment_that_is_taken_off_the_list_breaks_the_chain` and `a_removal_of_the_first_segments_does_not_pass_for_a_trim`, in `inforce-audit`.
 
 **Cost.** The trail's hashes change. A reply of `/v1/audit/verify` has the new field `shows_trim`.
+
+**Review.** By reading, a second reader found nothing. The command's use of `shows_trim` had no test, and now has `audit::verify_fails_if_the_trail_of_any_node_starts_late_and_no_trim_accounts_for_that`.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `audit::watchers_pay_for_the_large_pages_that_they_have_not_read`.
 
 **Cost.** Watchers that reconnect together wait their turn, and can get a 429.
+
+**Review.** By reading, a second reader found no page that is held unpaid outside the queue. The queue had no test, and now has `audit::only_two_pages_of_watches_are_built_at_once_and_no_search_waits_for_them`.

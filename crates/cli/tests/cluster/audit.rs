@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use axum::{Json, Router};
 use inforce_api::{AuditEntry, AuditQuery, ProblemKind, RequestId, Timestamp, WriteRequest};
 use inforce_faults::Wipe;
 use inforce_local::Node;
@@ -11,9 +12,10 @@ use inforce_protocol::Position;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, TIMEOUT, eventually, reader};
+use crate::harness::{Cluster, TIMEOUT, eventually, inforce, reader};
 
 impl Cluster {
     async fn compacting() -> Self {
@@ -401,4 +403,46 @@ async fn watchers_pay_for_the_large_pages_that_they_have_not_read() {
     let mut first = unread.swap_remove(0);
     drop(unread);
     while !first.chunk().await.unwrap().unwrap().contains(&b'\n') {}
+}
+
+/// A pipe in the place of a segment keeps each page that needs it from being finished.
+#[tokio::test]
+async fn only_two_pages_of_watches_are_built_at_once_and_no_search_waits_for_them() {
+    let cluster = Cluster::compacting().await;
+    cluster.seal_a_segment().await;
+    assert!(cluster.verified().await);
+    let pipe = cluster.dir().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(pipe, files(&cluster.nodes()[0], "volume").iter().min().unwrap()).unwrap();
+
+    let watch = || cluster.http(0, Method::GET, "/v1/watch?after=0").timeout(TIMEOUT).send();
+    let mut watches = tokio::task::JoinSet::from_iter([watch(), watch(), watch()]);
+    assert_eq!(watches.join_next().await.unwrap().unwrap().unwrap().status(), 429);
+    let newest = cluster.http(0, Method::GET, "/v1/audit?limit=1").send().await.unwrap();
+    assert_eq!(newest.status(), 200);
+}
+
+/// The audit crate's tests show that a node whose first segments were removed replies like this.
+#[tokio::test]
+async fn verify_fails_if_the_trail_of_any_node_starts_late_and_no_trim_accounts_for_that() {
+    let node = async |trimmed_through: u64, shows_trim: bool| {
+        let found = json!({
+            "entries": 1, "trimmed_through": trimmed_through, "shows_trim": shows_trim,
+            "position": 9, "hash": "00", "faults": [],
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(Json(found))).into_future());
+        url
+    };
+    let whole = node(0, false).await;
+    let trimmed = node(4, true).await;
+    let cut = node(4, false).await;
+    let verify = |urls: [&str; 2]| {
+        let line = format!("audit verify --url {}", urls.join(","));
+        inforce(&line).env("INFORCE_TOKEN", "a-token-that-nobody-reads").run()
+    };
+    verify([&whole, &trimmed]).await.ended(0, "intact on 2 nodes");
+    verify([&whole, &cut]).await.ended(1, "no trim accounts for that");
+    verify([&cut, &cut]).await.ended(1, "no trim accounts for that");
 }

@@ -3,6 +3,7 @@
 use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
+use inforce_link::Identity;
 use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Id, Kind, Operation, Revision};
@@ -252,4 +253,61 @@ fn an_administrator_under_an_external_id_shares_every_lock_out_of_her_user() {
     let dodge = json!([change("suspend", "scim/deactivated"), join]);
     assert_eq!(node.write(&maria, "dodge", dodge), APPLIED);
     assert_eq!(node.write(&maria, "after", json!([])), locked_out);
+}
+
+#[test]
+fn a_held_cluster_gives_no_server_a_certificate() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let server = "web".parse().unwrap();
+    let expires_at = inforce_api::time(node.now_ms + 60_000);
+    let invitation = Administration::IssueEnrolmentTokens { servers: vec![server], expires_at };
+    assert_eq!(node.act(&root, "", invitation), APPLIED);
+    let issued_at = node.state.ledger.position();
+    let web = Actor { name: name(&Identity::Cache(server).to_string()), ..Actor::root() };
+    let text = || "a".to_owned();
+    for action in [
+        Administration::Enrol { token: text(), key: text(), issuer: text(), issued_at },
+        Administration::RenewCertificate { key: text(), issuer: text() },
+    ] {
+        assert_eq!(node.act(&root, "", Administration::Restore {}), APPLIED);
+        assert_eq!(node.act(&web, "", action.clone()), Err(Refusal::Held));
+        assert_eq!(node.act(&root, "", Administration::Release {}), APPLIED);
+        assert_eq!(node.act(&web, "", action), APPLIED);
+    }
+}
+
+#[test]
+fn during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in() {
+    let mut node = Node::new();
+    let okta = node.appoint("okta", json!({"provision": true}));
+    let [ana, bo] = ["ana", "bo"].map(|name| node.hire(json!({"userName": name})));
+    let (Operation::Revise(anas_id, _), Operation::Revise(bos_id, _)) = (&ana, bo) else {
+        panic!("a deactivation is a revision");
+    };
+    let grants = json!([on_ward("grant", "ana"), on_ward("grant", "bo")]);
+    assert_eq!(node.write(&Actor::root(), "grants", grants), APPLIED);
+    let ana_as_administrator = node.appoint("ana", json!({"change": true}));
+    assert_eq!(node.act(&Actor::root(), "", Administration::Restore {}), APPLIED);
+
+    let patch = json!({"Operations": [{"op": "replace", "value": {"active": true}}]});
+    let revival = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+    for (operation, applies) in [
+        (&ana, true),
+        (&Operation::Delete(bos_id), true),
+        (&Operation::Revise(*anas_id, revival), false),
+        (&Operation::Delete(Id::random(Kind::Group)), false),
+    ] {
+        let arrived = node.state.ledger.position();
+        let entry = command::provision(&okta, operation, arrived, InForceStamp::default());
+        match node.run::<Answer>(&entry) {
+            Ok(done) => assert!(applies && done.is_ok()),
+            Err(refusal) => assert_eq!((applies, refusal), (false, Refusal::Held)),
+        }
+    }
+    assert!(!node.allows("ana") && !node.allows("bo"));
+    assert_eq!(
+        node.write(&ana_as_administrator, "after", json!([])),
+        Err(Refusal::LockedOut("ana".into()))
+    );
 }
