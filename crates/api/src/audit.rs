@@ -34,7 +34,8 @@ pub struct AuditEntry {
     pub reason: Option<Reason>,
     /// Whether the request applied.
     pub outcome: AuditOutcome,
-    /// The changes asked for: those that match the query, up to its `changes_each`.
+    /// The changes asked for: those that match the query, up to its `changes_each`. None is
+    /// listed if they pass 128 MiB, as only an identity provider's can. `effects` is then present.
     pub changes: Vec<Change>,
     /// How many changes were asked for, shown or not.
     pub change_count: usize,
@@ -44,7 +45,7 @@ pub struct AuditEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effects: Option<Vec<Effect>>,
     /// The effects that are left out, since the list passed 128 MiB, or 32 MiB for those on roles.
-    /// The changes still say what was done, and a search by resource finds the rest.
+    /// Any changes still say what was done, and a search by resource finds the rest.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub effects_omitted: usize,
     /// What was asked for instead, if it was not a change to grants.
@@ -230,7 +231,7 @@ pub struct WatchQuery {
     /// it starts now. Either way the header `Inforce-Position` says where.
     pub after: Option<Position>,
     /// The header `Inforce-Origin` of the export or the watch that `after` is from. If the cluster
-    /// has been restored since, that position means something else, and the answer is a 410. So
-    /// it is without this, if `after` is no earlier than a restore.
+    /// has begun a new history since, as by a restore, that position means something else, and the
+    /// answer is a 410. So it is without this, if `after` is above 0 and there has ever been one.
     pub origin: Option<String>,
 }

@@ -172,6 +172,7 @@ impl State {
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
         self.head.history = history;
+        self.mode.refounded = true;
         self.set_membership(nodes, roster);
     }
 

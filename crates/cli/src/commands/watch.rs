@@ -20,7 +20,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
     /// The history that the position is in, as `export` or an earlier watch printed it. The
-    /// command fails if the cluster has been restored since. After any restore, --after needs this.
+    /// command fails if the cluster has begun a new history since. After any restore, skip or forced
+    /// excuse, --after needs this.
     #[arg(long, requires = "after")]
     origin: Option<String>,
     #[command(flatten)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use inforce_api::{ProblemKind, WatchQuery};
 use inforce_link::{Authority, Credentials, Dialer, Identity, Purpose};
 use inforce_log::Backup;
-use inforce_protocol::{FromFeeder, Incarnation, Mark, ToFeeder};
+use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, ToFeeder};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -82,6 +82,10 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
     let now = cluster.client.watch(None).await.unwrap().position();
     let doubt = cluster.client.watch(Some(now)).await.err().unwrap();
     assert_eq!(doubt.kind(), Some(ProblemKind::Gone));
+    // So may a history that was restored from an older backup in between.
+    let doubt = cluster.client.watch(Some(Position(1))).await.err().unwrap();
+    assert_eq!(doubt.kind(), Some(ProblemKind::Gone));
+    cluster.client.watch(Some(Position::ZERO)).await.unwrap();
     let origin = cluster.client.export().await.unwrap().origin;
     cluster.client.resume_watch(&WatchQuery { origin, after: Some(now) }).await.unwrap();
 }

@@ -144,7 +144,7 @@ impl State {
                 if done == Ok(Done::Now) {
                     self.change_capacity(&act.action);
                 }
-                done.inspect(|_| self.change_mode(position, &act.action))
+                done.inspect(|_| self.change_mode(&act.action))
             }
         };
         Ok((done, EventKind::Act(act)))

@@ -3,7 +3,6 @@
 
 use inforce_api::Administration;
 use inforce_ledger::{Op, Request};
-use inforce_protocol::Position;
 use inforce_rights::{Act, Credential, Need, Refusal};
 use inforce_scim::{Kind, Operation};
 use serde::{Deserialize, Serialize};
@@ -17,8 +16,8 @@ pub(crate) struct Mode {
     pub(crate) held: bool,
     /// Only a restore ends it, and no other new history does.
     pub(crate) sealed: bool,
-    /// Where the first restore is. From there on, a position has meant something else before.
-    pub(crate) first_restore: Option<Position>,
+    /// Whether this history has replaced another, in which its positions may mean other things.
+    pub(crate) refounded: bool,
 }
 
 impl Mode {
@@ -90,11 +89,10 @@ impl Mode {
 
 impl State {
     /// Does its part of an act that its actor had the right to.
-    pub(super) fn change_mode(&mut self, position: Position, action: &Administration) {
+    pub(super) fn change_mode(&mut self, action: &Administration) {
         match action {
             Administration::Restore {} => {
-                let first_restore = self.mode.first_restore.or(Some(position));
-                self.mode = Mode { held: true, sealed: false, first_restore };
+                self.mode = Mode { held: true, sealed: false, ..self.mode }
             }
             Administration::Release {} => self.mode.held = false,
             Administration::Seal {} => self.mode.sealed = true,
@@ -114,10 +112,10 @@ mod tests {
     #[test]
     fn only_a_restore_ends_a_seal() {
         let mut state = State::empty().unwrap();
-        state.change_mode(Position(1), &Administration::Seal {});
+        state.change_mode(&Administration::Seal {});
         state.begin_anew(Founding { id: 1, generation: 1, nodes: Vec::new() });
         assert_eq!(state.mode.admit_change(), Err(Refusal::Sealed));
-        state.change_mode(Position(2), &Administration::Restore {});
+        state.change_mode(&Administration::Restore {});
         assert_eq!((state.mode.admit_change(), state.mode.held), (Ok(()), true));
     }
 }

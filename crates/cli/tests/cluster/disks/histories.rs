@@ -1,5 +1,6 @@
 //! What servers and version tokens make of a history that another has replaced (H1, D4, D8).
 
+use inforce_api::{ProblemKind, WatchQuery};
 use inforce_faults::Wipe;
 use inforce_faults::disk::reboot;
 
@@ -36,7 +37,14 @@ async fn a_forced_excuse_ends_the_old_tokens_and_frees_the_workers_of_a_restarte
     waits_for(&cluster, 0, "node-3").await;
     let ran = excuse(&cluster, "node-3 --force").run().await;
     ran.ended(0, "A new history begins from the log of node-2");
-    assert_ne!(cluster.write([]).await.token.origin, lost.token.origin);
+    let new = cluster.write([]).await;
+    assert_ne!(new.token.origin, lost.token.origin);
+    // The lost log had another entry at this position, which a mirror may have seen.
+    for origin in [None, Some(lost.token.origin.to_string())] {
+        let place = WatchQuery { after: Some(new.position), origin };
+        let refusal = cluster.client.resume_watch(&place).await.err().unwrap();
+        assert_eq!(refusal.kind(), Some(ProblemKind::Gone));
+    }
     eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
 }
 
