@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `archives::every_restore_from_a_seal_is_held`.
 
 **Cost.** A planned move needs one `inforce release`. The audit entry of a restore no longer has the field `held`.
+
+**Review.** By reading only, a second reader found no restore that is not held, and no new history that ends a hold.

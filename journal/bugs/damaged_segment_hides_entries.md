@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_damage_to_a_file_hides_an_entry_from_a_search`, in `inforce-audit`, damages every byte in 10 ways.
 
 **Cost.** A filter takes 3 bytes for each name instead of 2. The format of segments changes.
+
+**Review.** By reading only, a second reader found nothing: a filter that cannot be opened, read or checked always counts as a possible match.

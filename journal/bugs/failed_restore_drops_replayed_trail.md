@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `archives::a_sealed_cluster_is_replayed_whole_and_a_failed_restore_keeps_what_it_replayed`.
 
 **Cost.** A failed restore can leave a directory under `TMPDIR`.
+
+**Review.** By reading only, a second reader found that the segments are kept after every failure from the first contact with a node onwards.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `disks::stalls::a_follower_whose_disk_hangs_ends_its_watches_and_does_not_hold_the_leaders_log`.
 
 **Cost.** A follower that is that slow is sent entries twice, or a snapshot.
+
+**Review.** By reading only, a second reader found nothing: no append is given up on while a majority lacks its entries. The test passes with fixed leases too.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_needs_it`, in `inforce-log`.
 
 **Cost.** The sender reads its snapshot once more before each transfer.
+
+**Review.** By reading only, a second reader found nothing.

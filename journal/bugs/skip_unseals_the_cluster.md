@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Only the entry that records a restore ends a seal.
 
 **Test.** `only_a_restore_ends_a_seal`, in `inforce-node`.
+
+**Review.** By reading only, a second reader found that a forced `excuse` takes the same path, and keeps a seal too.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Any wait for the trail fails while the node's disk has stalled. That ends a watch, and refuses a search, so that the client asks another node.
 
 **Test.** The cluster test `disks::stalls::a_follower_whose_disk_hangs_ends_its_watches_and_does_not_hold_the_leaders_log`.
+
+**Review.** By reading only, a second reader found nothing. The test passes with fixed leases too.
