@@ -1,9 +1,11 @@
 //! The clock by which a cache tells that an expiry is overdue (C8).
 
+use std::sync::Arc;
+
 use inforce_protocol::OVERDUE_AFTER;
 use inforce_protocol::cache::{Effect, Replica};
 
-use crate::stage::{ROUND, Stage, node};
+use crate::stage::{ROUND, Stage, node, roster};
 
 const NOON: u64 = 1_800_000_000_000;
 const OVERDUE_MS: u64 = OVERDUE_AFTER.as_millis() as u64;
@@ -70,4 +72,33 @@ fn a_slow_request_or_reply_makes_the_clock_neither_early_nor_late() {
         let passed = stage.now.since(began).as_millis() as u64;
         assert_eq!(overdue(&stage), NOON + passed - OVERDUE_MS);
     }
+}
+
+/// The same holds if it is the cache's own clock that drifts.
+#[test]
+fn a_cache_whose_every_round_trip_is_slow_still_follows_the_clocks() {
+    for stepped in [NOON - 60_000, NOON + 60_000] {
+        let mut stage = stage_at([NOON; 3]);
+        stage.renew();
+        stage.tell_cache(|cache, now| {
+            (0..3).for_each(|it| Replica::connected(cache, now, node(it)))
+        });
+        stage.nodes.iter_mut().for_each(|it| it.set_wall_clock(stage.now, stepped));
+        let replies = stage.grant();
+        stage.wait(2 * OVERDUE_AFTER);
+        stage.deliver(replies);
+        let possible = stepped - OVERDUE_MS..=stepped + OVERDUE_MS;
+        assert!(possible.contains(&overdue(&stage)), "{} is not in {possible:?}", overdue(&stage));
+    }
+}
+
+/// A check may have read the deadline that the old roster gave.
+#[test]
+fn the_clock_outlasts_a_roster_whose_majority_has_not_been_heard() {
+    let mut stage = stage_at([NOON; 3]);
+    stage.renew();
+    Arc::make_mut(&mut stage.log[2].membership).roster = roster([0, 3, 4]);
+    stage.feed(stage.range(1, 2));
+    assert_eq!(stage.check(), None);
+    assert_eq!(overdue(&stage), NOON - OVERDUE_MS);
 }
