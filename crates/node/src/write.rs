@@ -111,6 +111,11 @@ impl Proposal {
         let demand = Demand::of_provision(actor, operation, command.len());
         Self { command, demand, may_restrict: false, repeatable: false, since: Version::OLDEST }
     }
+
+    /// That request gives a user the name that they have, so it costs what any other change does.
+    pub(crate) fn renames_nobody(&mut self) {
+        self.demand.cost = Cost::Usual;
+    }
 }
 
 fn payer(actor: &Actor) -> Payer {

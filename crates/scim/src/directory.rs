@@ -103,6 +103,12 @@ impl Directory {
         self.user(subject).is_some()
     }
 
+    /// Whether the resource `id` has exactly this `name` already.
+    pub fn is_named(&self, id: Id, name: &str) -> bool {
+        let subject = TypedId { kind: id.kind.subject_type(), id: name }.subject();
+        self.record(id).zip(subject.ok()).is_some_and(|(record, it)| record.subject == it)
+    }
+
     /// Whether a member of `name` would share a person's deactivation: `name` is one of the
     /// provider's users, or one that it has deleted or renamed.
     pub fn is_no_group(&self, name: &str, ledger: &Ledger) -> bool {

@@ -56,6 +56,16 @@ impl Operation {
         matches!(self, Self::Revise(id, it) if id.kind == Kind::User && it.mentions(id.kind.named_by()))
     }
 
+    /// The user whom it revises, and the `userName` that it sets, if it sets one.
+    pub fn user_name(&self) -> Option<(Id, &str)> {
+        match self {
+            Self::Revise(id, it) if id.kind == Kind::User => {
+                Some((*id, it.sets(id.kind.named_by())?.as_str()?))
+            }
+            _ => None,
+        }
+    }
+
     /// The members that it names.
     pub fn members(&self) -> usize {
         match self {

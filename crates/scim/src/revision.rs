@@ -85,8 +85,13 @@ impl Revision {
 
     /// What the request itself says of `active`, whatever is stored.
     pub(crate) fn active(&self) -> Option<bool> {
-        match self.edits.iter().rfind(|(name, _)| name == ACTIVE)? {
-            (_, Edit::Set(value)) => value.as_bool(),
+        self.sets(ACTIVE)?.as_bool()
+    }
+
+    /// The value that it leaves in `attribute`, if that does not depend on what is stored.
+    pub(crate) fn sets(&self, attribute: &str) -> Option<&Value> {
+        match self.edits.iter().rfind(|(name, _)| name == attribute)? {
+            (_, Edit::Set(value)) => Some(value),
             _ => None,
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
-use inforce_faults::Wipe;
+use inforce_faults::{Flow, Wipe};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -354,4 +354,33 @@ async fn a_node_that_lost_its_disk_gets_the_directory_from_a_snapshot() {
     })
     .await;
     assert_eq!(provider.get(lookup).await, before);
+}
+
+/// Such a document always has a `userName`, and requests that rename commit one at a time.
+#[tokio::test]
+async fn deactivations_by_put_do_not_wait_for_each_other() {
+    const DELAY: Duration = Duration::from_millis(100);
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 0;
+        config.proxied_nodes = true;
+    })
+    .await;
+    let provider = cluster.provider();
+    let mut users = Vec::new();
+    for name in (0..10).map(|n| format!("nurse-{n}")) {
+        users.push((provider.create("Users", json!({"userName": name})).await.0, name));
+    }
+
+    cluster.network.set_where(|_, _| true, Flow::Delayed(DELAY));
+    let deactivate = async |(path, name): &(String, String)| {
+        let user = json!({"userName": name, "active": false});
+        let is_done = async || provider.send(Method::PUT, path, user.clone()).await.0 == 200;
+        eventually("the user is deactivated", is_done).await;
+    };
+    futures_util::future::join_all(users.iter().map(deactivate)).await;
+    cluster.network.heal();
+
+    let newest = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+    let times = Vec::from_iter(newest[..users.len()].iter().map(|entry| entry.time));
+    assert!(times.windows(2).any(|it| it[0] < it[1] + DELAY), "one at a time: {times:?}");
 }

@@ -13,6 +13,7 @@ use inforce_scim::{Error, Id, Object, Operation, Revision};
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::{Api, Shared};
 use crate::state::provision::{Answer, Progress};
+use crate::state::with_state;
 use crate::write::Proposal;
 
 /// SCIM: create a user or a group
@@ -89,10 +90,20 @@ async fn submit(
     };
     let writer = api.node.writer.clone();
     let actor = scim.caller.0.clone();
-    let encode =
-        move |body| Ok(read(body).map(|it| Proposal::provision(&writer, &actor, &it, arrived)));
-    let proposal = api.documents.json_into(body, encode).await?;
-    commit(api, scim, proposal?).await
+    let encode = move |operation: Operation| {
+        let user_name = operation.user_name().map(|(id, name)| (id, name.to_owned()));
+        (Proposal::provision(&writer, &actor, &operation, arrived), user_name)
+    };
+    let encoded = api.documents.json_into(body, move |body| Ok(read(body).map(encode)));
+    let (mut proposal, user_name) = encoded.await??;
+    // Every PUT has a `userName`, and a burst of deactivations must not commit one at a time.
+    if let Some((id, name)) = user_name
+        && with_state(api.node.reader.state.clone(), move |it| it.directory.is_named(id, &name))
+            .await
+    {
+        proposal.renames_nobody();
+    }
+    commit(api, scim, proposal).await
 }
 
 /// An error waits to be in force too: a provider takes a 404 to mean that the user is gone.
