@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use inforce_ledger::Pin;
 use inforce_log::{Log, ProposeError};
-use inforce_protocol::Position;
+use inforce_protocol::{OVERDUE_AFTER, Position};
 use inforce_rights::Administrators;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::leases::Leases;
 use crate::state::{SharedRights, SharedState, State, with_state};
@@ -19,6 +19,12 @@ const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// How long a request waits for its turn to ask for a read index.
 const TURN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a read waits for an overdue expiry. A leader's clock can be 5 s behind, and not be outvoted.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// As often as the leader looks for expiries.
+const EXPIRY_POLL: Duration = Duration::from_millis(50);
 
 /// Reads this node's copy of the state. Clones are cheap.
 #[derive(Clone)]
@@ -73,6 +79,23 @@ impl StateReader {
     /// the call. Writes go on while it is read.
     pub(crate) async fn pin(&self) -> Result<Pin, WriteError> {
         self.read(|state| state.ledger.pin()).await
+    }
+
+    /// C8: the same, once nothing is left that was overdue to expire at the call, or `None` if that
+    /// takes too long. A new leader can commit a barrier before its first expiry.
+    pub(crate) async fn pin_unexpired(&self) -> Result<Option<Pin>, WriteError> {
+        let began = Instant::now();
+        let now_ms = self.leases.wall_clock.unix_ms();
+        let overdue_ms = now_ms.saturating_sub(OVERDUE_AFTER.as_millis() as u64);
+        while began.elapsed() < EXPIRY_TIMEOUT {
+            let (pin, next) = self.read(|it| (it.ledger.pin(), it.ledger.next_expiry())).await?;
+            if next.is_none_or(|due_ms| due_ms > overdue_ms) {
+                return Ok(Some(pin));
+            }
+            drop(pin);
+            sleep(EXPIRY_POLL).await;
+        }
+        Ok(None)
     }
 
     /// Takes something from the state, at such a position as [`pin`](Self::pin) describes.

@@ -7,10 +7,10 @@ use std::time::Duration;
 use inforce_api::{AuditQuery, Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_faults::Flow;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Worker, eventually, reader};
+use crate::harness::{Cluster, Worker, eventually, http, reader, reply};
 
 /// Long enough for a busy machine to get a few writes in first.
 const LIFETIME: Duration = Duration::from_secs(4);
@@ -37,6 +37,30 @@ pub(crate) fn build_false_clock(dir: &Path) -> PathBuf {
     let built = Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(&library).status();
     assert!(built.unwrap().success());
     library
+}
+
+/// A cluster with no servers, in which [`move_leaders_clock`] works.
+async fn with_false_clocks() -> Cluster {
+    let cluster = Cluster::start(0).await;
+    let library = build_false_clock(cluster.dir());
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        let preload = format!("LD_PRELOAD={}", library.display());
+        let switch = format!("AHEAD={}", node.data.with_extension("ahead").display());
+        node.edit_argv(|argv| drop(argv.splice(..0, ["env".to_owned(), preload, switch])));
+        node.kill();
+        node.start().unwrap();
+        cluster.wait_for_node(index).await.unwrap();
+    }
+    cluster
+}
+
+/// Returns which node that is.
+async fn move_leaders_clock(cluster: &Cluster, seconds: i64) -> usize {
+    let leader = cluster.leader().await.unwrap().name.clone();
+    let leader = cluster.nodes().iter().position(|it| it.name == leader).unwrap();
+    let switch = cluster.nodes()[leader].data.with_extension("ahead");
+    std::fs::write(switch, seconds.to_string()).unwrap();
+    leader
 }
 
 #[tokio::test]
@@ -150,28 +174,69 @@ async fn an_expiry_outlives_compaction_and_the_restart_of_every_node() {
 
 #[tokio::test]
 async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail() {
-    let cluster = Cluster::start(0).await;
-    let library = build_false_clock(cluster.dir());
-    let switch = |node: usize| cluster.nodes()[node].data.with_extension("ahead");
-    for (index, node) in cluster.nodes().iter().enumerate() {
-        let preload = format!("LD_PRELOAD={}", library.display());
-        let prefix = ["env".to_owned(), preload, format!("AHEAD={}", switch(index).display())];
-        node.edit_argv(|argv| drop(argv.splice(..0, prefix)));
-        node.kill();
-        node.start().unwrap();
-        cluster.wait_for_node(index).await.unwrap();
-    }
+    let cluster = with_false_clocks().await;
     let maria = cluster.client_with(&cluster.appoint("maria", "--change").await);
     let next_week = Timestamp::now() + Duration::from_hours(7 * 24);
     cluster.write([until(next_week, reader("locum"))]).await;
 
-    let leader = cluster.client.status().await.unwrap().leader;
-    let leader = cluster.nodes().iter().position(|it| Some(it.address.name) == leader).unwrap();
-    std::fs::write(switch(leader), (30 * 365 * 86_400).to_string()).unwrap();
+    let leader = move_leaders_clock(&cluster, 30 * 365 * 86_400).await;
     let write = WriteRequest::new(vec![until(next_week, reader("visitor"))]);
     maria.only(leader).write(&write).await.unwrap();
     let trim = TrimRequest { before: next_week, reason: None };
     cluster.client.only(leader).trim_audit(&trim).await.unwrap_err();
     assert_eq!(cluster.export().await.len(), 2);
     assert!(metric(&cluster, leader, "inforce_wall_clock_skew_seconds ").await > 9e8);
+}
+
+/// After an election, a read's barrier can commit before the new leader's first expiry. A leader
+/// whose clock is behind, by too little to be outvoted, holds that order for seconds.
+#[tokio::test]
+async fn a_node_answers_no_check_or_explanation_by_an_overdue_expiry() {
+    let cluster = with_false_clocks().await;
+    cluster.hospital(&["user:bo treats patient:2"]).await;
+    let stores = reply(cluster.http(0, Method::GET, "/v1/stores")).await.1;
+    let check = format!("/stores/{}/check", stores["stores"][0]["id"].as_str().unwrap());
+    let leader = move_leaders_clock(&cluster, -4).await;
+
+    let end = Timestamp::now() - Duration::from_secs(1);
+    let tuple = json!({"op": "write_tuple", "store": "h", "user": "user:ana", "relation": "treats", "object": "patient:1", "expires_at": end});
+    cluster.write([until(end, reader("locum")), serde_json::from_value(tuple).unwrap()]).await;
+
+    let follower = (leader + 1) % 3;
+    let denies = async |request: reqwest::RequestBuilder, field, denial: Value| {
+        let is_answered = async || {
+            let (status, answer) = reply(request.try_clone().unwrap()).await;
+            assert!(status == 503 || answer[field] == denial, "{answer}");
+            status == 200
+        };
+        eventually("the node answers", is_answered).await;
+    };
+    let key =
+        json!({"tuple_key": {"user": "user:ana", "relation": "treats", "object": "patient:1"}});
+    let explain = "/v1/explain?subject=locum&action=read&resource=ward/4";
+    tokio::join!(
+        denies(cluster.http(follower, Method::POST, &check).json(&key), "allowed", false.into()),
+        denies(cluster.http(follower, Method::GET, explain), "decision", "deny".into()),
+    );
+}
+
+#[tokio::test]
+async fn nobody_breaks_the_glass_by_an_overdue_expiry() {
+    let cluster = with_false_clocks().await;
+    let ana = cluster.appoint("ana", "--read").await;
+    let follower = (move_leaders_clock(&cluster, -4).await + 1) % 3;
+    let right = Grant { action: "break-glass:read".parse().unwrap(), ..reader("ana") };
+    let end = Timestamp::now() - Duration::from_secs(1);
+    let write = WriteRequest::new(vec![until(end, right)]);
+    cluster.client.only(follower).write(&write).await.unwrap();
+
+    let url = format!("{}/v1/break-glass", cluster.nodes()[follower].url);
+    let open = json!({"id": "1", "action": "read", "resource": "ward/4", "reason": "arrest"});
+    eventually("she is turned down", async || {
+        let (status, answer) =
+            reply(http(Method::POST, url.clone()).bearer_auth(&ana).json(&open)).await;
+        assert!([403, 503].contains(&status), "{answer}");
+        status == 403
+    })
+    .await;
 }

@@ -143,6 +143,21 @@ impl Api {
     pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
         self.screen(caller).await?;
         let pin = self.node.reader.pin().await.map_err(unavailable)?;
+        self.hand_out(caller, pin)
+    }
+
+    /// The same for a question about access, which no overdue expiry may decide (C8).
+    pub(super) async fn read_unexpired(&self, caller: &Caller) -> Result<Pin, Problem> {
+        self.screen(caller).await?;
+        self.hand_out(caller, self.pin_unexpired().await?)
+    }
+
+    pub(super) async fn pin_unexpired(&self) -> Result<Pin, Problem> {
+        let pin = self.node.reader.pin_unexpired().await.map_err(unavailable)?;
+        pin.ok_or_else(|| unavailable("an expiry is overdue"))
+    }
+
+    fn hand_out(&self, caller: &Caller, pin: Pin) -> Result<Pin, Problem> {
         self.judge(caller, Need::Read)?;
         request_log::note_position(pin.position());
         Ok(pin)

@@ -10,6 +10,7 @@ use inforce_api::{
     ReviewPage, ReviewQuery, ReviewRequest, WriteReply,
 };
 use inforce_http::{Failures, Query};
+use inforce_protocol::OVERDUE_AFTER;
 use inforce_rights::{Act, Need};
 
 use super::auth::Caller;
@@ -43,6 +44,11 @@ pub(super) async fn break_glass(
     let id = Some(id);
     let reason = Some(reason);
     let act = Act { actor, id, reason, action, secret_hash: None };
+    // C8: the right may be overdue to expire. Only then is the emergency kept waiting.
+    let overdue = api.node.next_expiry.overdue(api.leases.wall_clock.unix_ms());
+    if overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
+        api.pin_unexpired().await?;
+    }
     let write = api.limited_act(act, Some(first_sent)).await?;
     api.node.reader.apply_through(write.position).await?;
     let administrators = api.node.reader.administrators();

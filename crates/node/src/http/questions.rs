@@ -174,7 +174,7 @@ pub(super) async fn answer<T: Send + 'static>(
     caller: &Caller,
     ask: impl FnOnce(&Pin) -> T + Send + 'static,
 ) -> Result<Json<T>, Problem> {
-    let pin = api.read(caller).await?;
+    let pin = api.read_unexpired(caller).await?;
     api.questions.run(move || ask(&pin)).await.map(Json)
 }
 
@@ -188,7 +188,7 @@ impl Api {
         ask: impl FnOnce(&Pin) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let was_held = self.leases.membership().held;
-        let pin = self.read(caller).await?;
+        let pin = self.read_unexpired(caller).await?;
         let answer = queue.run(move || ask(&pin)).await?;
         if was_held || self.leases.membership().held {
             return Err(Problem::new(ProblemKind::NotCurrent, Reason::Held));
