@@ -7,9 +7,11 @@ In `provider_renames_stall_lockouts`, a provider's 200 refused renames of a user
 
 **Cause.** An administrator with `change` had no quota, and neither a safeguard nor a user's rename counted as costly.
 
-**Fix.** Admission gives each request a cost, and every caller a quota for the costly ones, whatever their rights. In each lane of a node, one caller may have 62 requests with `revoke_all` waiting for the log, 8 with `set_parent` or a guarded `leave` or `resume`, or 1 that mentions a `userName`.
+**Fix.** Admission gives each request a cost, and every caller a quota for the costly ones, whatever their rights. In each lane of a node, one caller may have 62 requests with `revoke_all` waiting for the log, 8 with `set_parent` or a guarded `leave` or `resume`, or 1 that changes a `userName`.
 A rename takes the whole quota because one that succeeds can cost as much as the largest request. Both lock-outs now take 0.1 s.
 
 **Test.** Admission's `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights`.
 
-**Cost.** Bursts of such requests from one caller are slower. A provider's PUT of a user always has a `userName`, so a node commits one at a time in each lane. Several callers, or one who uses every node and lane, still add up.
+**Cost.** Bursts of such requests from one caller are slower. Several callers, or one who uses every node and lane, still add up.
+
+**Review.** On 3 nodes and 200 connections, 2,000 single `revoke_all`s took 2.1 s, against 1.8 s for as many grants, and none waited for over 0.2 s. [Deactivations by PUT committed one at a time](put_deactivations_commit_singly.md), which is mended.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** The log's `a_leader_that_resigns_ends_its_term_although_every_follower_answers` covers resigning. No test covers the decision to resign: delaying a leader's packets by 700 ms replaced it without this fix too, so that test was dropped.
 
 **Cost.** Writes wait for an election instead of a hand-over. They still suffer for the 3 s that a leader takes to find itself slow.
+
+**Review.** By reading, a resignation ends only the current term, and a node that has stopped leading does not resign. A slow leader that no follower can replace resigns and is elected again every 4 s or so, at the cost of an election each time. The decision to resign still has no test.

@@ -16,4 +16,8 @@ Letting a node say "an expiry is overdue" would trust one node's clock and its v
 The index has `a_check_is_refused_only_if_an_overdue_expiry_changes_its_answer`, and the protocol has the tests in `expiries.rs`. `verify` has the new rule `Expiry`, and accepts the refusal only where its own model says that a grant which was due decides the answer.
 
 **Cost.** Promise 16 gives way: a call is refused, as a whole, if one of its answers depends on an overdue expiry. A check that reads an expiring edge reads the clock a second time, and is evaluated twice while that edge is overdue. A lease reply is 6 bytes longer, and the region's format has changed.
-Without a leader, one node's slow clock can delay the refusal, by 5 s at most, on a server that has heard only a bare majority of the nodes since it started. The nodes' own lists and explanations still show a grant until its revocation is applied, and need a leader.
+Without a leader, one node's slow clock can delay the refusal, by 5 s at most, on a server that has heard only a bare majority of the nodes since it started.
+
+**Review.** By reading, every path of a server ends in the one function that applies C8: workers, the agent's HTTP, AuthZEN and OpenFGA, batches and neighbours, with departures too. A server's own wall clock is never read.
+[The nodes' own answers were not covered](node_answers_by_overdue_expiry.md), and [a cache could lose its clock](slow_link_stops_the_overdue_clock.md). Both are mended.
+By reading, `verify` cannot fail at random on this: a stall can only make a cache's clock early, never late, the rule leaves 250 ms, and no fault moves a clock. The other tests that let a grant expire wait for the denial, and take a refusal meanwhile.

@@ -13,3 +13,5 @@ A first attempt let every node campaign at once. Their slow syncs end together, 
 **Test.** The log's `a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term`.
 
 **Cost.** None is known.
+
+**Review.** By reading, a node holds back for 3 syncs at most, so the others still campaign if the former leader is gone. It was not run with 5 slow disks.

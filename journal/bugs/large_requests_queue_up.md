@@ -15,3 +15,5 @@ A lock-out now waits for 1 large request, which [can itself take too long](one_r
 **Test.** The log's `a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over_a_lease`, and admission's `a_flood_of_short_commands_puts_few_changes_ahead_of_a_lock_out`.
 
 **Cost.** An import has only one request of 20,000 changes in the log at a time, so it is slower: 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window. A request that waits 5 s for admission is refused, and must be sent again.
+
+**Review.** By reading, nothing was found. A quota is taken before the shared backlog, each purpose has its own backlog, and a long command's room always comes back. The 5 cases were not run again.

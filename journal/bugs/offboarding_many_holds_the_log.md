@@ -11,3 +11,5 @@ State: mended earlier.
 **Test.** The ledger's `a_name_in_any_number_of_tuples_and_groups_is_offboarded_by_a_few_assignments`.
 
 **Cost.** A sweep reclaims the space later, and checks under a model are slower until then.
+
+**Review.** The cases were not run again.

@@ -17,3 +17,5 @@ No answer is wrong meanwhile, since [a check that an overdue expiry would change
 Only staging its application would help, with edges that stay invisible on nodes and caches until a last entry judges rights, safeguards and preconditions again. That is a redesign, and has not been tried. Lower limits would refuse requests that are promised.
 
 **Test.** The fuzzer's `known_issue_the_largest_request_holds_the_log_for_over_a_second` is expected to fail.
+
+**Review.** The expected failure measures the thread's CPU time, so a busy machine cannot make it pass. Refusals behind such requests on crowded machines are now listed with this defect, and no longer as an exception to promise 16.

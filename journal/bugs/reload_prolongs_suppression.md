@@ -11,3 +11,5 @@ State: mended.
 **Test.** The protocol's `a_reload_behind_a_lagging_feeder_does_not_keep_a_cache_out_past_five_seconds`.
 
 **Cost.** A server that lies about the age of its process escapes that one suppression. The limit on a server's total delay still holds it.
+
+**Review.** By reading, nothing was found. Suppression is policy, so no answer depends on it.

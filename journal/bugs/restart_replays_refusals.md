@@ -11,3 +11,5 @@ State: mended earlier.
 **Test.** The log's `a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot`.
 
 **Cost.** There are more snapshots under heavy requests. The bound has not been measured at 60 million grants.
+
+**Review.** The cases were not run again.

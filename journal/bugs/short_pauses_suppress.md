@@ -11,3 +11,5 @@ State: mended.
 **Test.** The protocol's `faults_that_are_far_apart_never_add_up` and `crashes_and_cuts_that_are_far_apart_never_add_up_either`.
 
 **Cost.** A server that fails every 5 s or more delays writes by one lease each time.
+
+**Review.** By reading, nothing was found. The tests move the clock themselves.

@@ -86,6 +86,14 @@ async fn a_source_that_is_just_quick_enough_is_given_up_in_the_end() {
     assert_eq!(given.as_secs(), PASSED_ON_WITHIN.as_secs());
 }
 
+/// Promise 18 gives a server 5 s to answer again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "held up a start for over 5 s")]
+async fn known_issue_a_slow_source_holds_up_a_start_for_over_five_seconds() {
+    let given = time_given_to_a_source(Duration::from_millis(15)).await;
+    assert!(given <= Duration::from_secs(5), "it held up a start for over 5 s: {given:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_never_finishes_keeps_neither_the_port_open_nor_the_snapshot_in_memory() {
     const STEP: Duration = Duration::from_secs(1);

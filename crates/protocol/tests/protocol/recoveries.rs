@@ -209,6 +209,21 @@ fn a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease() {
     assert_eq!(stage.in_force(), position);
 }
 
+/// With no healthy peer to be compared with, it is granted a whole lease after the cut.
+#[test]
+#[should_panic(expected = "delayed a write for over one lease")]
+fn known_issue_a_deaf_cache_with_no_peers_delays_a_write_for_over_one_lease() {
+    let mut stage = Stage::new();
+    stage.renew();
+    let position = stage.commit();
+    for _ in 0..8 {
+        stage.wait(LEASE / 8);
+        stage.tell_cache(Replica::tick);
+        stage.grant();
+    }
+    assert!(stage.in_force() == position, "it delayed a write for over one lease");
+}
+
 /// A round on a clock that runs 11% slow is more than a quarter of a lease.
 #[test]
 fn so_does_one_whose_clock_is_slow() {

@@ -1,0 +1,14 @@
+# Changed tests: expiry, admission and elections
+
+Somebody who wrote none of these changes has checked each, except for the last.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `expiry::without_a_leader_an_expired_grant_still_allows_and_is_shown_as_overdue` | It is replaced by one that demands the refusal. | Needed, since it demanded the bug. The new one still checks the metric and the healing. |
+| the checker's `a_grant_expires_neither_early_nor_more_than_a_second_late` | It checks at 71.99 s, and not at 90 s. | As strict. `Prefix` goes by positions, which are the same, and an allow at 90 s now breaks `Expiry` too. |
+| the checker's `an_expiry_may_wait_for_a_leader` | Its late allows have become a refusal and denials. | As strict. The refusal passes only where the grant may still be there, and a later allow still breaks `Prefix`. |
+| `verify`'s rule `Available` | It accepts `expiry_overdue`. | Needed. It does so only if a grant that is due decides an answer of the call, or if a write of unknown fate has hidden the ward's state. It would accept a refusal that came before the 750 ms, which the protocol's tests rule out. |
+| admission's `nothing_else_takes_the_reserve_of_protective_requests` | Each lane admits 100 requests, and not 6,250. Demands have a size in bytes. | As strict. The numbers are exact, and each lane is still filled after the others. |
+| admission's `a_client_that_has_used_its_quota_holds_up_only_itself` | A flag has become a `Cost`. | The same test. |
+| the worker's fake neighbour | It returns the new type of error. | The same tests. |
+| `expiry::a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail` | Its setup has moved into two functions. | Its assertions are untouched. |
