@@ -11,7 +11,8 @@ If you read one page here, read [leases from a majority](majority-leases.md).
 | replaced | The product no longer does this. The page stays for its figures. |
 
 Below its opening, a page is of its time: its figures are those of the commit that it names, and are never updated.
-[docs/performance.md](../docs/performance.md) has the current ones, and [the end of this page](#reading-older-pages) explains older words and tools.
+[docs/performance.md](../docs/performance.md) has the latest ones, and [the end of this page](#reading-older-pages) explains older words and tools.
+Most pages were written before [the bugs in journal/bugs](bugs/README.md) were found. Where a page of a bug and a page of a decision disagree, as about what is left open, the bug's page is the later.
 
 ## Leases and the feed
 
@@ -138,17 +139,25 @@ Below its opening, a page is of its time: its figures are those of the commit th
 | [The design study](design-study.md) | The risky parts were tried in models and throwaway programs before they were built. | stands |
 | [The review of a6aca4c](review-of-a6aca4c.md) | After 41 defects and runs on 306 machines, features stopped until release 0.1. | stands |
 
+## Bugs
+
+| page | records |
+| --- | --- |
+| [The index of bugs](bugs/README.md) | each bug that was found in the search before release 0.1, with its state and its page |
+| [What the fixes cost](bugs/costs.md) | the costs in availability, speed and capacity, and the changes to formats |
+| [Tests that changed with the fixes](bugs/README.md#changed-tests) | each existing test that a fix changed or replaced, and why |
+
 ## Logs of runs
 
 These pages decide nothing. They record what was run and what happened, failures included.
 
 | page | records |
 | --- | --- |
-| [Release 0.1](runs/release-0.1.md) | the repeated runs of the release's code |
+| [Release 0.1](runs/release-0.1.md) | the repeated runs of the release's candidates, up to `2b091fcb` |
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
-| [Bugs found](runs/bugs-found.md) | the bugs that tests and reviews caught, by what caught them |
+| [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |
 | [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
 
 ## Reading older pages

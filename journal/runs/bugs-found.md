@@ -1,6 +1,6 @@
 # Bugs that tests and reviews found
 
-Each bug of the system was fixed in the system and keeps a regression test.
+Each of these bugs was fixed in the system, and most keep a regression test. Those that were found later have [a page each](../bugs/README.md).
 
 ## By the simulation
 

@@ -2,6 +2,7 @@
 
 Every recorded run of the fault tests, failures included. [docs/testing.md](../../docs/testing.md) describes the tests, and
 [docs/guarantees.md](../../docs/guarantees.md) numbers the promises.
+What this page says of stale answers and lost changes holds for its own runs only. Other faults [later gave both](../bugs/README.md).
 
 ## On one machine
 

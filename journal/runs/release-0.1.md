@@ -4,6 +4,8 @@ This page lists every run behind [docs/performance.md](../../docs/performance.md
 The product's code is the same from `c145341f` to `a39bf572`, except for the Java client. `2444e9e1` differs from it only by a tidying of the policy, whose simulation traces are identical, and by a fix to expiries.
 More fixes followed, and [the last section](#after-the-last-fixes) has their runs.
 
+"The release" on this page is the candidate that became `2b091fcb`, which joins the commits named here into one. [Many bug fixes](../bugs/README.md) came after it.
+
 **Refusals are not quite comparable.** A check now waits for 1 s after a lapse, and at `a6aca4c` it waited for 300 ms. The checks that *waited* show the lapses of both.
 
 ## At full size

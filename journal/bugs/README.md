@@ -1,0 +1,216 @@
+# Bugs
+
+Before release 0.1, inforce was attacked on real processes with faults and requests that its own tests had not tried: torn writes, failed syncs, hung disks, wrong clocks, restores, and hostile administrators.
+Those attacks lost acknowledged changes and got stale answers. Each bug has a page here, which says how it showed, its cause, its fix, its test and what the fix cost. Cases that share a cause share a page.
+
+| state | pages | means |
+| --- | --- | --- |
+| **open** | 5 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. |
+| mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
+| no bug | 1 | The behaviour is right, for the reason given. |
+
+Other pages say [what the fixes cost](costs.md), [which existing tests changed with them](#changed-tests), and [which bugs were found before](../runs/bugs-found.md). What cannot be fixed is among [the limits](../../docs/limits.md).
+
+The kinds below come worst first, and so do the bugs of each kind.
+
+## Lost changes
+
+An acknowledged change, or its audit trail, was lost.
+
+| what went wrong | state |
+| --- | --- |
+| [A power cut during an append made two nodes discard their whole logs](torn_append_discards_the_log.md) | mended |
+| [After a failed sync, a restarted node appended behind a hole](failed_sync_leaves_a_hole.md) | mended |
+| [Nodes that knew their disks to be bad went on from a stale log](two_bad_disks_elect_a_stale_one.md) | mended |
+| [One disk or node of another history overruled a whole cluster](disk_from_before_init.md) | mended |
+| [One flipped bit in the last record dropped an acknowledged entry in silence](flipped_length_passes_for_a_cut.md) | mended |
+| [A failing disk could make a start set a sound log aside](failed_worker_is_taken_for_damage.md) | mended |
+| [`excuse` lost a revocation without `--force`](excuse_trusts_a_longer_log.md) | mended |
+| [An excused member that came back undid later changes](excused_member_returns.md) | mended |
+| [One old disk and the excused member brought the old history back](old_disk_undoes_forced_excuse.md) | mended |
+| [A rehearsal's disk on one voter replaced the real logs of parked or excused nodes](rehearsal_wins_a_skip_or_excuse.md) | mended |
+| [A server went back to the old nodes after a restore](old_nodes_return_after_restore.md) | mended |
+| [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |
+| [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
+| [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
+| [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
+
+## Stale answers
+
+A check allowed what had been revoked, had expired, or was never so.
+
+| what went wrong | state |
+| --- | --- |
+| [An expired grant went on allowing for as long as the nodes could not commit](expired_grant_outlives_leader.md) | mended |
+| [A node's own checks, and breaking the glass, went by grants whose expiry was overdue](node_answers_by_overdue_expiry.md) | mended |
+| [A cache could lose the time by which it judges expiries](slow_link_stops_the_overdue_clock.md) | mended |
+| [An administrator could use up another's idempotency key, and so swallow her own lock-out](key_swallows_lockout.md) | mended |
+| [A node that had waited for its predecessor vouched at once, while that process's leases still ran](early_start_forgets_leases.md) | mended |
+| [A node that woke with many unread SCIM requests let deactivated people back in](scim_backlog_reactivates.md) | mended |
+| [A request that was over an hour old applied again, and brought a revoked grant back](abandoned_attempt_grants_again.md) | mended |
+| [A leader's wall clock that was 5 s off made idempotency keys last half a minute](drifting_clock_forgets_keys.md) | mended |
+| [A late `import --resume` granted again what had been revoked](late_resume_grants_again.md) | mended |
+| [The key of a change of rights was forgotten after 10,000 others, however soon](rights_key_forgotten_early.md) | mended |
+| [A restore from a copy of a sealed backup was not held, and a revoked grant was allowed](copied_seal_skips_hold.md) | mended |
+| [One clock of two that was behind kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md) | mended |
+| [An agent that was pointed at another cluster went on answering from the old one](moved_agent_serves_old_cluster.md) | mended |
+| [An agent whose seed's host name was moved to another cluster went on answering from the old one](repointed_host_keeps_old_cluster.md) | mended |
+| [One node of another cluster took a running agent away for good](reused_address_takes_agent.md) | mended |
+| [A batch of checks at an agent allowed both sides of an atomic hand-over](batch_sees_half_a_write.md) | mended |
+| [After a forced excuse, positions of the lost log counted in the new one](lost_token_is_honoured.md) | mended |
+
+## Security
+
+Somebody gained or kept a right, or evaded the audit trail.
+
+| what went wrong | state |
+| --- | --- |
+| [Whoever could write to the directory of backups decided what a restore granted](forged_backup_restores.md) | mended |
+| [An administrator could make the directory forget her, so that her deactivation got a 404](admin_dodges_deactivation.md) | mended |
+| [An administrator who was appointed under her `sub` kept her rights after her deactivation](deactivated_admin_keeps_rights.md) | mended earlier |
+| [An administrator who was appointed under her `sub` could end her own suspension, and hide from her deactivation](locked_out_admin_acts_under_her_sub.md) | mended |
+| [A dismissed administrator and a revoked server were served while a restored cluster was held](dismissed_admin_acts_while_held.md) | mended |
+| [Deactivating whoever had issued the provider's token ended all later deactivations, and nothing said so](provider_is_stopped_in_silence.md) | mended |
+| [`inforce check mallory read -h` exited with 0, which means allowed](check_of_dash_h_is_allowed.md) | mended |
+| [An edit on a stale page appointed a dismissed administrator again](stale_page_reappoints.md) | mended |
+| [A dismissed operator's enrolment token worked once somebody had issued another for that name](ended_enrolment_token_works.md) | mended |
+| [With a stolen issuer, one spent token's serial number enrolled any name](spent_token_enrols_any_name.md) | mended |
+| [Revoking a leaked token said nothing of the tokens that had been issued with it](revoked_token_lives_on.md) | mended |
+| [`audit verify` called a trail intact from which a segment had been removed](verify_misses_removed_segment.md) | mended |
+| [One entry with many control characters stopped every watch and audit export](scoped_admin_blinds_watch.md) | mended |
+| [One SCIM request about very long names stopped every watch](scim_rename_blinds_watch.md) | mended |
+| [`audit --actor` missed what an operator had done with a token that she had issued for another](audit_misses_issued_token.md) | mended |
+| [An administrator with a scope of links could make other people's checks fail](scope_makes_checks_too_complex.md) | mended |
+| [An operator could move the leadership after her dismissal](dismissed_operator_drains.md) | mended |
+| [A refused rename told the identity provider one of the person's tuples](provider_reads_tuples.md) | mended |
+
+## Wrong answers
+
+A check, a receipt, a command, an import or a feed of changes said or did something untrue.
+
+| what went wrong | state |
+| --- | --- |
+| [`export \| import` let suspended people in, and made expiring grants permanent](export_and_import_give_access.md) | mended |
+| [An import granted the half row at which an export broke off](broken_export_imports_new_grant.md) | mended |
+| [Half an import of a store lifted a block](half_an_import_lifts_block.md) | mended |
+| [An interrupted migration left a store that allowed a blocked nurse](interrupted_migration_lifts_block.md) | mended |
+| [A migration wrote a tuple that had been deleted before it began](migration_revives_deleted_tuple.md) | mended |
+| [Somebody in over 10,000 groups had one group's access before another's block](binding_copies_access_before_block.md) | mended |
+| [A lock-out of a user whose type had a slash was verified, and took nothing away](lockout_misses_slashed_type.md) | mended |
+| [The deactivation of a user whose name had a slash missed that name](deactivation_misses_slashed_name.md) | mended |
+| [`suspend ana` was verified while a grant to `user:ana` still worked](suspend_verified_beside_typed_grant.md) | mended |
+| [A `leave` under typed names was verified, and left the member in the group](leave_misses_typed_names.md) | mended |
+| [A block on a group was verified while its members were still being copied to the store](block_verified_during_copy.md) | mended |
+| [The console showed in green a lock-out that was not verified](console_says_offboarded.md) | mended |
+| [`import` exited with 0 after a lock-out or a removal that fell short](import_hides_failed_lockout.md) | mended |
+| [A `revoke_all` of a name in over 125,000 groups also suspended it](offboarding_from_many_groups_suspends.md) | mended |
+| [Every client dropped the path of a node's URL, and so could write to another cluster](url_path_is_dropped.md) | mended |
+| [The Java SDK dropped a null from a context without a word](java_drops_null_context.md) | mended |
+| [The advised repeat said "nothing was changed" of a grant that was in force](repeat_says_nothing_changed.md) | mended |
+| [The repeat of `grant --expires 12h` said "nothing was changed" of a grant that was in force](repeated_expiry_says_unchanged.md) | mended |
+| [An import that stopped said that nothing was applied](stopped_import_says_not_applied.md) | mended |
+| [Java's client said `not_applied` of a write that the JDK had sent twice](java_resends_unseen.md) | mended |
+| [`no_room` had a status that settles an unknown attempt, and did not settle it](no_room_settles_nothing.md) | mended |
+| [A node that could not start a thread called a model invalid](unchecked_model_is_called_invalid.md) | mended |
+| [A result that could not be printed changed the exit code](failed_output_changes_exit_code.md) | mended |
+| [`excuse` exited with 0 although the nodes went on waiting](excuse_succeeds_without_majority.md) | mended |
+| [A watch that was resumed after a restore left out changes without a word](watch_goes_on_after_restore.md) | mended |
+| [A watch on a node whose disk hung got heartbeats for ever, and no entries](watch_waits_on_hung_disk.md) | mended |
+| [ReadChanges left out a new condition on a tuple that existed](read_changes_misses_condition.md) | mended |
+| [ReadChanges could never get past a position that changed too many tuples](read_changes_stops_at_mass_expiry.md) | mended |
+| [Damage to a segment's Bloom filter hid entries from searches](damaged_segment_hides_entries.md) | mended |
+| [What an offboarding left beside an imported tombstone depended on its size](offboarding_beside_first_tombstone.md) | mended |
+| [An import marked a kind of tuple as able to deny, though none of its models subtracted it](import_marks_a_retired_block.md) | mended |
+| [A node that restarted logged `the glass was broken` again for each access that it replayed](restart_reports_broken_glass_again.md) | mended earlier |
+
+## Crashes and hangs
+
+A node, a server or a client crashed, hung, filled its memory or never recovered.
+
+| what went wrong | state |
+| --- | --- |
+| [One request's receipt took quadratic time, and a node that restarted waited for it](closing_a_ward_hangs_receipts.md) | mended |
+| [A request that changed nothing had a receipt that took gigabytes on every node](receipt_fills_every_node.md) | mended |
+| [A standard error that nobody read hung nodes and agents](blocked_log_stops_nodes.md) | mended |
+| [A short Ed25519 key at the identity provider let any stranger abort a node](short_provider_key_aborts_node.md) | mended |
+| [A name that came and went under a slow export ended the node](toggled_name_kills_node.md) | mended |
+| [An administrator with only a scope froze a node's whole API with short models](scoped_admin_freezes_the_api.md) | mended |
+| [While one follower's disk hung, the leader's log grew without end](hung_follower_fills_the_leader.md) | mended |
+| [A leader whose snapshot had gone bad served it for ever](leader_serves_damaged_snapshot.md) | mended |
+| [With two members dead, forced excuses could fail to found a history](forced_excuses_never_end.md) | mended |
+| [A node whose disk hung could not be removed, even by force, while an audit segment was missing](forced_removal_never_ends.md) | mended |
+| [Unfinished handshakes kept a restarted node out of the cluster](handshake_flood_keeps_a_node_out.md) | **open** |
+| [Unread replies that repeated a long header filled a node's memory](echoed_header_fills_memory.md) | mended |
+| [60 watches of one large entry took a node past 3,000 MB](watchers_fill_memory.md) | mended |
+| [One list of SCIM groups took a node past 3,000 MB](scim_list_fills_memory.md) | mended |
+| [Lists of short names took many times the memory that their sender was charged](impact_fills_memory.md) | mended |
+| [A slow export kept a node from reusing memory, without limit](slow_export_fills_memory.md) | mended |
+| [An identity provider's users filled the nodes' memory, whatever the ceiling](provider_outgrows_the_ceiling.md) | mended |
+| [Lock-outs of invented names took the state past its ceiling, and stopped a server](lockouts_outgrow_the_ceiling.md) | mended |
+| [A scope's expiring grants took ten times its share of the nodes' memory](expiring_grants_outgrow_their_share.md) | mended |
+| [Short requests that are costly to apply filled the log ahead of a lock-out](change_admin_stalls_lockouts.md) | mended |
+| [A scope's short requests for a link filled the log ahead of a lock-out](scoped_links_stall_lockouts.md) | mended |
+| [Whoever had an expired token could use up its holder's rate](dead_token_starves_provider.md) | mended |
+| [A server that was far behind ran up a debt that it could never repay](catching_up_never_ends.md) | mended |
+| [A range that took over 30 s to send was never delivered](long_range_never_arrives.md) | mended |
+| [A slow server changed feeders in the middle of a range, for ever](slow_server_restarts_its_range.md) | mended |
+| [A distant server never left a feeder that had frozen](distant_server_keeps_frozen_feeder.md) | mended |
+| [A hung disk under the checkpoint made an agent refuse](hung_disk_stops_agent.md) | mended |
+| [An agent that started on a hung disk never answered](hung_disk_stops_a_start.md) | mended |
+| [A worker could lock the region's file, so that its agent could not restart](worker_locks_agent_out.md) | mended |
+| [A forked child of a private cache refused for good once its parent had reloaded](forked_child_refuses_for_good.md) | mended |
+| [A standard error that nobody read kept a decision log from ever writing again](blocked_log_stops_decision_log.md) | mended |
+| [A burst of single revocations overwhelmed the client that sent it](node_client_loses_burst.md) | mended |
+| [On a busy machine, a new JVM brought none of a burst of 1,500 writes into force](java_burst_brings_nothing_into_force.md) | mended |
+| [The Java client reported applied writes as unknown while the JVM's common pool was busy](java_client_needs_common_pool.md) | mended |
+| [No client could bring a large batch into force over a slow link](slow_link_never_lands_batch.md) | mended |
+| [The Node client hung past its timeout when a reply stalled half-way](node_client_outwaits_its_timeout.md) | mended earlier |
+| [`inforce_write` ended its host with `SIGPIPE` when a node closed the connection](c_write_dies_of_sigpipe.md) | mended |
+| [A check in a store on a nearly full stack ended the JVM](java_deep_stack_ends_process.md) | mended |
+| [A copy of a Go handle was freed while it was still in use](go_handle_copy_is_freed.md) | mended |
+| [A host that unloaded the C library died of `SIGSEGV` at its exit](c_library_crashes_after_unload.md) | mended |
+
+## Time and recovery
+
+A promise about time or recovery was broken.
+
+| what went wrong | state |
+| --- | --- |
+| [Lock-outs and expiries waited behind many large or medium requests, and healthy servers refused](large_requests_queue_up.md) | mended |
+| [A restart replayed short but costly entries without bound](restart_replays_refusals.md) | mended earlier |
+| [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
+| [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
+| [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
+| [Python's client does not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | **open** |
+| [With `--share`, a slow server holds up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | **open** |
+| [A cache that can send but not receive can delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | **open** |
+| [Deactivations by SCIM's PUT committed one at a time](put_deactivations_commit_singly.md) | mended |
+| [On slow disks, an election took twice as long after a leader's term had lapsed](lapsed_term_slows_election.md) | mended |
+| [A server with a fixed lease of 2 s could delay every write by 250 ms for ever](hostile_lease_delays_every_write.md) | mended |
+| [Faults that were 5 to 11 s apart got a server suppressed](short_pauses_suppress.md) | mended |
+| [A cache that reloaded behind a lagging feeder was kept out for over 5 s after its own fault](reload_prolongs_suppression.md) | mended |
+| [An agent refused for up to a minute after its shared memory had been freed](room_is_noticed_late.md) | mended |
+| [A late cache kept a slow feeder if the other nodes had failed a moment before](warned_cache_keeps_slow_feeder.md) | mended |
+| [A worker that had been paused left its neighbour alone for 4 times its own pause](paused_worker_shuns_neighbour.md) | mended |
+| [A long call was refused as overtaken during a sweep](heavy_call_is_overtaken.md) | mended |
+| [An audit segment on a bad sector was never fetched again](unreadable_segment_is_not_mended.md) | mended |
+| [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug. The refusal is documented and retryable, changes nothing, and ends by itself. |
+
+## Changed tests
+
+Some fixes changed or replaced an existing test. These pages list the changes, with the verdict of a second reader where there has been one.
+
+- [The fixes to the feed, the caches and logging](changed-tests/leases.md)
+- [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
+- [The fixes to backups, the trail and the clocks](changed-tests/log.md)
+- [The fixes to the repair](changed-tests/repair.md)
+- [The fixes to the SDKs' clients](changed-tests/sdks.md)
+- [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)
+- [Changed tests: expiry, admission and elections](changed-tests/time.md)
+- [The fixes to the commands, imports and exports](changed-tests/tools.md)
+
+## Adding a page
+
+Name the file after the case. Its title is a sentence that says what went wrong, and its third line gives the state, such as `State: mended.` Then come the paragraphs
+**How it showed**, **Cause**, **Fix**, **Test** and, if there is one, **Cost**. A second reader adds **Review**. List the page above, and count it in the first table.
