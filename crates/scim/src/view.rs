@@ -1,7 +1,7 @@
 //! Renders a user or a group as SCIM JSON, with only the attributes that were asked for.
 
 use inforce_api::{Problem, time};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value, json};
 use utoipa::IntoParams;
 
@@ -14,6 +14,9 @@ const MAX_LIST_BYTES: usize = 2_048;
 
 /// What a JSON object takes as a tree and then as text, with a few short fields.
 const OBJECT_BYTES: usize = 1 << 10;
+
+/// What a member takes as an id and then as text, besides the base of its URL.
+const MEMBER_TEXT_BYTES: usize = 160;
 
 /// Which attributes a reply shows.
 #[derive(Debug, Default, Deserialize, IntoParams)]
@@ -39,10 +42,35 @@ pub struct View {
 impl View {
     /// The document of the resource that has this id.
     pub fn get(&self, directory: &Directory, id: Id) -> Result<Value, Error> {
-        let with_members = self.projection.shows(id.kind, MEMBERS, Some("value"));
-        let resource = directory.resource(id, with_members).ok_or(Error::NotFound)?;
+        let resource = self.find(directory, id)?;
         (self.reserve)(self.bytes_to_show(&resource))?;
         Ok(self.show(&resource))
+    }
+
+    /// The same as text. Members are written one by one, so that a million of them fit in a budget.
+    pub fn get_text(&self, directory: &Directory, id: Id) -> Result<Vec<u8>, Error> {
+        let mut resource = self.find(directory, id)?;
+        let ids = std::mem::take(&mut resource.members);
+        let member_bytes = ids.len() * (MEMBER_TEXT_BYTES + self.base.len());
+        (self.reserve)(self.bytes_to_show(&resource) + member_bytes)?;
+        let mut rest = self.show(&resource);
+        let members = (!ids.is_empty()).then(|| {
+            rest.as_object_mut().map(|it| it.remove(MEMBERS));
+            Members { view: self, ids }
+        });
+        let mut text = Vec::with_capacity(member_bytes);
+        serde_json::to_writer(&mut text, &Document { rest, members }).expect("it is JSON");
+        text.shrink_to_fit();
+        Ok(text)
+    }
+
+    fn find(&self, directory: &Directory, id: Id) -> Result<Resource, Error> {
+        let with_members = self.projection.shows(id.kind, MEMBERS, Some("value"));
+        directory.resource(id, with_members).ok_or(Error::NotFound)
+    }
+
+    fn member(&self, id: Id) -> Value {
+        json!({"value": id.to_string(), "$ref": self.location(id)})
     }
 
     fn bytes_to_show(&self, Resource { record, members, .. }: &Resource) -> usize {
@@ -56,8 +84,7 @@ impl View {
     pub fn show(&self, Resource { id, record, members }: &Resource) -> Value {
         let mut document = record.attributes();
         if id.kind == Kind::Group {
-            let member = |&id: &Id| json!({"value": id.to_string(), "$ref": self.location(id)});
-            document.insert(MEMBERS.into(), members.iter().map(member).collect());
+            document.insert(MEMBERS.into(), members.iter().map(|&id| self.member(id)).collect());
         }
         let meta = json!({
             "resourceType": id.kind.name(),
@@ -75,6 +102,28 @@ impl View {
     /// The URL of a resource.
     pub fn location(&self, id: Id) -> String {
         format!("{}/{}/{id}", self.base, id.kind.endpoint())
+    }
+}
+
+#[derive(Serialize)]
+struct Document<'a> {
+    #[serde(flatten)]
+    rest: Value,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    members: Option<Members<'a>>,
+}
+
+struct Members<'a> {
+    view: &'a View,
+    ids: Vec<Id>,
+}
+
+impl Serialize for Members<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.ids.iter().filter_map(|&id| {
+            let mut member = self.view.member(id);
+            self.view.projection.cut(Kind::Group, MEMBERS, &mut member).then_some(member)
+        }))
     }
 }
 

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 pub(crate) struct Hospital {
     pub(crate) ledger: Ledger,
-    directory: Directory,
+    pub(crate) directory: Directory,
     pub(crate) administrators: &'static [&'static str],
     /// If set, requests were held up since this position.
     pub(crate) held_since: Option<Position>,

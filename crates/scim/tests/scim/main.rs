@@ -6,3 +6,4 @@ mod harness;
 mod locks;
 mod names;
 mod stores;
+mod views;

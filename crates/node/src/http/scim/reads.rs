@@ -3,6 +3,8 @@
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use inforce_api::Problem;
 use inforce_rights::Need;
 use inforce_scim::{Directory, Error, Kind, Projection, Query, View, discovery};
@@ -16,7 +18,11 @@ use crate::http::{Api, Shared};
 #[utoipa::path(get, path = "/{endpoint}/{id}", params(Target, Projection), responses(Documents))]
 pub(super) async fn get_resource(State(api): Shared, scim: Scim) -> Reply {
     let id = scim.target.id()?;
-    read(&api, scim, move |directory, view| view.get(directory, id)).await
+    read(&api, scim, move |directory, view| {
+        let text = view.get_text(directory, id)?;
+        Ok(([(CONTENT_TYPE, inforce_scim::CONTENT_TYPE)], text).into_response())
+    })
+    .await
 }
 
 /// SCIM: list users or groups
@@ -33,7 +39,7 @@ pub(super) async fn list_resources(
 ) -> Reply {
     let kind = scim.target.kind()?;
     let inforce_http::Query(query) = query?;
-    read(&api, scim, move |directory, view| query.run(directory, &[kind], view)).await
+    read(&api, scim, move |directory, view| found(query.run(directory, &[kind], view))).await
 }
 
 /// SCIM: search users or groups
@@ -93,19 +99,19 @@ async fn search(api: &Api, kinds: Vec<Kind>, mut scim: Scim, body: Body) -> Repl
     let search = api.documents.json_into(body, |it| Ok(Query::of_search(it))).await?;
     let query;
     (query, scim.view.projection) = search?;
-    read(api, scim, move |directory, view| query.run(directory, &kinds, view)).await
+    read(api, scim, move |directory, view| found(query.run(directory, &kinds, view))).await
 }
 
 async fn read(
     api: &Api,
     Scim { caller, view, .. }: Scim,
-    look: impl FnOnce(&Directory, &View) -> Result<Value, Error> + Send + 'static,
+    look: impl FnOnce(&Directory, &View) -> Reply + Send + 'static,
 ) -> Reply {
     let directory =
         api.node.reader.read(|state| state.directory.clone()).await.map_err(unavailable)?;
     api.judge(&caller, Need::Provision).map_err(Problem::from)?;
     api.node.reader.rights.get().mode.admit_root(caller.0.credential).map_err(Problem::from)?;
-    api.lookups.run(move || found(look(&directory, &view))).await?
+    api.lookups.run(move || look(&directory, &view)).await?
 }
 
 fn found(found: Result<Value, Error>) -> Reply {
