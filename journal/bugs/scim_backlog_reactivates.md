@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `an_activation_that_is_read_long_after_a_longer_pause_does_not_undo_a_deactivation`.
 
 **Cost.** For up to 1 minute after such a pause, that node answers 503 to a request that would restore what was removed since the pause began. A node cannot see how much it has yet to read, so this remains a bound on time.
+
+**Review.** By reading, the new rule took the place of the old one, so a short pause just before a long one was forgotten. The earlier of the two positions now counts, as `a_long_pause_does_not_hide_a_short_one_just_before_it` tests. The rule refuses only what restores access.

@@ -70,6 +70,12 @@ impl Tick {
         Self { applied, at: Instant::now() }
     }
 
+    /// The position for a request that may also have arrived before a long pause, at `applied`.
+    /// A short pause just before the long one is known only to the ticks.
+    pub(super) fn or_before(self, applied: Position) -> Position {
+        self.applied.min(applied)
+    }
+
     /// The last position that no later request can have, for a request that arrived at this tick.
     ///
     /// What this node had applied is always safe. But it may lack what another node has just
@@ -85,6 +91,16 @@ impl Tick {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_pause_does_not_hide_a_short_one_just_before_it() {
+        let start = Instant::now();
+        let tick = |ms, at| Tick { at: start + Duration::from_millis(ms), applied: Position(at) };
+        let detector = StallDetector::default();
+        [tick(0, 1), tick(1_900, 1), tick(1_950, 5)].into_iter().for_each(|it| detector.note(it));
+        assert_eq!(detector.earliest_arrival(tick(20_000, 5)).or_before(Position(5)), Position(1));
+        assert_eq!(tick(22_000, 9).or_before(Position(5)), Position(5));
+    }
 
     #[test]
     fn a_request_that_is_read_soon_after_a_pause_may_have_arrived_before_it() {

@@ -85,7 +85,7 @@ async fn submit(
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
     let arrived = match scim.before_pause {
-        Some(applied) => applied,
+        Some(applied) => scim.arrival.or_before(applied),
         None => scim.arrival.position(api.node.log()).await,
     };
     let writer = api.node.writer.clone();
