@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_complaint_that_is_stuck_holds_up_nothing_and_is_not_joined_by_more`, in `decisions/src/sink.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, the writer waits for 500 ms at most, and the test forces its order. Nothing was found.

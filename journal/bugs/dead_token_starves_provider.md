@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A token that is not good now is counted apart, under the same name and limit. One count for all strangers would let them keep out an administrator whose appointment the node has yet to apply.
 
 **Test.** The cluster test `a_token_that_has_stopped_working_does_not_use_up_its_holders_rate`.
+
+**Review.** By reading, a good token has the same rate as before. Nothing was found.

@@ -12,3 +12,5 @@ The right `change` has no share, and its expiries are still limited only by the 
 **Test.** `a_scope_pays_for_an_expiry_what_it_takes_on_a_node`.
 
 **Cost.** With the default ceiling, a scope can add about 500,000 expiring grants a day, where it could add 6 million.
+
+**Review.** By reading, the new limit refuses only a request that writes an expiry. The expiries of `change` [are an open bug](unscoped_expiries_outgrow_the_ceiling.md).

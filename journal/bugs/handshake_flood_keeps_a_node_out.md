@@ -14,3 +14,5 @@ A shorter grace would make a fleet's honest handshakes evict each other. A full 
 **Test.** `strangers_at_one_address_keep_no_node_out_however_many_they_are`. `known_issue_strangers_at_many_addresses_keep_a_node_out` shows what is open.
 
 **Cost.** Members who share an address with strangers, or who are over 16 behind one address, may have to dial again while all places are taken.
+
+**Review.** By reading, servers at the node's own address wait as before, and others are turned away only while the pool is full: with 65,536 files it has 5,461 places. A slow machine only makes the expected failure surer.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_long_fixed_lease_is_no_licence_to_delay_every_write`.
 
 **Cost.** An honest server that always trails its fleet by over 62.5 ms can no longer stay in by a long `--lease` alone. It needs the nodes' `--trusted-lease` too.
+
+**Review.** By reading, a fleet whose servers all have the same fixed lease spends no more credit than before, since the fleet's thresholds are then at least as lenient as each server's own. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_checkpoint_on_a_hung_disk_holds_up_no_load` and `work_that_hangs_is_left_behind`, in `cache`.
 
 **Cost.** A checkpoint is read through a second thread and 1 MiB of buffers. An agent that could not lock its directory in 10 s writes no checkpoint until its next start.
+
+**Review.** By reading, a read that times out or ends early fails the load, so no part of a checkpoint is used. Nothing was found.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Every route that keeps a parsed body is charged 64 bytes for each value, before the body is parsed. The same attack now reaches 541 MB.
 
 **Test.** The cluster test `a_list_of_short_names_is_paid_for_before_it_is_parsed`.
+
+**Review.** By reading, a list of 250,000 names is charged 16 MB, and the bodies of changes are charged no more than before. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `an_administrator_under_an_external_id_shares_every_lock_out_of_her_user` in `crates/node/src/state/trust_tests.rs`, and the cluster test `all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_deletion`.
 
 **Cost.** Judging a request takes a look-up in the directory, which was not measured. No format has changed.
+
+**Review.** By reading, each place that judges rights now asks the directory. Nothing was found. A name that is neither of the two [is an open bug](unrelated_sub_escapes_deactivation.md).

@@ -12,3 +12,5 @@ The deactivations of users who are in the directory already still apply, and the
 **Test.** `a_full_state_takes_lock_outs_of_invented_names_only_from_a_reserve_or_from_root` and `a_provider_brings_no_unknown_name_to_a_full_state`.
 
 **Cost.** While the state is full, blocks and lock-outs of unknown names beyond the reserve need root, and a provider cannot create a user who holds nothing yet.
+
+**Review.** By reading, no removal needs the reserve, and nor does suspending a known subject, user or administrator. What a provider can still add [is an open bug](deactivations_outgrow_the_ceiling.md).

@@ -13,3 +13,5 @@ State: mended.
 **Cost.** Snapshots have a new format, and the status has `stopped_providers`. A person with `provision` who is locked out raises the alert until she is dismissed.
 
 **Review.** What is mended is the silence: the deactivations still stop until somebody issues another token. Letting the token go on deactivating would let a dismissed operator lock out the whole hospital, and a provider that reads a user first would stop anyway. Letting only root issue such tokens, as the documents advise, would remove this one cause; that was not done, so operators can still issue them. Revoking a provider's last token raised no alert, and now does.
+
+**Second review.** By reading, the new alert ends with another token or a dismissal. That the deactivations stop [is an open bug](provider_stops_with_its_issuer.md).

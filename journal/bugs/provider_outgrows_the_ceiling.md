@@ -11,3 +11,5 @@ State: mended.
 **Test.** `the_directory_stops_at_the_ceiling_and_still_takes_what_removes_or_protects`.
 
 **Cost.** A lower ceiling now limits the directory too: 3 million users need about 2,200 MB, and each membership 96 bytes more. The status has a new field, `directory_bytes`.
+
+**Review.** By reading, a full directory refuses no deletion, no deactivation of one of its users, and no request that only removes members. It does refuse a user who is created as inactive, and a request that adds more members than it removes. With the default ceiling, 3 million users leave room for about 18 million memberships, and the warning comes at about 8 million.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster` and `a_cache_in_doubt_follows_its_seed_to_any_cluster` in the protocol's `recoveries.rs`, and `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` in `cache/src/known.rs`.
 
 **Cost.** If a cluster is founded anew on a minority of its old nodes, its agents need their checkpoints deleted, and their logs say so. A rehearsal names the same cluster, and a restore to new nodes looks just like one, so that stays among [the limits](../../docs/limits.md#failures).
+
+**Review.** By reading, a minority of another cluster's nodes moves neither a running cache nor a reload, and a restore of the same cluster is followed as before. Nothing was found.

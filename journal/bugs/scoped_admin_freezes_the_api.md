@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `slow_models_hold_up_no_other_request_and_a_scope_has_none_checked`.
 
 **Cost.** A model that a scope sends is now refused before the log, so the audit trail does not show it, and a repeat by somebody who has lost `change` since gets a 403. A model that waits for 10 s gets a 429.
+
+**Review.** By reading, only a request that is one model waits in the new queue, so no lock-out does. Nothing was found.

@@ -13,3 +13,5 @@ State: mended.
 **Cost.** If two feeders in a row fail in the middle of one range, the second is left after about 1 s and not 500 ms. If the second only crawls, it is kept until that range has arrived.
 
 **Review.** A second reader found that a cache stayed with a second feeder that crawled, for hours if need be, although a third was sound. It now tries each node before it blames its own line. On a slow line that costs 1 more start of the range with 3 nodes, and 3 more with 5.
+
+**Second review.** By reading, every feeder that is left in the middle of a range counts, so a cache on a slow line becomes patient even while some nodes are down. Nothing was found.

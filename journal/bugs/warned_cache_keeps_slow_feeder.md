@@ -13,3 +13,5 @@ With none left it stayed with the slow feeder until it was suppressed. This was 
 **Test.** `feeders::a_warned_cache_leaves_its_feeder_even_for_a_node_that_failed_a_moment_ago`, in the protocol's tests.
 
 **Cost.** A cache that is late by its own fault may change feeders once more for each node that has just failed.
+
+**Review.** By reading, a warned cache changes feeders at most once a second, and goes to the well node that it has avoided longest. That need not be the one that had only failed, so it can take a further warning to get there. Nothing else was found.

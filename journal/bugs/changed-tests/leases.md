@@ -5,7 +5,7 @@
 | `checkpoint::a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it` | It waits for the deletion, which is now done on a spare thread. | It was needed, and is as strict. |
 | `checkpoint::a_new_head_over_an_old_state_is_not_loaded` | It follows new signatures. | It was needed, and is as strict. |
 
-The second reader changed the following, and nobody else has checked them. A member now writes its lines a moment after it logs them. Each test demands the same words as before.
+The second reader changed the following, and a third has checked them by reading: they were needed, and are as strict. The 2 new starts in the last row follow from a deliberate change of the rule, and are still demanded exactly. A member now writes its lines a moment after it logs them. Each test demands the same words as before.
 
 | test | change |
 | --- | --- |

@@ -9,3 +9,5 @@
 | The harness in `crates/node/src/state/capacity/tests.rs` | An act states no age. | It was needed to compile, and changes nothing else. |
 | `all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_deletion` | The second reader added a suspension and its end. | Only assertions were added. |
 | `what_is_read_in_the_minute_after_a_long_pause_arrived_before_it` | The second reader added the position to what it compares. | Only assertions were added. |
+
+A third reader has checked the last two rows by reading, and agrees.

@@ -58,8 +58,12 @@ impl Node {
 
     /// Whether the identity provider's request succeeds.
     fn provision(&mut self, operation: &Operation) -> bool {
+        self.provision_as(&Actor::root(), operation)
+    }
+
+    fn provision_as(&mut self, actor: &Actor, operation: &Operation) -> bool {
         let arrived = self.state.ledger.position();
-        let entry = command::provision(&Actor::root(), operation, arrived, InForceStamp::default());
+        let entry = command::provision(actor, operation, arrived, InForceStamp::default());
         matches!(self.run::<Answer>(&entry), Ok(Ok(_)))
     }
 
@@ -310,4 +314,30 @@ fn during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in() {
         node.write(&ana_as_administrator, "after", json!([])),
         Err(Refusal::LockedOut("ana".into()))
     );
+}
+
+#[test]
+#[should_panic(expected = "she has kept her rights")]
+fn known_issue_an_administrator_under_an_unrelated_sub_escapes_her_deactivation() {
+    let mut node = Node::new();
+    let deactivation = node.hire(json!({"userName": "maria", "externalId": "00u17"}));
+    let maria = node.appoint("pairwise-sub-of-maria", json!({"change": true}));
+    assert!(node.provision(&deactivation));
+    assert!(node.write(&maria, "after", json!([])).is_err(), "she has kept her rights");
+}
+
+#[test]
+#[should_panic(expected = "the provider is stopped")]
+fn known_issue_a_provider_stops_when_its_tokens_issuer_is_deactivated() {
+    let mut node = Node::new();
+    let [olga_leaves, ana_leaves] = ["olga", "ana"].map(|it| node.hire(json!({"userName": it})));
+    let olga = node.appoint("olga", json!({"operate": true}));
+    node.appoint("okta", json!({"provision": true}));
+    let expires_at = inforce_api::time(node.now_ms + 3_600_000);
+    let issue = Administration::IssueToken { name: name("okta"), expires_at };
+    assert_eq!(node.act(&olga, "issue", issue), APPLIED);
+    let credential = Credential::Token(node.state.ledger.position());
+    let okta = Actor { name: name("okta"), credential };
+    assert!(node.provision_as(&okta, &olga_leaves));
+    assert!(node.provision_as(&okta, &ana_leaves), "the provider is stopped");
 }

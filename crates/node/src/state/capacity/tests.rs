@@ -388,3 +388,42 @@ fn the_defaults_admit_an_import_of_60_million_grants_by_root_and_by_an_administr
     assert!((60_000_000..Ceiling::default().0).contains(&size), "{size}");
     assert!(node.state.administrators.rights(&Actor::root().name).is_none(), "root is charged");
 }
+
+#[test]
+#[should_panic(expected = "the state is far beyond its ceiling")]
+fn known_issue_deactivations_take_a_full_state_beyond_its_ceiling() {
+    const CEILING: u64 = 200_000;
+    let mut node = Node::with_ceiling(CEILING);
+    let ids = Vec::from_iter((0..50).map(|_| Id::random(Kind::User)));
+    for (name, &id) in ids.iter().enumerate() {
+        let create = Operation::Create(id, user(&json!({"userName": long(name)})));
+        node.provision(&create).unwrap().unwrap();
+    }
+    (1_000..).find(|&it| has_no_room(&node.write(&Actor::root(), [change("grant", long(it))])));
+    for (name, &id) in ids.iter().enumerate() {
+        let leaver = user(&json!({"userName": long(name), "active": false}));
+        node.provision(&Operation::Revise(id, leaver)).unwrap().unwrap();
+    }
+    assert!(node.state.size().bytes < CEILING * 11 / 10, "the state is far beyond its ceiling");
+}
+
+#[test]
+#[should_panic(expected = "the expiries take more than the ceiling")]
+fn known_issue_expiries_without_a_scope_outgrow_the_ceiling() {
+    const CEILING: u64 = 100_000;
+    let mut node = Node::with_ceiling(CEILING);
+    let mallory = node.appoint("mallory", json!({"change": true}));
+    for subject in 0..40 {
+        let grant = |action: usize| {
+            let mut grant = change("grant", subject);
+            grant["action"] = action.to_string().into();
+            grant["expires_at"] = "2100-01-01T00:00:00Z".into();
+            grant
+        };
+        _ = node.write(&mallory, (0..50).map(grant));
+    }
+    assert!(
+        node.state.ledger.expiry_bytes() < 2 * CEILING,
+        "the expiries take more than the ceiling"
+    );
+}
