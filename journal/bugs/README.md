@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 5 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. |
+| **open** | 14 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. |
 | mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
@@ -67,6 +67,8 @@ Somebody gained or kept a right, or evaded the audit trail.
 | what went wrong | state |
 | --- | --- |
 | [Whoever could write to the directory of backups decided what a restore granted](forged_backup_restores.md) | mended |
+| [An administrator whose `sub` is neither her `userName` nor her `externalId` escapes her deactivation](unrelated_sub_escapes_deactivation.md) | **open** |
+| [Deactivating whoever issued the provider's token ends all later deactivations](provider_stops_with_its_issuer.md) | **open** |
 | [An administrator could make the directory forget her, so that her deactivation got a 404](admin_dodges_deactivation.md) | mended |
 | [An administrator who was appointed under her `sub` kept her rights after her deactivation](deactivated_admin_keeps_rights.md) | mended earlier |
 | [An administrator who was appointed under her `sub` could end her own suspension, and hide from her deactivation](locked_out_admin_acts_under_her_sub.md) | mended |
@@ -82,6 +84,7 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [One SCIM request about very long names stopped every watch](scim_rename_blinds_watch.md) | mended |
 | [`audit --actor` missed what an operator had done with a token that she had issued for another](audit_misses_issued_token.md) | mended |
 | [An administrator with a scope of links could make other people's checks fail](scope_makes_checks_too_complex.md) | mended |
+| [An administrator with a scope over a plain group's memberships can make a person's checks fail](scope_puts_person_in_too_many_groups.md) | **open** |
 | [An operator could move the leadership after her dismissal](dismissed_operator_drains.md) | mended |
 | [A refused rename told the identity provider one of the person's tuples](provider_reads_tuples.md) | mended |
 
@@ -149,6 +152,8 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [An identity provider's users filled the nodes' memory, whatever the ceiling](provider_outgrows_the_ceiling.md) | mended |
 | [Lock-outs of invented names took the state past its ceiling, and stopped a server](lockouts_outgrow_the_ceiling.md) | mended |
 | [A scope's expiring grants took ten times its share of the nodes' memory](expiring_grants_outgrow_their_share.md) | mended |
+| [A provider's deactivations can take a full state beyond its ceiling](deactivations_outgrow_the_ceiling.md) | **open** |
+| [Expiries that are set with the right `change` can fill the nodes' memory below the ceiling](unscoped_expiries_outgrow_the_ceiling.md) | **open** |
 | [Short requests that are costly to apply filled the log ahead of a lock-out](change_admin_stalls_lockouts.md) | mended |
 | [A scope's short requests for a link filled the log ahead of a lock-out](scoped_links_stall_lockouts.md) | mended |
 | [Whoever had an expired token could use up its holder's rate](dead_token_starves_provider.md) | mended |
@@ -181,6 +186,10 @@ A promise about time or recovery was broken.
 | [A restart replayed short but costly entries without bound](restart_replays_refusals.md) | mended earlier |
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
+| [The costly requests of several callers can still delay a lock-out](costly_requests_add_up.md) | **open** |
+| [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
+| [A server that is far behind can take much longer than 5 s to answer again](far_behind_server_answers_late.md) | **open** |
+| [A distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [Python's client does not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | **open** |
 | [With `--share`, a slow server holds up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | **open** |
@@ -201,6 +210,7 @@ A promise about time or recovery was broken.
 
 Some fixes changed or replaced an existing test. These pages list the changes, with the verdict of a second reader where there has been one.
 
+- [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)
 - [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
 - [The fixes to backups, the trail and the clocks](changed-tests/log.md)
