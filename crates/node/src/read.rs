@@ -85,7 +85,7 @@ impl StateReader {
     /// takes too long. A new leader can commit a barrier before its first expiry.
     pub(crate) async fn pin_unexpired(&self) -> Result<Option<Pin>, WriteError> {
         let began = Instant::now();
-        let now_ms = self.leases.wall_clock.unix_ms();
+        let now_ms = self.leases.wall_clock.latest_ms();
         let overdue_ms = now_ms.saturating_sub(OVERDUE_AFTER.as_millis() as u64);
         while began.elapsed() < EXPIRY_TIMEOUT {
             let (pin, next) = self.read(|it| (it.ledger.pin(), it.ledger.next_expiry())).await?;

@@ -240,3 +240,29 @@ async fn nobody_breaks_the_glass_by_an_overdue_expiry() {
     })
     .await;
 }
+
+/// Of two clocks that have never agreed, the earlier ends grants, so this one stays for minutes.
+#[tokio::test]
+async fn nor_does_a_node_go_by_the_earlier_of_two_clocks() {
+    let cluster = with_false_clocks().await;
+    let ana = cluster.appoint("ana", "--read").await;
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| node.kill());
+    std::fs::write(nodes[0].data.with_extension("ahead"), "-600").unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    cluster.wait_for_node(1).await.unwrap();
+
+    let right = Grant { action: "break-glass:read".parse().unwrap(), ..reader("ana") };
+    let end = Timestamp::now() - Duration::from_secs(1);
+    let write = WriteRequest::new(vec![until(end, right), until(end, reader("locum"))]);
+    cluster.client.only(1).write(&write).await.unwrap();
+
+    let explain = "/v1/explain?subject=locum&action=read&resource=ward/4";
+    let url = format!("{}/v1/break-glass", nodes[1].url);
+    let open = json!({"id": "1", "action": "read", "resource": "ward/4", "reason": "arrest"});
+    let ((_, explained), (status, opened)) = tokio::join!(
+        reply(cluster.http(1, Method::GET, explain)),
+        reply(http(Method::POST, url).bearer_auth(&ana).json(&open)),
+    );
+    assert!(explained["decision"] != "allow" && status != 200, "{explained} {opened}");
+}

@@ -45,7 +45,7 @@ pub(super) async fn break_glass(
     let reason = Some(reason);
     let act = Act { actor, id, reason, action, secret_hash: None };
     // C8: the right may be overdue to expire. Only then is the emergency kept waiting.
-    let overdue = api.node.next_expiry.overdue(api.leases.wall_clock.unix_ms());
+    let overdue = api.node.next_expiry.overdue(api.leases.wall_clock.latest_ms());
     if overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
         api.pin_unexpired().await?;
     }
