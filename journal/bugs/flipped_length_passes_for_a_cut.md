@@ -11,3 +11,5 @@ State: mended.
 **Test.** `disk::tests::a_last_record_may_be_cut_anywhere_but_no_flipped_bit_passes_for_a_cut` in `inforce-log` tries every cut and every bit.
 
 **Cost.** None. No format changed.
+
+**Review.** A second reader found nothing, by reading.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `histories::the_second_of_two_forced_excuses_…` and `histories::so_does_it_beside_a_node_that_was_emptied_in_between` in `inforce-log`.
 
 **Cost.** The last forced excuse also covers an absent `--peer` that only some of the nodes wait for.
+
+**Review.** A second reader found nothing, by reading.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** An attempt at segments that the last one could not get keeps the last finding, until a segment arrives. A snapshot ends a rest.
 
 **Test.** `asking_a_silent_member_again_is_not_fetching` and `a_snapshot_ends_the_rest_after_a_slow_look`, in `inforce-node`.
+
+**Review.** A second reader found nothing, by reading.

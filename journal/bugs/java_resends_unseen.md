@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Only one connection gets an attempt's body. The attempt otherwise ends as unknown, and the client itself sends the write again.
 
 **Test.** `test_java_doubts_a_write_though_the_jdk_may_send_it_again_unseen` in `sdks/conformance/test_hosts.py`.
+
+**Review.** A second reader found nothing, by reading.

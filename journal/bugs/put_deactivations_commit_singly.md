@@ -11,3 +11,5 @@ State: mended.
 **Test.** `scim::deactivations_by_put_do_not_wait_for_each_other`.
 
 **Cost.** Such a request takes the state's lock for one look-up.
+
+**Review.** A second reader found nothing, by reading.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `witnesses::parked_nodes_do_not_take_a_rehearsal_for_a_skip` and `histories::neither_a_forced_excuse_nor_a_skip_chooses_between_two_clusters` in `inforce-log`.
 
 **Cost.** The disk of an earlier trial must be moved away too before either command runs, since it looks the same.
+
+**Review.** A second reader found nothing, by reading.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `changes_that_no_caller_could_pay_for_are_only_counted_and_can_still_be_searched`, in `inforce-audit`.
 
 **Cost.** If the effects are too long as well, a mirror must take a new export, as after a mass expiry.
+
+**Review.** A second reader found nothing, by reading.

@@ -12,3 +12,5 @@ A model may follow links to that type too, so the ledger gives a request that na
 **Test.** Admission's `a_scopes_usersets_and_links_wait_for_the_log_one_at_a_time`, and the ledger's `a_request_that_admission_takes_for_a_cheap_one_moves_few_objects`.
 
 **Cost.** In each lane, a node commits one such request of a scoped administrator at a time, so her bursts are slower unless she batches them. That includes plain tuples if her model calls people anything but `user`.
+
+**Review.** A second reader found nothing, by reading.

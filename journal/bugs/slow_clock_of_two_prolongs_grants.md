@@ -11,3 +11,6 @@ State: mended.
 **Test.** `a_clock_that_is_behind_from_the_start_delays_an_expiry_but_not_its_being_overdue`, in `inforce-log`.
 
 **Cost.** If the later clock is the wrong one, checks that depend on a grant which expires between the two times are refused, until that clock is set or the third node is back. Tokens still go by the earlier time.
+
+**Review.** On real processes, a second reader found that [a node's own answers](node_answers_by_overdue_expiry.md) still went by the earlier clock. It explained an allow, and let the glass be broken, by expired grants.
+Those now go by the later clock too, which `expiry::nor_does_a_node_go_by_the_earlier_of_two_clocks` holds. That costs more than at a cache: while any expiry lies between the two times, a node refuses every check, list and explanation, and nobody can break the glass. Setting the clock, or starting the third node, ends that.

@@ -12,3 +12,5 @@ And on a change to a roster whose majority it had not heard, it published "never
 **Test.** The protocol's `a_cache_whose_every_round_trip_is_slow_still_follows_the_clocks` and `the_clock_outlasts_a_roster_whose_majority_has_not_been_heard`.
 
 **Cost.** None is known.
+
+**Review.** A second reader found nothing, by reading.

@@ -7,7 +7,7 @@
 | the oracle's statements about receipts | A removal is judged under both spellings of its names. | They are stricter. |
 | `archives::a_store_is_backed_up_and_replayed_with_its_models_blocks_and_expiries` | It waits for the binding's copy before its block. | It was needed, and is as strict. |
 
-The second reader changed the following, and nobody else has checked it.
+The second reader changed the following, and a third has read it. It is as strict.
 
 | test | change |
 | --- | --- |

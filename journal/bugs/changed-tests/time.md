@@ -1,6 +1,6 @@
 # Changed tests: expiry, admission and elections
 
-Somebody who wrote none of these changes has checked each, except for the last.
+Somebody who wrote none of these changes has checked each.
 
 | test | change | verdict |
 | --- | --- | --- |

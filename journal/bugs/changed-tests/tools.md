@@ -6,7 +6,7 @@
 | `stores::a_store_is_exported_and_imported_whole_and_watched` | Blocks precede the binding, and the two marks move the line numbers. | It was needed: the old order was the bug. It is as strict. |
 | `idempotency::the_command_line_retries_under_a_given_id` | It no longer expects "nothing was changed" of an id that was used before. | It was needed. It keeps the exit code and the empty export, and also checks the outcome. |
 
-The second reader changed the following, and nobody else has checked them.
+The second reader changed the following, and a third has read them. Each was needed, and is as strict. The changed line of `record.sh` was not run.
 
 | test | change |
 | --- | --- |
