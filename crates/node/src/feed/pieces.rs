@@ -159,4 +159,24 @@ mod tests {
         assert!((32..=35).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
         assert!(lines.iter().all(|it| it.longest_quiet < 2 * REASSURE_EVERY));
     }
+
+    /// The server has missed one range of 100 MiB, and for 10 s each link breaks half-way through it.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "caught up over 5 s after its fault")]
+    async fn known_issue_a_server_that_is_far_behind_catches_up_late_after_broken_links() {
+        let line = |room| Line::new(60 * MIB, room);
+        let catch_up = async |allowance: &Allowance| {
+            let began = Instant::now();
+            line(usize::MAX).carry(100 * MIB, allowance).await.unwrap();
+            began.elapsed()
+        };
+        assert!(catch_up(&allowance()).await < Duration::from_secs(2), "the line is too slow");
+
+        let allowance = allowance();
+        let breaking =
+            async { while line(50 * MIB).carry(100 * MIB, &allowance).await.is_err() {} };
+        timeout(Duration::from_secs(10), breaking).await.unwrap_err();
+        let took = catch_up(&allowance).await;
+        assert!(took <= Duration::from_secs(5), "it caught up over 5 s after its fault: {took:?}");
+    }
 }

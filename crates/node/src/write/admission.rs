@@ -322,4 +322,22 @@ mod tests {
             assert_eq!(fill(&Admission::default(), &demand, 2).await.len(), at_once, "{user}");
         }
     }
+
+    /// A rename may hold the log for as long as the largest request, which is 1 s, and a lock-out
+    /// is allowed 2 s.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "renames wait ahead of a lock-out")]
+    async fn known_issue_costly_requests_of_several_callers_add_up() {
+        let patch = json!({"Operations": [{"op": "replace", "path": "userName", "value": "x"}]});
+        let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+        let rename = Operation::Revise(Id::random(Kind::User), revision);
+        let rename = Demand::of_provision(&Actor::root(), &rename, 100);
+        let admission = Admission::default();
+        let mut ahead = Vec::new();
+        for caller in 0..20 {
+            let limited = Some(Payer::Caller(format!("provider-{caller}").as_str().into()));
+            ahead.extend(fill(&admission, &Demand { limited, ..rename.clone() }, 2).await);
+        }
+        assert!(ahead.len() <= 2, "{} renames wait ahead of a lock-out", ahead.len());
+    }
 }

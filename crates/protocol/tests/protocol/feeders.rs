@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::policy::{DelayMeter, Probe};
-use inforce_protocol::{Incarnation, LeaseLength, Mark, Moment, NodeName};
+use inforce_protocol::{GRACE_PERIOD, Incarnation, LeaseLength, Mark, Moment, NodeName};
 
 use crate::riding::ms;
 use crate::stage::{ROUND, Stage, node};
@@ -252,6 +252,55 @@ fn a_distant_cache_leaves_a_frozen_feeder() {
 #[test]
 fn a_cache_keeps_a_feeder_that_is_only_as_slow_as_the_other_nodes() {
     assert_eq!(leaves_after(Some(LeaseLength::DEFAULT), 800, false), None);
+}
+
+/// A cache with an adaptive lease is 400 ms from the nodes. After 20 s there is a write, and its
+/// feeder may be `frozen` from then on. Returns the longest time for which it then has no lease.
+fn longest_lapse_at_a_distance(frozen: bool) -> Duration {
+    const ROUND_TRIP: u64 = 400;
+    const WRITE_AT: u64 = 20_000;
+    let mut stage = new_cache(0);
+    let head = stage.cache.head().clone();
+    stage.cache = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), None, head);
+    (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
+    let mut under_way = Vec::new();
+    let mut silent = None;
+    let mut range_at = None;
+    let mut lapse = 0;
+    let mut longest = 0;
+    for now in (0..2 * WRITE_AT).step_by(5) {
+        let feeder = stage.cache.feeder();
+        if now == WRITE_AT {
+            assert!(stage.check().is_some(), "it had no lease before the write");
+            stage.commit();
+            silent = feeder.filter(|_| frozen);
+            range_at = (!frozen).then_some(now + ROUND_TRIP / 2);
+        }
+        let replies = stage.grant().into_iter().filter(|it| Some(node(it.0)) != silent);
+        under_way.extend(replies.map(|reply| (now + ROUND_TRIP, reply)));
+        stage.deliver(under_way.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect());
+        stage.tell_cache(Replica::tick);
+        if range_at == Some(now) {
+            stage.feed(stage.range(1, 2));
+        }
+        if silent.is_some() && stage.cache.feeder() != silent {
+            // A round trip each for TCP, TLS and the subscription.
+            range_at.get_or_insert(now + 3 * ROUND_TRIP);
+        }
+        lapse = if now > WRITE_AT && stage.check().is_none() { lapse + 5 } else { 0 };
+        longest = longest.max(lapse);
+        stage.wait(ms(5));
+    }
+    assert_eq!(stage.check().map(|it| it.0), Some(2), "it never answered again");
+    ms(longest)
+}
+
+#[test]
+#[should_panic(expected = "its lapse outlasted the grace period")]
+fn known_issue_a_distant_cache_refuses_when_its_feeder_freezes() {
+    assert!(longest_lapse_at_a_distance(false) < GRACE_PERIOD, "it refused with a sound feeder");
+    let lapse = longest_lapse_at_a_distance(true);
+    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
 }
 
 /// Five nodes probe each other for 10 s. In a given millisecond, a node takes `delay_ms` over all

@@ -80,6 +80,28 @@ fn plain_groups_nest_to_any_depth() {
     assert_eq!(node.check(READS), Ok(true));
 }
 
+/// None of her new groups has anything to do with the patient.
+#[test]
+#[should_panic(expected = "a scope made her check fail")]
+fn known_issue_a_scope_puts_a_person_in_too_many_groups() {
+    let nested = (0..2_000).map(|n| format!("group:{}#member member group:{}", n + 1, n / 20));
+    let mut node = hospital();
+    node.write_in_scope(nested.chain(["group:0#member banned unit:0".to_owned()])).unwrap();
+    assert_eq!(node.check(READS), Ok(true));
+
+    let join = |n| change("write_tuple", &format!("user:doctor member group:club-{n}"));
+    let joins = Value::from_iter((0..1_025).map(join));
+    let request = WriteRequest::new(serde_json::from_value(joins.clone()).unwrap());
+    let changes = Request::new(&request, "desk").changes;
+    if node.ledger.check_crowding(&changes).is_ok()
+        && node.ledger.check_lineage(&changes).is_ok()
+        && node.ledger.check_ancestry(&changes).is_ok()
+    {
+        node.send(joins).unwrap();
+    }
+    assert_eq!(node.check(READS), Ok(true), "a scope made her check fail");
+}
+
 #[test]
 fn a_request_that_admission_takes_for_a_cheap_one_moves_few_objects() {
     let model = [
