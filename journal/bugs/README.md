@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 14 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. |
+| **open** | 14 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. Each but [one](large_fleets_miss_their_bounds.md) has a test that is expected to fail. |
 | mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |

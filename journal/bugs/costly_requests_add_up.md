@@ -8,4 +8,4 @@ State: open.
 
 **Fix.** None was tried.
 
-**Test.** No test shows this yet.
+**Test.** `known_issue_costly_requests_of_several_callers_add_up`, in the node's `write/admission.rs`, is expected to fail. One lane of one node admits 20 callers' renames at once, each of which may hold the log for 1 s. The test counts them, and does not time the lock-out.

@@ -8,4 +8,4 @@ State: open.
 
 **Fix.** None was tried. Only [the refusal that never ended](distant_server_keeps_frozen_feeder.md) is mended.
 
-**Test.** No test shows this yet.
+**Test.** `known_issue_a_distant_cache_refuses_when_its_feeder_freezes`, in the protocol's `feeders.rs`, is expected to fail. In virtual time, with 3 round trips for the next feeder's link, the cache has no lease for 2.2 s, where the grace period is 1 s. With a sound feeder it refuses nothing.

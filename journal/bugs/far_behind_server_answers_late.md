@@ -8,4 +8,4 @@ State: open.
 
 **Fix.** None was tried. Only [the debt that never ended](catching_up_never_ends.md) is mended.
 
-**Test.** No test shows this yet.
+**Test.** `known_issue_a_server_that_is_far_behind_catches_up_late_after_broken_links`, in `node/src/feed/pieces.rs`, is expected to fail. In virtual time, a range of 100 MiB that takes under 2 s with a fresh allowance takes 25 s after 10 s of broken links.

@@ -9,4 +9,4 @@ That affects only the checks that depend on those groups.
 
 **Fix.** None was tried.
 
-**Test.** No test shows this yet.
+**Test.** `known_issue_a_scope_puts_a_person_in_too_many_groups`, in the ledger's `relations/lineage.rs`, is expected to fail. The limits on a scope let a doctor be put in 1,025 groups. Her check of a patient, whose unit bans a group with 2,000 others below it, then fails, though she is in none of those. With 300 below it, the check still succeeded.
