@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 14 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it. Each but [one](large_fleets_miss_their_bounds.md) has a test that is expected to fail. |
+| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
@@ -29,6 +29,7 @@ An acknowledged change, or its audit trail, was lost.
 | [`excuse` lost a revocation without `--force`](excuse_trusts_a_longer_log.md) | mended |
 | [An excused member that came back undid later changes](excused_member_returns.md) | mended |
 | [One old disk and the excused member brought the old history back](old_disk_undoes_forced_excuse.md) | mended |
+| [After a forced excuse that was interrupted, a later one can choose a stale log](interrupted_excuse_leaves_a_stale_founder.md) | **open** |
 | [A rehearsal's disk on one voter replaced the real logs of parked or excused nodes](rehearsal_wins_a_skip_or_excuse.md) | mended |
 | [A server went back to the old nodes after a restore](old_nodes_return_after_restore.md) | mended |
 | [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |

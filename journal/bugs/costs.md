@@ -40,6 +40,7 @@ The figures of [the performance page](../../docs/performance.md) were all measur
 | The ceiling also limits the identity provider's directory: 3 million users need about 2,200 MB. | [the directory](provider_outgrows_the_ceiling.md) |
 | A scope can add about 500,000 expiring grants a day, where it could add 6 million. | [shares](expiring_grants_outgrow_their_share.md) |
 | In a full state, an administrator other than root has 1 MB a day for blocks and for lock-outs of unknown names. | [a full state](lockouts_outgrow_the_ceiling.md) |
+| A SCIM list with over about 300,000 members gets a 429. | [lists](scim_list_fills_memory.md) |
 | A server's region can be larger by 8 MiB and a sixteenth of the state. | [long calls](heavy_call_is_overtaken.md) |
 
 ## Formats and interfaces
