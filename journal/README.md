@@ -155,6 +155,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | --- | --- |
 | [Release 0.1](runs/release-0.1.md) | the repeated runs of the release's candidates, up to `2b091fcb` |
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
+| [Checks of the promises](runs/promise-checks.md) | every check from outside, by somebody who wrote none of the code, and each promise that it found broken |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
 | [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |

@@ -9,6 +9,7 @@ State: open.
 | an expiry reaches the servers, with all nodes and servers on 8 cores | up to 1.3 s late with 3 nodes, and 2.4 s with 5 | 1 s |
 | a lock-out, where each follower has 1 core, or the agents share the nodes' 4 cores | up to 3.2 s | 2 s |
 
+[A later check from outside](../runs/promise-checks.md), with 5 nodes on 8 cores, saw a small write wait for 4.0 s, an expiry arrive 3.0 s late, and servers refuse for 5.9 s after a power cut amid such requests.
 No answer is wrong meanwhile, since [a check that an overdue expiry would change is refused](expired_grant_outlives_leader.md).
 
 **Cause.** A request applies at one position, on the log's one thread. Applying takes about 1.3 s of that time, the way to the log 50 ms, and a cache then needs 0.2 to 0.45 s.
