@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
@@ -189,6 +189,7 @@ A promise about time or recovery was broken.
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
 | [The costly requests of several callers can still delay a lock-out](costly_requests_add_up.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
+| [After a power cut amid very large requests, servers refuse for over 5 s](power_cut_amid_large_requests.md) | **open** |
 | [A server that is far behind can take much longer than 5 s to answer again](far_behind_server_answers_late.md) | **open** |
 | [A distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
