@@ -33,9 +33,8 @@ const JSON_LINES: &str = "application/x-ndjson";
     responses(
         (
             status = OK,
-            description = "CSV under the header `subject,action,resource`.",
-            content_type = "text/csv",
-            body = String,
+            description = "By default, CSV under the header `subject,action,resource`.",
+            content((String = "text/csv"), (String = "text/plain"), (String = "application/x-ndjson")),
             headers(
                 ("Inforce-Position" = u64, description = "The position."),
                 ("Inforce-Origin" = String, description = "The history that it is in.")
