@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 130 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 131 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
 
@@ -127,6 +127,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [What an offboarding left beside an imported tombstone depended on its size](offboarding_beside_first_tombstone.md) | mended |
 | [An import marked a kind of tuple as able to deny, though none of its models subtracted it](import_marks_a_retired_block.md) | mended |
 | [A node that restarted logged `the glass was broken` again for each access that it replayed](restart_reports_broken_glass_again.md) | mended earlier |
+| [An export came in a content type that the API's description did not list](export_type_is_undocumented.md) | mended |
 
 ## Crashes and hangs
 
