@@ -29,7 +29,7 @@ An acknowledged change, or its audit trail, was lost.
 | [`excuse` lost a revocation without `--force`](excuse_trusts_a_longer_log.md) | mended |
 | [An excused member that came back undid later changes](excused_member_returns.md) | mended |
 | [One old disk and the excused member brought the old history back](old_disk_undoes_forced_excuse.md) | mended |
-| [After a forced excuse that was interrupted, a later one can choose a stale log](interrupted_excuse_leaves_a_stale_founder.md) | **open** |
+| [After a forced excuse that was interrupted, a parked node can follow a stale log](interrupted_excuse_leaves_a_stale_founder.md) | **open** |
 | [A rehearsal's disk on one voter replaced the real logs of parked or excused nodes](rehearsal_wins_a_skip_or_excuse.md) | mended |
 | [A server went back to the old nodes after a restore](old_nodes_return_after_restore.md) | mended |
 | [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |

@@ -16,7 +16,7 @@ use crate::net::{Reply, Request, RpcClient};
 use crate::operate::{FORMATION_POLL, REDIAL_TIME, call, client, command, starting, unreachable};
 use crate::repair::Outlook;
 use crate::run::Run;
-use crate::types::position;
+use crate::types::{LogId, position};
 use crate::{OperateError, Phase, Stopped};
 
 /// Nodes that are up and have not heard each other in this time are cut off from each other.
@@ -56,7 +56,7 @@ pub async fn excuse(
         let nodes = Nodes::once_met(&clients, member).await;
         nodes.check_majority().await?;
         if force {
-            check_lineage(nodes.voters().into_iter().map(|name| (name, &nodes.healths[&name])))?;
+            check_histories(nodes.voters().into_iter().map(|name| (name, &nodes.healths[&name])))?;
         } else {
             nodes.rule_out_loss()?;
         }
@@ -69,16 +69,41 @@ pub async fn excuse(
     }
 }
 
-/// D8: a founding replaces every log but one. Of a trial and a cluster the later is the real one,
-/// and of a cluster and its rehearsal the earlier, so only the operator can choose.
-pub(crate) fn check_lineage<'a>(
+/// D8: a founding replaces every log but one, so it is refused if the latest may be the wrong one.
+pub(crate) fn check_histories<'a>(
     voters: impl Iterator<Item = (NodeName, &'a Health)>,
 ) -> Result<(), OperateError> {
-    let mut histories = voters.filter_map(|(name, it)| Some((name, it.history?)));
-    let Some((first, history)) = histories.next() else { return Ok(()) };
-    match histories.find(|(_, it)| !it.shares_lineage(history)) {
+    let logs: Vec<_> = voters.filter_map(|(name, it)| Some((it.history?, it.last, name))).collect();
+    check_lineage(&logs)?;
+    check_latest_has_run(&logs)
+}
+
+/// A voter's history, the end of its log, and its name.
+type VoterLog = (HistoryId, Option<LogId>, NodeName);
+
+/// A history that has had a leader was joined by a majority, which ended the earlier ones. One that
+/// has had none may be left over from an interrupted command, while an earlier one went on.
+fn check_latest_has_run(logs: &[VoterLog]) -> Result<(), OperateError> {
+    let Some(&(latest, last, founder)) = logs.iter().max() else { return Ok(()) };
+    match logs.iter().filter(|(history, ..)| *history < latest).max() {
+        Some((.., other)) if !latest.has_run(last) => Err(OperateError::Failed(format!(
+            "{founder} holds a history that has not run, and {other} an earlier one that may have \
+             gone on since; the wrong log is that of {founder} if the cluster has worked since an \
+             excuse or a skip was interrupted, and otherwise that of {other}; stop the one that \
+             has the wrong log, move its data directory away, start it again, and repeat the \
+             command if the nodes still wait"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Of a trial and a cluster the later is the real one, and of a cluster and its rehearsal the
+/// earlier, so only the operator can choose.
+fn check_lineage(logs: &[VoterLog]) -> Result<(), OperateError> {
+    let Some(&(history, _, first)) = logs.first() else { return Ok(()) };
+    match logs.iter().find(|(it, ..)| !it.shares_lineage(history)) {
         None => Ok(()),
-        Some((second, _)) => Err(OperateError::Failed(format!(
+        Some((.., second)) => Err(OperateError::Failed(format!(
             "{first} and {second} hold logs of different clusters; stop the one that has the wrong \
              log, move its data directory away, start it again, and repeat the command"
         ))),
@@ -245,7 +270,7 @@ impl<'a> Nodes<'a> {
     /// Waits until `founder` has the new history on its disk, which takes as long as a start.
     async fn refound(&self, founder: NodeName, before: &Health) -> Result<HistoryId, OperateError> {
         let client = &self.clients[&founder];
-        let history = HistoryId::replacing(before.history);
+        let history = HistoryId::replacing(before.history).above(before.last);
         command(client, Request::Refound(history)).await?;
         loop {
             let Reply::Health(now) = call(client, Request::Health).await? else {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::WallClock;
+use crate::types::LogId;
 
 /// Names the history that `init`, a restore, a skip or a forced excuse has founded.
 ///
@@ -30,6 +31,18 @@ impl HistoryId {
         let Some(old) = old else { return Self::after(0) };
         let new = Self::after(old.generation);
         Self { random: (old.random & LINEAGE) | (new.random & !LINEAGE), ..new }
+    }
+
+    /// Raises the generation above the term of `last`, the end of the log that it is founded from.
+    /// The founding's term is then the generation, whatever the clock says.
+    pub(crate) fn above(self, last: Option<LogId>) -> Self {
+        let term = last.map_or(0, |id| id.leader_id.term);
+        Self { generation: self.generation.max(term + 1), ..self }
+    }
+
+    /// Whether a log of this history that ends in `last` holds an entry of an elected leader.
+    pub(crate) fn has_run(self, last: Option<LogId>) -> bool {
+        last.is_some_and(|id| id.leader_id.term > self.generation)
     }
 
     /// Whether this is a later history of the same lineage, which no rehearsed restore is.

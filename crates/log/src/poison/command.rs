@@ -5,7 +5,7 @@ use inforce_link::{Dialer, NodeAddress};
 
 use super::{Skip, Skipped};
 use crate::OperateError;
-use crate::excuse::check_lineage;
+use crate::excuse::check_histories;
 use crate::net::{Reply, Request};
 use crate::operate::{client, command, unreachable};
 
@@ -32,7 +32,7 @@ pub async fn skip(
     }
     // Only for a voter do the others wait, should their holds end meanwhile.
     let voters = clients.iter().zip(&healths).filter(|(_, health)| health.is_voter);
-    check_lineage(voters.clone().map(|(client, health)| (client.peer().name, health)))?;
+    check_histories(voters.clone().map(|(client, health)| (client.peer().name, health)))?;
     let park = |on| join_all(clients.iter().map(move |client| command(client, Request::Park(on))));
     park(true).await.into_iter().collect::<Result<(), _>>()?;
 

@@ -79,7 +79,8 @@ impl Run {
             self.parking.refounding.store(true, Ordering::Relaxed);
             let outcome = self.plan_skip(&disk, &peers, &skip, &operator).await;
             if let Ok(skipped) = &outcome {
-                let history = HistoryId::replacing(disk.contents().history());
+                let own = Report::new(self.id, &disk.contents());
+                let history = HistoryId::replacing(own.history).above(own.last);
                 let refounded = self.refound(dir, &disk, marker, machine, history, skipped.clone());
                 machine = refounded.await.map_err(|e: io::Error| Stopped::Failed(e.to_string()))?;
                 self.parking.end_after(Duration::ZERO);

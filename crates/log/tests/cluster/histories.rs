@@ -1,6 +1,8 @@
 //! Disks and nodes of another history (D8), and the excuses that found one (D4).
 
 use std::fs;
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init, restore};
@@ -120,6 +122,120 @@ async fn nor_does_it_beside_a_disk_that_has_gone_back_to_before_the_excuse() {
     let excused = excuse(&cluster.operator, &cluster.seeds(), name(1), true).await.unwrap();
     assert_eq!(excused.founder, Some(name(0)));
     cluster.agree(0..3).await;
+}
+
+/// Gives up a forced excuse of node 2 once a node has founded the new history, and before the other
+/// has been asked to join it. Returns those two, with all 3 nodes stopped.
+async fn interrupt_a_forced_excuse(cluster: &Cluster) -> (usize, usize) {
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    // A founder first applies its log, and that is looked for before each step of the command.
+    let applying = || (0..2).find(|node| !cluster.list(*node).is_empty());
+    let nodes = cluster.seeds();
+    let founder = tokio::select! {
+        biased;
+        founder = poll_fn(|_| applying().map_or(Poll::Pending, Poll::Ready)) => founder,
+        ended = excuse(&cluster.operator, &nodes, name(2), true) => panic!("{ended:?}"),
+    };
+    let other = 1 - founder;
+    cluster.stop(other).await;
+    // It misses the other only once the founding has ended.
+    let both = Phase::WaitingFor([other, 2].map(name).into());
+    cluster.reaches([founder], |phase| *phase == both).await;
+    cluster.stop(founder).await;
+    (founder, other)
+}
+
+/// The old history takes changes that the founder lacks.
+async fn go_on_without(cluster: &Cluster, founder: usize, other: usize) {
+    let nodes = cluster.seeds();
+    [other, 2].into_iter().for_each(|node| cluster.boot(node));
+    cluster.reaches([other, 2], |it| *it == Phase::WaitingFor([name(founder)].into())).await;
+    excuse(&cluster.operator, &nodes, name(founder), false).await.unwrap();
+    cluster.write(other, 5).await;
+    cluster.agree([other, 2]).await;
+}
+
+fn never_ran(founder: usize, error: &OperateError) -> bool {
+    error.to_string().contains(&format!("{} holds a history that has not run", name(founder)))
+}
+
+#[tokio::test]
+async fn a_history_that_never_ran_does_not_replace_one_that_went_on() {
+    let cluster = Cluster::start(3, None).await;
+    let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
+    let nodes = cluster.seeds();
+    go_on_without(&cluster, founder, other).await;
+    for node in [other, 2] {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches([other, 2], |phase| *phase == Phase::OtherHistory(name(founder))).await;
+    cluster.reaches([founder], lacks_witnesses).await;
+    let Err(refusal) = excuse(&cluster.operator, &nodes, name(2), true).await else {
+        cluster.agree(0..3).await;
+        panic!("the excuse was not refused");
+    };
+    assert!(never_ran(founder, &refusal), "{refusal}");
+    let refusal = inforce_log::skip(&cluster.operator, &nodes, &Skip::default()).await.unwrap_err();
+    assert!(never_ran(founder, &refusal), "{refusal}");
+
+    cluster.stop(founder).await;
+    empty(&cluster, founder);
+    cluster.boot(founder);
+    cluster.agree(0..3).await;
+}
+
+/// A second forced excuse is interrupted once it has stopped a node, which then starts as parked.
+#[tokio::test]
+#[should_panic(expected = "is lost")]
+async fn known_issue_a_parked_node_follows_a_history_that_never_ran() {
+    let cluster = Cluster::start(3, None).await;
+    let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
+    go_on_without(&cluster, founder, other).await;
+    cluster.stop(2).await;
+    cluster.reboot(2);
+    until("the leader's loss", || cluster.log(other).status().leader.is_none()).await;
+    cluster.boot(2);
+    cluster.reaches([2], |phase| *phase == Phase::WaitingFor([name(founder)].into())).await;
+    let nodes = cluster.seeds();
+    let log = cluster.log(other);
+    tokio::select! {
+        stopped = log.stopped() => assert!(matches!(stopped, Stopped::ForExcuse)),
+        ended = excuse(&cluster.operator, &nodes, name(founder), true) => panic!("{ended:?}"),
+    }
+    drop(log);
+    cluster.stop(other).await;
+    [founder, other].into_iter().for_each(|node| cluster.boot(node));
+    cluster.agree([founder, other]).await;
+}
+
+/// The command cannot tell this from a cluster that went on, and has lost node 2 again.
+#[tokio::test]
+async fn an_interrupted_excuse_is_repeated_once_the_earlier_log_is_moved_away() {
+    let cluster = Cluster::start(3, None).await;
+    let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
+    let nodes = cluster.seeds();
+    let waits = |phase: &Phase| *phase == Phase::WaitingFor([name(2)].into());
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, waits).await;
+    let refusal = excuse(&cluster.operator, &nodes, name(2), true).await.unwrap_err();
+    assert!(never_ran(founder, &refusal), "{refusal}");
+
+    cluster.stop(other).await;
+    empty(&cluster, other);
+    cluster.boot(other);
+    cluster.reaches(0..2, waits).await;
+    let excused = excuse(&cluster.operator, &nodes, name(2), true).await.unwrap();
+    assert_eq!(excused.founder, Some(name(founder)));
+    cluster.agree(0..2).await;
 }
 
 /// Nothing shows that node 1's disk is old, so the excuse needs no force.
