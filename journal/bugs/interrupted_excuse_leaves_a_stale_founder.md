@@ -17,3 +17,5 @@ A skip relies on parked nodes following a history that has not run yet, and no r
 `known_issue_a_parked_node_follows_a_history_that_never_ran` shows what remains, and is expected to fail.
 
 **Cost.** A forced excuse that was interrupted after the founding can no longer simply be repeated: the operator must first move the earlier logs away. No format changed.
+
+**Review.** A second reader read the fix, and found nothing. It only adds a refusal, and leaves a founding among logs of one history as it was.
