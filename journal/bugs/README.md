@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 131 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 132 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
 
@@ -170,6 +170,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A standard error that nobody read kept a decision log from ever writing again](blocked_log_stops_decision_log.md) | mended |
 | [A burst of single revocations overwhelmed the client that sent it](node_client_loses_burst.md) | mended |
 | [On a busy machine, a new JVM brought none of a burst of 1,500 writes into force](java_burst_brings_nothing_into_force.md) | mended |
+| [The Java client left a node as silent before it had sent it any write](java_leaves_node_before_writing.md) | mended |
 | [The Java client reported applied writes as unknown while the JVM's common pool was busy](java_client_needs_common_pool.md) | mended |
 | [No client could bring a large batch into force over a slow link](slow_link_never_lands_batch.md) | mended |
 | [The Node client hung past its timeout when a reply stalled half-way](node_client_outwaits_its_timeout.md) | mended earlier |

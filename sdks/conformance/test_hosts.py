@@ -12,7 +12,7 @@ import pytest
 from cluster import ROOT, TIMEOUT, grant
 from drivers import DRIVERS, JAVA, STRICT_AND_QUICK_TO_START, driving
 from relay import in_background
-from stand_ins import StandIn, serving
+from stand_ins import FOREVER, StandIn, serving
 from test_writes import NOBODY
 
 MODEL = ROOT / "sdks/conformance/hospital.json"
@@ -106,6 +106,13 @@ def test_java_starts_only_a_few_threads_for_a_burst():
     with serving(StandIn(write_seconds=0.5)) as urls:
         outcome, threads = host("burst", *urls)
     assert outcome == "OK" and int(threads) < 30
+
+
+def test_java_does_not_judge_a_node_by_writes_that_are_still_in_the_client():
+    silent = StandIn(write_seconds=FOREVER, probe_seconds=FOREVER)
+    with serving(silent, other := StandIn()) as urls:
+        assert host("late_threads", *urls) == ["OK"]
+    assert silent.writes > 0 and other.writes == 20
 
 
 def test_java_writes_while_the_common_pool_is_blocked():

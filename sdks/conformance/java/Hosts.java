@@ -22,6 +22,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Applications that are hard on the SDK. ../test_hosts.py says what each must print. */
@@ -33,6 +35,7 @@ final class Hosts {
         switch (args[0]) {
           case "write" -> writes(admin(args[1], 30_000), 1, Runnable::run);
           case "burst" -> threadsOfABurst(args[1]);
+          case "late_threads" -> withLateThreads(args[1], args[2]);
           case "blocked_pool" -> besideABlockedPool(args[1], Long.parseLong(args[2]));
           case "from_pool" -> writes(admin(args[1], 30_000), 20, ForkJoinPool.commonPool());
           case "deep_stack" -> deepStack(hospital(args[1]));
@@ -74,6 +77,22 @@ final class Hosts {
     long before = threads.getTotalStartedThreadCount();
     String outcomes = writes(admin(url, 30_000), WRITES, Executors.newFixedThreadPool(WRITES));
     return outcomes + " " + (threads.getTotalStartedThreadCount() - before - WRITES);
+  }
+
+  /** The threads that write to the first node are a second late, as in a new JVM on a busy machine. */
+  static String withLateThreads(String first, String second) throws Exception {
+    var admin = new Admin(List.of(URI.create(first), URI.create(second)), "token");
+    var threads = (ThreadPoolExecutor) field(((List<?>) field(admin, "connections")).get(0), "threads");
+    for (int at = 0; at < threads.getMaximumPoolSize(); at++) {
+      threads.submit(() -> new Semaphore(0).tryAcquire(1, TimeUnit.SECONDS));
+    }
+    return writes(admin, 20, Executors.newCachedThreadPool());
+  }
+
+  static Object field(Object owner, String name) throws ReflectiveOperationException {
+    var field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   static String besideABlockedPool(String url, long timeoutMs) throws Exception {

@@ -143,6 +143,31 @@ final class Attempt {
     return isFree;
   }
 
+  /** Passes a body on to a connection, and notes when that has all of it. */
+  private record Sending(Flow.Subscriber<? super ByteBuffer> connection, Liveness liveness)
+      implements Flow.Subscriber<ByteBuffer> {
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      connection.onSubscribe(subscription);
+    }
+
+    @Override
+    public void onNext(ByteBuffer bytes) {
+      connection.onNext(bytes);
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      connection.onError(error);
+    }
+
+    @Override
+    public void onComplete() {
+      connection.onComplete();
+      liveness.wrote();
+    }
+  }
+
   /** A body that no connection gets once the attempt has been abandoned. */
   private final class Body implements BodyPublisher {
     private final BodyPublisher bytes;
@@ -163,7 +188,7 @@ final class Attempt {
         fail(new TimeoutException("connecting took too long"));
       } else if (take()) {
         liveness.progressed();
-        bytes.subscribe(subscriber);
+        bytes.subscribe(new Sending(subscriber, liveness));
       } else {
         fail(new IOException("the connection has ended"));
       }

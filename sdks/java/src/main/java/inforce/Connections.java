@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -15,7 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
  * thousands of threads that each link the same lambdas, and its attempts time out unsent. Each node
  * has threads of its own, because looking up its name blocks one.
  */
-record Connections(URI url, HttpClient http, Executor threads) {
+record Connections(URI url, HttpClient http, ThreadPoolExecutor threads) {
   private static final int THREADS = 4;
   private static final long IDLE_SECONDS = 5;
 
@@ -25,6 +24,11 @@ record Connections(URI url, HttpClient http, Executor threads) {
         new ThreadPoolExecutor(THREADS, THREADS, IDLE_SECONDS, SECONDS, tasks, Connections::daemon);
     threads.allowCoreThreadTimeOut(true);
     return new Connections(url, client.executor(threads).build(), threads);
+  }
+
+  /** Whether the client has done all that it can, so that every attempt waits for the node. */
+  boolean isIdle() {
+    return threads.getQueue().isEmpty() && threads.getActiveCount() == 0;
   }
 
   private static Thread daemon(Runnable work) {

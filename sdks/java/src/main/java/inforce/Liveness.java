@@ -46,20 +46,21 @@ final class Liveness {
   private static final int MIN_BYTES_PER_SECOND = 64 << 10;
 
   private final HttpClient probes;
-  private final URI node;
+  private final Connections node;
   private final List<URI> others;
 
   // By System.nanoTime.
   private final long createdAt = System.nanoTime();
   private volatile long heardAt = createdAt;
   private volatile long progressedAt = createdAt;
+  private volatile long wroteAt = createdAt;
   private volatile long probedAt = createdAt;
   private volatile long silentAt = createdAt;
 
   private CompletableFuture<Void> checking = completedFuture(null);
 
   /** {@code probes} has connections of its own, on which no probe queues behind writes. */
-  Liveness(HttpClient probes, URI node, List<URI> others) {
+  Liveness(HttpClient probes, Connections node, List<URI> others) {
     this.probes = probes;
     this.node = node;
     this.others = others;
@@ -73,6 +74,11 @@ final class Liveness {
   /** Notes that the HTTP client has begun a write to the node, or that a connection has taken one. */
   void progressed() {
     progressedAt = System.nanoTime();
+  }
+
+  /** Notes that a connection to the node has got the whole of a write. */
+  void wrote() {
+    wroteAt = System.nanoTime();
   }
 
   /** Whether the node has been found silent since a request was sent to it. */
@@ -112,7 +118,7 @@ final class Liveness {
               if (!awaitsReply.getAsBoolean()) {
                 return;
               }
-              if (answers(node, timeoutMs / TICK_MS)) {
+              if (answers(node.url(), timeoutMs / TICK_MS)) {
                 answeredAt.set(System.nanoTime());
               }
             }
@@ -125,10 +131,21 @@ final class Liveness {
     long since = heardAt;
     LockSupport.parkNanos(Math.max(since, probedAt) + PROBE_AFTER.toNanos() - System.nanoTime());
     if (heardAt == since) {
-      boolean isSilent = onlyOthersAnswer();
+      boolean isSilent = keepsWritesWaiting();
       probedAt = System.nanoTime();
       silentAt = isSilent && heardAt == since ? probedAt : createdAt;
     }
+  }
+
+  /**
+   * A node has not failed to answer writes that are still queued in the client. So either it had one
+   * before the probe began, or the client had nothing to do but to wait for it.
+   */
+  private boolean keepsWritesWaiting() {
+    long wroteBefore = wroteAt;
+    boolean hadWrite = wroteBefore > heardAt;
+    boolean wasIdle = node.isIdle();
+    return onlyOthersAnswer() && (hadWrite || (wasIdle && node.isIdle() && wroteAt == wroteBefore));
   }
 
   /**
@@ -136,7 +153,7 @@ final class Liveness {
    * loads classes, so it can be late where its second is not, or end together with the second.
    */
   private boolean onlyOthersAnswer() {
-    var reply = probe(node);
+    var reply = probe(node.url());
     boolean isSilent =
         !arrives(reply, PROBE_TICKS)
             && others.stream().anyMatch(it -> answers(it, PROBE_TICKS))
