@@ -33,6 +33,35 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 
 The figures of [the performance page](../../docs/performance.md) were all measured before these fixes.
 
+### Before and after
+
+This compares 9aaba77 (before) with 414100c4 (after). The later commit also holds the other work of 2b091fcb, so a difference cannot be put down to the fixes alone.
+Release builds ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB. The fleet had 2,400 workers and made 500,000 checks a second:
+
+```sh
+inforce-lab bench steady storm --servers 300 --grants 1000000 --seconds 15 --seed 1
+```
+
+Each cell gives the three runs in order. Times are in milliseconds.
+
+| | steady, before | steady, after | storm, before | storm, after |
+| --- | --- | --- | --- | --- |
+| wait, p50 | 8.52, 8.81, 8.00 | 10.4, 10.2, 9.87 | 9.39, 9.27, 10.1 | 10.8, 10.1, 10.4 |
+| wait, p99 | 12.2, 12.2, 10.9 | 13.8, 13.4, 13.1 | 92.0, 93.5, 92.4 | 91.6, 92.0, 92.5 |
+| wait, longest | 21.1, 20.6, 16.4 | 39.6, 24.3, 22.8 | 106, 109, 107 | 107, 105, 107 |
+| check's call, p99 | 0.0072, 0.0069, 0.0067 | 0.0067, 0.0067, 0.0067 | 0.0064, 0.0061, 0.0064 | 0.0064, 0.0061, 0.0064 |
+| check from due, p99 | 0.983, 0.983, 0.885 | 0.819, 0.786, 0.786 | 1.18, 1.11, 1.18 | 0.852, 0.754, 0.885 |
+| check from due, p99.9 | 1.51, 1.44, 1.31 | 2.23, 1.84, 1.84 | 1.64, 1.57, 1.70 | 1.84, 1.70, 1.84 |
+| check from due, longest | 4.98, 6.55, 4.72 | 22.0, 9.44, 7.34 | 4.98, 3.80, 5.24 | 6.03, 6.55, 3.80 |
+| refused on healthy servers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| refused on faulty servers | 0, 0, 0 | 0, 0, 0 | 35,920, 36,206, 35,785 | 32,091, 31,713, 31,801 |
+| stale or wrong answers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| agents' memory, MiB | 2,461, 2,518, 2,503 | 2,887, 2,889, 2,863 | 2,493, 2,504, 2,562 | 2,893, 2,911, 2,910 |
+| sent to caches, MB/s | 13.7, 13.5, 13.9 | 16.4, 17.1, 16.7 | 12.9, 13.0, 12.3 | 16.4, 17.0, 16.7 |
+
+The steady median wait is about 20% longer, the slowest checks are slower, agents use about 15% more memory, and nodes send 20 to 30% more.
+The first run after the fixes waited longer for the host's processors than the others (8 s in all, against at most 1.4 s), which may explain its longest times. Bursts, expiries and the full size were not measured.
+
 ## Capacity
 
 | cost | fix |
