@@ -45,6 +45,27 @@ The run on 2b091fcb did not break promises 5 and 18, but it had 3 nodes on its c
 On d4696d62, each of the 68 cases of lost changes (14), stale answers (14) and bugs that were mended earlier (40) ran once, and all passed. [The index of bugs](../bugs/README.md) describes the first two kinds.
 The cases `abandoned_attempt_grants_again` and `long_timeout_grants_again` step the nodes' wall clocks, by which keys no longer age, so their passes prove little.
 
+### 414100c4
+
+Each case ran once on a release build with 8 cores: those about time one after another, and the others 6 at a time. The native libraries for C, Go and Java were those of 4d44b8fd.
+
+| kind | cases | ran | passed | failed | could not set their scene |
+| --- | --- | --- | --- | --- | --- |
+| lost changes | 14 | 14 | 14 | 0 | 0 |
+| stale answers | 14 | 14 | 14 | 0 | 0 |
+| security | 18 | 18 | 18 | 0 | 0 |
+| wrong reports | 27 | 27 | 26 | 0 | 1 |
+| crashes and hangs | 33 | 32 | 31 | 0 | 1 |
+| time and recovery | 18 | 11 | 10 | 1 | 0 |
+
+- `one_request_holds_the_log` **failed**: a revocation waited 1.3 s, against a limit of 1.2 s. That is [the open bug](../bugs/one_request_holds_the_log.md). Two cases of large requests that passed saw lock-outs wait 2.5 and 2.6 s.
+- `console_says_offboarded` looks for a page that is now called "Suspend a firm". A copy with the new wording passed.
+- `echoed_header_fills_memory` lost its node, and did so again in a run made to find the cause. There the node was killed at 502 MB in the second attack, whose limit is 3,000 MB: the guard of the first attack, whose limit is 500 MB, had missed the restart.
+  A copy that waits 0.5 s before the restart passed with the same limits, at 144 and 766 MB. Nobody else has checked either copy.
+
+There was no time for `toggled_name_kills_node`, `room_is_noticed_late`, `short_pauses_suppress`, `bursts_swamp_slow_links`, `offboarding_many_holds_the_log`, `restart_replays_refusals`, `restart_replays_renames`, `lapsed_term_slows_election`, or the 40 cases that were mended earlier.
+The later fixes 60f4bb77 and 38cb8fae are not covered.
+
 ## Variants of those faults, under load
 
 These use the same clients and rules, with faults that the 19 scenarios lack. They ran on an overloaded machine. The runs on 2b091fcb show whether a variant can find anything.
@@ -76,4 +97,4 @@ A leader whose clock is outvoted dates entries by a peer's reading, which is lat
 
 ## What these runs do not show
 
-Only root sent requests under load. No SDK, SCIM, OpenFGA API, condition, backup or restore was used there, and no fleet had over 12 servers. Fixes that came after d4696d62 are not covered.
+Only root sent requests under load. No SDK, SCIM, OpenFGA API, condition, backup or restore was used there, and no fleet had over 12 servers. No run under load covers the fixes that came after d4696d62.
