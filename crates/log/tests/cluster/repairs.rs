@@ -1,6 +1,7 @@
 //! Disks that come back empty, old or damaged (D1 to D7).
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use inforce_log::{OperateError, Phase, Skip, Status, excuse};
@@ -277,10 +278,12 @@ async fn a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_ne
     until("a snapshot", || cluster.log(leader).status().snapshot.0 > 0).await;
     let all = files(&cluster.data(leader));
     let path = all.iter().find(|file| file.ends_with("snapshot")).unwrap();
-    let mut bytes = fs::read(path).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(path, bytes).unwrap();
+    // In place, since the leader would find the file empty while it was being written anew.
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let middle = file.metadata().unwrap().len() / 2;
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, middle).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], middle).unwrap();
 
     fs::remove_dir_all(cluster.data(away)).unwrap();
     cluster.boot(away);
