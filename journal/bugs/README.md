@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 132 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
@@ -178,6 +178,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A check in a store on a nearly full stack ended the JVM](java_deep_stack_ends_process.md) | mended |
 | [A copy of a Go handle was freed while it was still in use](go_handle_copy_is_freed.md) | mended |
 | [A host that unloaded the C library died of `SIGSEGV` at its exit](c_library_crashes_after_unload.md) | mended |
+| [A running leader stops if its snapshot has become too short to open](truncated_snapshot_stops_leader.md) | **open** |
 
 ## Time and recovery
 
