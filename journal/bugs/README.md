@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 18 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 132 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 1 | The behaviour is right, for the reason given. |
@@ -189,6 +189,7 @@ A promise about time or recovery was broken.
 | [Lock-outs and expiries waited behind many large or medium requests, and healthy servers refused](large_requests_queue_up.md) | mended |
 | [A restart replayed short but costly entries without bound](restart_replays_refusals.md) | mended earlier |
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
+| [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | **open** |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
 | [The costly requests of several callers can still delay a lock-out](costly_requests_add_up.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |

@@ -98,3 +98,14 @@ A leader whose clock is outvoted dates entries by a peer's reading, which is lat
 ## What these runs do not show
 
 Only root sent requests under load. No SDK, SCIM, OpenFGA API, condition, backup or restore was used there, and no fleet had over 12 servers. No run under load covers the fixes that came after d4696d62.
+
+## After the last fixes
+
+Somebody who wrote none of the code ran all 19 scenarios on 3b7f26cd, with 3 nodes (seed 166661) and with 5 (seed 450617). Each run had 8 cores, and some of the project's own tests ran on the machine meanwhile.
+**Nothing was lost, stale or wrong**, in 6,300,919 decisions and 228,232 writes. These rules about time broke:
+
+| rule | where | worst | bug |
+| --- | --- | --- | --- |
+| Progress | `limping`, with 5 nodes | no write for 5.8 s | [a throttled leader](../bugs/throttled_leader_finds_no_successor.md) |
+| Expiry | `large`, `replay`, `offboard` and `mass-expiry`, with 3 nodes and with 5 | 2.8 s late | [one large request](../bugs/one_request_holds_the_log.md) |
+| Wait | the same four, with 5 nodes | 3.0 s | the same |
