@@ -109,3 +109,110 @@ Somebody who wrote none of the code ran all 19 scenarios on 3b7f26cd, with 3 nod
 | Progress | `limping`, with 5 nodes | no write for 5.8 s | [a throttled leader](../bugs/throttled_leader_finds_no_successor.md) |
 | Expiry | `large`, `replay`, `offboard` and `mass-expiry`, with 3 nodes and with 5 | 2.8 s late | [one large request](../bugs/one_request_holds_the_log.md) |
 | Wait | the same four, with 5 nodes | 3.0 s | the same |
+
+## 8ff21fac
+
+Somebody who wrote none of the code made these runs on a release build. **The 19 scenarios lost nothing, but wrong clocks showed five new bugs, of which two lose changes.**
+
+### All 19 scenarios, with 3 nodes
+
+The run had the seed 359143, and 8 cores, beside builds and tests on the other 24. Nothing was lost, stale or wrong, in 3,248,340 decisions and 93,880 writes, under 282 faults. It **failed** in 4 scenarios, all behind [one large request](../bugs/one_request_holds_the_log.md):
+
+| rule | where | worst |
+| --- | --- | --- |
+| Expiry | `large`, `replay`, `offboard` and `mass-expiry` | 1.90, 1.76, 1.43 and 1.60 s late |
+| Wait | `large`, 3 times | 2.04 s |
+
+### The cases for which there had been no time
+
+All 8 passed, in one run each. The 7 that measure time had 8 cores, and ran one after another.
+
+| case | what it saw |
+| --- | --- |
+| `toggled_name_kills_node` | The node ran on after 70,000 grants and revocations. |
+| `room_is_noticed_late` | The server answered 0.5 s after it had room. |
+| `short_pauses_suppress` | The server answered at once after each of 5 pauses. |
+| `bursts_swamp_slow_links` | None of 4,259 checks was refused, and writes waited for up to 0.8 s. |
+| `offboarding_many_holds_the_log` | A revocation waited for 0.9 s, against a limit of 1.2 s. |
+| `restart_replays_refusals`, `restart_replays_renames` | The server refused for 0.7 and 1.3 s after the restart. |
+| `lapsed_term_slows_election` | A leader came after 4 syncs. |
+
+The two adapted cases are as strict as their originals, and both pass.
+
+- The copy of `console_says_offboarded` changes two words, to those that the page now uses. Its control shows the green notice that it looks for, and it fails on a binary from which the test of the receipt's verdict was taken out. The original still cannot set its scene.
+- The copy of `echoed_header_fills_memory` changes one message, and waits 0.5 s after it has killed the node. Its attacks and limits are the same. The node took 144 and 757 MB. With limits of 100 and 600 MB both attacks fail it, so both guards work.
+
+### A second look at `Outcome` under wrong clocks
+
+The earlier judgement stands: those failures break no promise. The earlier records are gone, so the two variants were written again from their descriptions, and run with 3 nodes and the seed 7101.
+Each record was also judged by a rule that reads no node's clock. An applied entry must have an attempt that was neither a dry run nor `not_applied`, and its position must be above all that any client had seen before that attempt began.
+
+| variant | decisions and writes | entries dated early, which `Outcome` reports | by at most | entries that break the rule of positions |
+| --- | --- | --- | --- | --- |
+| `clocks` | 133,092 and 4,400 | 0 | | 0 |
+| `clocks-no-leader` | 55,344 and 1,546 | 3 | 6 ms | 0 |
+| `clocks-far`: the leader's clock is 2 days off, and the nodes' links take 20 and then 80 ms | 92,374 and 445 | 102 | 86 ms | 0 |
+| `far`: the same links, with right clocks | 66,559 and 445 | 0 | | 0 |
+
+So the error needs an outvoted clock, and grows with the link's delay, as a peer's reading would. None of the 105 entries ever had an answer of `not_applied`, and no `in_force_by` in these runs was contradicted by a check.
+
+The checker has a blind spot here. It judges an early expiry by the entry's own date, and so misses one whose date is wrong too. The records of the variants with a clock that is ahead and grants that have a day left were therefore also searched for denials before the true time.
+
+### Wrong clocks
+
+In each of these, only a minority of the running clocks was ever wrong. [The index of bugs](../bugs/README.md) gives the present state of each bug.
+
+| case | fault | verdict |
+| --- | --- | --- |
+| `excuse_after_wrong_clock` | An excuse runs while one node's clock is 2 days ahead. Later, with right clocks, a member that has seen more elections is excused, beside one old disk on a rebooted machine. It then returns. | **Failed**: an acknowledged revocation was undone on all 3 nodes, and the check allowed. The second excuse raises the term to the time, which the first had already passed. |
+| `one-wrong-at-a-time` | A minority's clocks jump 2 days ahead, and those nodes die. 5 s later the leader's clock does the same. | **Failed**: grants with a day left ended for good, since a dead node's last reading still votes. With 3 nodes, 5,229 checks wrongly denied, and with 5 nodes 4,810. |
+| `restore_after_wrong_clock` | A forced excuse runs on a machine that is 2 days ahead. A backup from before it is restored while 2 old nodes are frozen, and they then wake. | **Failed**: the server took the restored history for an earlier one, and allowed a revoked grant in 147 of 147 checks. |
+| `clock-drifts` | 1 of 3 nodes is dead, and the others have restarted. The follower's clock drifts to 8 s behind, and the leader's is right. | **Failed**: 2,649 checks allowed, up to 8 s after an expiry. Entries and their `in_force_by` were dated up to 8 s early. |
+| `clock-behind` | One node's clock is 4 s behind, which is too little to be outvoted. | **Failed**: 350 entries had an `in_force_by` from before they were sent. While that node led, expiries were up to 2.5 s late, as the guarantees assume. No expired grant allowed. |
+| `clock-at-start` | One clock is 2 days ahead while all nodes restart 10 times, and its node leads each time. | Passed, in 54,603 decisions and 1,755 writes. |
+| `frozen-readings` | All clocks are right, but nodes read messages that are 8 s old, after a freeze or a cut. | Passed, in 126,397 decisions and 5,131 writes. |
+
+`excuse_after_wrong_clock` and `restore_after_wrong_clock` ran without load, and their controls, which have right clocks, passed. The others had 3 nodes and the seed 7101 or 7104, and the run with 5 nodes had 7102.
+The scene of `excuse_after_wrong_clock` was rewritten twice, because `excuse` rightly refused: under load (seed 7104, with no rule broken), when a server held later entries, and then beside an empty disk.
+
+### Disks, and interrupted commands
+
+These ran under load, on an overloaded machine, with seeds from 7101 to 7107. In all but `thawed-leader`, each member had an ext4 file system of its own, and about half of those did not order their data.
+A power cut shut the file system down without a flush, so that unsynced bytes and directory entries were really lost. As a control, syncs were made to do nothing for 2 s before a cut, and the checker then found 221 lost writes.
+A cut never tears a sector. Each cell gives the decisions and the writes.
+
+| variant | fault | 3 nodes | 5 nodes |
+| --- | --- | --- | --- |
+| `real-power` | A bare majority acknowledges requests of 2 MB. Power fails everywhere, and again during the recovery. | 161,972 and 4,177: passed | 129,332 and 4,592: passed |
+| `failed-syncs` | Syncs fail at random, and the members restart over their dirty pages. Then power fails. | 120,462 and 2,285: passed | 82,884 and 2,784: passed |
+| `deaths-at-syncs` | The same, but the members die just before a sync. | 125,330 and 2,429: passed | 143,112 and 3,615: passed |
+| `full-disks` | The disks fill up, the members restart while they are full, and room is made. Then power fails. | 99,804 and 2,145: passed | 149,368 and 3,586: passed |
+| `hung-then-power` | Disks hang, with the leader frozen or not, and power fails with the syncs pending. | 118,817 and 2,662: passed | 148,459 and 4,351: passed |
+| `power-in-repair` | A node with an empty or old disk dies or loses power at random syncs of its repair. Then the leader dies. | 133,425 and 3,506: passed | 224,066 and 8,645: passed |
+| `thawed-leader` | A frozen leader wakes beside a node whose disk is empty or from before the freeze, while the rest are dead. | 112,595 and 3,115: passed | 120,852 and 4,371: passed |
+| `roster-interrupted` | Power fails while a node is removed, and while it is added again. | 73,344 and 1,685: passed | 65,216 and 2,428: passed |
+| `excuse-interrupted` | `excuse --force` is killed, nodes die at syncs, and the dead nodes return. | 114,005 and 3,372: **failed** `Once` | 137,103 and 5,968: passed |
+| `skip-interrupted` | An entry crashes every node. Nodes die or lose power during `skip`, and it is repeated. | 42,653 and 1,601: **failed** `Once` | 56,306 and 2,794: **failed** `Once` |
+| `restore-interrupted` | A sealed cluster is restored. The command is killed, nodes lose power, and an old disk returns. | 114,960 and 3,752: **failed** `Once` | 79,465 and 4,032: **failed** `Once` and `Precondition` |
+
+None of these lost a write or gave a stale answer. The checker knows only one history, so no check had a token in the last three, and their failures are of two kinds:
+
+- In all 597 failures of `Once`, a retry got the same outcome and position, and applied nothing, but its token named the new history. Promise 7 says "the same token", but that token would now be refused.
+- Both failures of `Precondition` are requests that the seal rejected. Their senders were told so, with `not_applied`.
+
+In `excuse-interrupted`, a command that was killed after 0.05 s left one node with a history that had never run, three times. The cluster needed the operator's steps of [nodes.md](../../docs/nodes.md#excusing-a-dead-node), or the dead nodes' return.
+The first run of `full-disks` (3 nodes, seed 7105) **failed** to recover, by a fault of the variant: the power cut brought back the file that had filled the disk, whose deletion was not synced. The table has the runs after that was mended.
+
+### Beside a stale founder
+
+These have 3 nodes, and begin with [a forced excuse that stops once one node has founded its history](../bugs/interrupted_excuse_leaves_a_stale_founder.md). The other two go on without that node.
+
+| variant | then | verdict |
+| --- | --- | --- |
+| `founder-parked` (seed 7104) | An entry parks the other two, and they try again after 30 s. | **Failed**, with 188 lost writes and 3,285 stale answers. That is the known bug. |
+| `founder-power` (7103) | Power fails, and one of the two comes back late. | Nothing was lost. The nodes waited until the founder was emptied. |
+| `founder-excused` (7103) | Power fails, and one of the two is excused without `--force`. | Nothing was lost. `excuse` refused, and the nodes waited until the founder was emptied. |
+| `founder-empty` (7103) | One of the two loses its disk. | **Failed** to recover, and acknowledged nothing more. With the founder's, 2 of 3 disks were bad, so the nodes wait for an operator. |
+
+Five earlier runs did not set their scene. In four (seed 7101) the other two nodes never went on, and only `founder-empty` broke rules, as above.
+In `founder-parked` with the seed 7103, the founder was emptied before the parked nodes tried again. That run broke `Recover` while they were parked, and `Inquiry` by listing a name that the model does not know.
