@@ -30,12 +30,25 @@ impl Outlet for Sender {
     }
 }
 
-/// Sends `frames`, of which the first `past` bytes are charged to the server's `allowance`.
+/// One link's use of its server's allowance.
+pub(super) struct Meter<'a> {
+    allowance: &'a Allowance,
+    /// How much of the log's past the link has carried.
+    carried: usize,
+}
+
+impl<'a> Meter<'a> {
+    pub(super) fn new(allowance: &'a Allowance) -> Self {
+        Self { allowance, carried: 0 }
+    }
+}
+
+/// Sends `frames`, of which the first `past` bytes are charged to the link's `meter`.
 pub(super) async fn send(
     link: &mut impl Outlet,
     mut frames: &[Frame],
     mut past: usize,
-    allowance: &Allowance,
+    meter: &mut Meter<'_>,
 ) -> Result<(), LinkError> {
     while !frames.is_empty() {
         let (piece, rest) = frames.split_at(first_piece(frames));
@@ -43,9 +56,10 @@ pub(super) async fn send(
         let bytes = if rest.is_empty() { past } else { piece.iter().map(Frame::size).sum() };
         let charge = bytes.min(past);
         if charge > 0 {
-            pay(link, charge, allowance).await?;
+            pay(link, charge, meter).await?;
         }
         write(link, piece).await?;
+        meter.carried = meter.carried.saturating_add(charge);
         past -= charge;
         frames = rest;
     }
@@ -63,8 +77,8 @@ fn first_piece(frames: &[Frame]) -> usize {
 }
 
 /// A cache leaves a feeder that is quiet, so it is sent empty parts meanwhile.
-async fn pay(link: &mut impl Outlet, bytes: usize, allowance: &Allowance) -> Result<(), LinkError> {
-    let mut paid = std::pin::pin!(allowance.pay_for_past_ranges(bytes));
+async fn pay(link: &mut impl Outlet, bytes: usize, meter: &Meter<'_>) -> Result<(), LinkError> {
+    let mut paid = std::pin::pin!(meter.allowance.pay_for_past_ranges(bytes, meter.carried));
     while timeout(REASSURE_EVERY, &mut paid).await.is_err() {
         // This link may be first in line, so it goes on paying even if its cache takes nothing.
         let part = [Frame::encode(&FromFeeder::Part(Bytes::new()))];
@@ -110,7 +124,7 @@ mod tests {
         /// Carries one range from before the link was opened.
         async fn carry(&mut self, bytes: usize, allowance: &Allowance) -> Result<(), LinkError> {
             let part = Frame::encode(&FromFeeder::Part(vec![0; PART_BYTES].into()));
-            send(self, &vec![part; bytes / PART_BYTES], bytes, allowance).await
+            send(self, &vec![part; bytes / PART_BYTES], bytes, &mut Meter::new(allowance)).await
         }
     }
 
@@ -151,6 +165,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet() {
         let allowance = allowance();
+        // Snapshots have run up a debt of minutes, which leaves only the reserve.
+        allowance.charge_snapshot(Instant::now().into_std(), 20 << 30);
         let began = Instant::now();
         let mut lines: Vec<_> = (0..64).map(|_| Line::new(usize::MAX, usize::MAX)).collect();
         let carried = join_all(lines.iter_mut().map(|it| it.carry(10 * MIB, &allowance))).await;
@@ -162,8 +178,7 @@ mod tests {
 
     /// The server has missed one range of 100 MiB, and for 10 s each link breaks half-way through it.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "caught up over 5 s after its fault")]
-    async fn known_issue_a_server_that_is_far_behind_catches_up_late_after_broken_links() {
+    async fn a_server_that_is_far_behind_catches_up_in_time_after_broken_links() {
         let line = |room| Line::new(60 * MIB, room);
         let catch_up = async |allowance: &Allowance| {
             let began = Instant::now();
@@ -178,5 +193,36 @@ mod tests {
         timeout(Duration::from_secs(10), breaking).await.unwrap_err();
         let took = catch_up(&allowance).await;
         assert!(took <= Duration::from_secs(5), "it caught up over 5 s after its fault: {took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_whole_window_arrives_in_time_although_broken_links_have_taken_all_that_they_can() {
+        let allowance = allowance();
+        let line = |room| Line::new(100 * MIB, room);
+        let breaking =
+            async { while line(50 * MIB).carry(100 * MIB, &allowance).await.is_err() {} };
+        timeout(Duration::from_secs(300), breaking).await.unwrap_err();
+        let began = Instant::now();
+        line(usize::MAX).carry(super::super::WINDOW_BYTES, &allowance).await.unwrap();
+        let took = began.elapsed();
+        assert!(took > Duration::from_secs(1), "the broken links left some of the allowance");
+        assert!(took <= Duration::from_secs(5), "{took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_servers_8_private_caches_all_catch_up_in_time() {
+        let allowance = allowance();
+        let mut lines: Vec<_> = (0..8).map(|_| Line::new(60 * MIB, usize::MAX)).collect();
+        let carrying = join_all(lines.iter_mut().map(|it| it.carry(100 * MIB, &allowance)));
+        assert!(timeout(Duration::from_secs(5), carrying).await.unwrap().iter().all(Result::is_ok));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_takes_only_the_past_gets_36_mib_a_second_too() {
+        let allowance = allowance();
+        let began = Instant::now();
+        // That is 3,584 MiB beyond both bursts.
+        Line::new(usize::MAX, usize::MAX).carry(12 << 30, &allowance).await.unwrap();
+        assert!((99..=105).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 }

@@ -21,8 +21,19 @@ const SNAPSHOTS: Rate = Rate::per_second(32 << 10, 8 << 20);
 /// A snapshot costs this much besides its size, or small ones would be free.
 const SNAPSHOT_OVERHEAD: usize = 1 << 20;
 
-/// Twice a feed's whole window at once, and then 4 MiB a second.
+/// The log's past is paid for like a snapshot, and this is its reserve: twice a feed's whole window
+/// at once, and then 4 MiB a second.
 const PAST_RANGES: Rate = Rate::per_second(4 << 10, 512 << 10);
+
+/// Links that keep breaking must not use the reserve up, so it is for one that has carried this much.
+/// That takes 2 s at the snapshots' rate, and so leaves it 3 s of promise 18 for the rest.
+const PROVEN_BYTES: usize = 64 << 20;
+
+/// The past leaves so many KiB of the snapshots' bucket, or it would keep every snapshot waiting.
+const LEFT_FOR_SNAPSHOTS: u32 = 4 << 10;
+
+/// A longer wait for that bucket is a debt for snapshots. Every link may use the reserve meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
 /// The feed links of one server that count when ranges are paced. With 1 node of 3 down, each of the
 /// others feeds this many of a server's 8 private caches.
@@ -33,7 +44,7 @@ pub(crate) struct Allowance {
     requests: Mutex<Bucket>,
     snapshots: Mutex<Bucket>,
     past_ranges: Mutex<Bucket>,
-    /// The links that wait for `past_ranges`, in the order in which they came.
+    /// The links that wait to pay for the past, in the order in which they came.
     line: tokio::sync::Mutex<()>,
     seats: Arc<Semaphore>,
 }
@@ -57,20 +68,26 @@ impl Allowance {
     }
 
     /// Waits until `bytes` of the log from before a link was opened may be sent, and only then
-    /// books them. So a link that ends while it waits leaves no debt.
-    pub(crate) async fn pay_for_past_ranges(&self, bytes: usize) {
+    /// books them. So a link that ends while it waits leaves no debt. It has `carried` so much before.
+    pub(crate) async fn pay_for_past_ranges(&self, bytes: usize, carried: usize) {
         let _first_in_line = self.line.lock().await;
         let now = || tokio::time::Instant::now().into_std();
-        let wait = self.past_ranges.lock().wait(now());
+        let (wait, bucket) = self.bucket_for_past(now(), carried);
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
-        self.book_past_ranges(now(), bytes);
+        bucket.lock().book(now(), kib(bytes));
     }
 
-    /// Returns how long it is until `bytes` are due.
-    fn book_past_ranges(&self, now: Instant, bytes: usize) -> Duration {
-        self.past_ranges.lock().book(now, kib(bytes))
+    /// The bucket that can pay soonest for a link that has `carried` so much, and how soon.
+    fn bucket_for_past(&self, now: Instant, carried: usize) -> (Duration, &Mutex<Bucket>) {
+        let wait = self.snapshots.lock().wait_for(now, LEFT_FOR_SNAPSHOTS);
+        let in_reserve = self.past_ranges.lock().wait(now);
+        if in_reserve < wait && (carried >= PROVEN_BYTES || wait > LONGEST_WAIT) {
+            (in_reserve, &self.past_ranges)
+        } else {
+            (wait, &self.snapshots)
+        }
     }
 
     /// Fails while earlier snapshots are unpaid. The cache then tries another node.
@@ -121,6 +138,16 @@ mod tests {
         server.admit_snapshot(start + Duration::from_secs(23 * 60)).unwrap();
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_cache_that_takes_all_the_past_that_it_can_keeps_no_other_from_a_snapshot() {
+        let now = || tokio::time::Instant::now().into_std();
+        let server = Allowance::new(now(), 64);
+        for _ in 0..10_000 {
+            server.pay_for_past_ranges(1 << 20, usize::MAX).await;
+            server.admit_snapshot(now()).unwrap();
+        }
+    }
+
     #[test]
     fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
         let start = Instant::now();
@@ -134,7 +161,9 @@ mod tests {
                 mib += 400;
             }
             if now >= next_range {
-                next_range = now + server.book_past_ranges(now, 10 << 20);
+                let (wait, bucket) = server.bucket_for_past(now, usize::MAX);
+                bucket.lock().book(now, 10 << 10);
+                next_range = now + wait;
                 mib += 10;
             }
             assert!(server.book_request(now).is_zero());

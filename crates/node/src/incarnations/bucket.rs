@@ -35,8 +35,13 @@ impl Bucket {
 
     /// How long it is until there is a token.
     pub(super) fn wait(&self, now: Instant) -> Duration {
+        self.wait_for(now, 1)
+    }
+
+    /// How long it is until there are so many `tokens`.
+    pub(super) fn wait_for(&self, now: Instant, tokens: u32) -> Duration {
         let missing = self.full_at.saturating_duration_since(now);
-        missing.saturating_sub(self.rate.every * (self.rate.burst - 1))
+        missing.saturating_sub(self.rate.every * (self.rate.burst - tokens))
     }
 
     /// Takes `tokens`, on credit if need be. Returns how long it is until the first of them is due.
