@@ -1,5 +1,6 @@
 //! Downloading a snapshot. A cache that is loading holds no lease and delays nobody.
 
+mod pace;
 mod relay;
 mod stream;
 #[cfg(test)]

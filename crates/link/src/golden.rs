@@ -1,7 +1,7 @@
 //! The formats of links, and of what caches and nodes say on them, held to their golden file.
 
 use inforce_golden::Golden;
-use inforce_protocol::sharing::{Digests, Offer, Resume, Source, Ticket};
+use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{FromFeeder, Head, LeaseReply, ToFeeder, ToGrantor, Version};
 
 use crate::chunk::Chunk;
@@ -17,7 +17,7 @@ fn links() {
         .shape::<Chunk>("a piece of a long message")
         .shape::<(ToGrantor, LeaseReply)>("a lease link")
         .shape::<(ToFeeder, FromFeeder)>("a feed link")
-        .shape::<(Offer, Source, Ticket, Digests, Resume)>("a share link")
+        .shape::<(Offer, Source, Ticket, Digests, Fallback)>("a share link")
         .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")
         .check("link");
 }

@@ -3,8 +3,8 @@
 //! A cache opens a share link to a node and sends an [`Offer`]. The node replies with an
 //! `Option<Source>`. Without a source the snapshot follows, as on a feed link. With one, only the
 //! [`Digests`] of its frames follow, and the frames come from the source, on being shown its
-//! [`Ticket`]. A cache that gives up on its source sends [`Resume`], and gets the rest from the node
-//! after the last of the digests. The cache hangs up when it has everything.
+//! [`Ticket`]. A cache that gives up on its source sends [`Fallback::Resume`], and gets the rest from
+//! the node after the last of the digests. The cache hangs up when it has everything.
 
 use std::time::Duration;
 
@@ -18,6 +18,12 @@ pub const SHARED_FOR: Duration = Duration::from_secs(20);
 
 /// The longest that a cache takes frames from another, and so the most that a bad one can cost it.
 pub const PASSED_ON_WITHIN: Duration = Duration::from_secs(45);
+
+/// A sample has this many frames, which is 512 KiB, unless the whole snapshot has fewer.
+pub const SAMPLE_FRAMES: usize = 8;
+
+/// A cache gets no more samples of one snapshot than these.
+pub const MOST_SAMPLES: u32 = 4;
 
 /// How many copies a cache sends. With one, the chain would be as long as the wave is large.
 /// A node does send just one, since the log has to go down its link too.
@@ -54,11 +60,16 @@ pub struct Source {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Digests(pub Vec<[u8; 32]>);
 
-/// Asks the node for the snapshot after all.
+/// What a cache whose source is slow or has failed asks of the node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Resume {
-    /// How many of its frames the cache has.
-    pub frames: usize,
+pub enum Fallback {
+    /// The snapshot's first [`SAMPLE_FRAMES`], by which to judge whether the node would be quicker.
+    Sample,
+    /// The snapshot after all.
+    Resume {
+        /// How many of its frames the cache has.
+        frames: usize,
+    },
 }
 
 /// The caches that share one snapshot, in the order in which they came. The node feeds the first.

@@ -4,14 +4,18 @@
 //! After a peer's first error, the rest of the snapshot comes from the node.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Spooler};
-use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, Source};
+use inforce_protocol::sharing::{
+    Digests, Fallback, Offer, PASSED_ON_WITHIN, SAMPLE_FRAMES, Source,
+};
 use inforce_protocol::{FromFeeder, ToFeeder};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Failure;
+use super::pace::Pace;
 
 /// A node sends parts as it writes them, so one that is silent for this long has stalled.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,9 +30,12 @@ const CREDIT_PER_FRAME: Duration = Duration::from_millis(16);
 /// The frames of one snapshot, in order.
 pub(super) struct SnapshotStream {
     node: Link,
-    peer: Option<Peer>,
+    peer: Option<(Peer, Pace)>,
     /// The node's hashes of the frames that come next.
     digests: VecDeque<[u8; 32]>,
+    has_all_digests: bool,
+    /// The frames of a sample that was given up on. They come before anything else from the node.
+    unread: usize,
     received: usize,
     /// The frames so far, for the caches that load from this one.
     spooler: Option<Spooler>,
@@ -41,15 +48,22 @@ pub(super) enum PeerError {
     Link(#[from] LinkError),
     #[error("it is too slow")]
     Slow,
+    #[error("the node is quicker")]
+    Outrun,
     #[error("it sent something else than the node's snapshot")]
     Different,
 }
 
 impl SnapshotStream {
+    fn new(node: Link, peer: Option<(Peer, Pace)>, spooler: Option<Spooler>) -> Self {
+        let digests = VecDeque::new();
+        Self { node, peer, digests, has_all_digests: false, unread: 0, received: 0, spooler }
+    }
+
     /// Asks the node for the whole snapshot.
     pub(super) async fn direct(mut node: Link) -> Result<Self, Failure> {
         node.send(&ToFeeder::Load).await?;
-        Ok(Self { node, peer: None, digests: VecDeque::new(), received: 0, spooler: None })
+        Ok(Self::new(node, None, None))
     }
 
     /// Asks the node for a peer to load from, and offers to relay.
@@ -63,8 +77,9 @@ impl SnapshotStream {
         let source: Option<Source> = receive_frame(&mut node).await?.decode()?;
         let source_name = source.as_ref().map_or("the node", |source| source.name.as_str());
         tracing::info!(source = source_name, "sharing a snapshot");
+        let pace = source.as_ref().map(|source| Pace::new(source.hops));
         let peer = source.map(|source| Peer::new(source, dialer.clone()));
-        Ok(Self { node, peer, digests: VecDeque::new(), received: 0, spooler: Some(spooler) })
+        Ok(Self::new(node, peer.zip(pace), Some(spooler)))
     }
 
     pub(super) async fn next(&mut self) -> Result<FromFeeder, Failure> {
@@ -75,7 +90,7 @@ impl SnapshotStream {
         self.received += 1;
         self.spooler.iter_mut().for_each(|spooler| spooler.push(&frame));
         let message = frame.decode()?;
-        if let Some(Peer { source: Source { name, .. }, .. }) = &self.peer {
+        if let Some((Peer { source: Source { name, .. }, .. }, _)) = &self.peer {
             match &message {
                 FromFeeder::Snapshot(_) => tracing::info!(%name, "loading from another server"),
                 FromFeeder::Part(part) if part.is_empty() => {
@@ -88,31 +103,83 @@ impl SnapshotStream {
     }
 
     async fn next_from_peer(&mut self) -> Result<Option<Frame>, Failure> {
-        let Some(peer) = &mut self.peer else { return Ok(None) };
+        let Some((mut peer, mut pace)) = self.peer.take() else { return Ok(None) };
         if self.digests.is_empty() {
-            self.digests = receive_digests(&mut self.node).await?;
+            self.receive_digests().await?;
         }
-        let digest = self.digests.pop_front().ok_or(Failure::NoSnapshot)?;
-        match peer.receive(digest).await {
-            Ok(frame) => return Ok(Some(frame)),
+        match self.await_peer(&mut peer, &mut pace).await? {
+            Ok(frame) => {
+                self.digests.pop_front();
+                self.peer = Some((peer, pace));
+                return Ok(Some(frame));
+            }
             Err(error) => {
                 let Source { name, address, .. } = &peer.source;
                 tracing::warn!(%name, %address, %error, "loading from the node, not this server");
             }
         }
-        self.peer = None;
-        self.node.send(&Resume { frames: self.received }).await?;
-        while !receive_digests(&mut self.node).await?.is_empty() {}
+        drop(peer);
+        self.node.send(&Fallback::Resume { frames: self.received }).await?;
+        self.read_backlog().await?;
         Ok(None)
+    }
+
+    /// The peer's next frame. The outer error is the node's.
+    async fn await_peer(
+        &mut self,
+        peer: &mut Peer,
+        pace: &mut Pace,
+    ) -> Result<Result<Frame, PeerError>, Failure> {
+        let digest = *self.digests.front().ok_or(Failure::NoSnapshot)?;
+        let began = Instant::now();
+        let mut receiving = pin!(peer.receive(digest));
+        let received = loop {
+            let Some(patience) = pace.patience_left() else { break receiving.await };
+            if let Ok(received) = timeout_at(began + patience, &mut receiving).await {
+                break received;
+            }
+            if self.is_node_within(pace.begin_sample(began.elapsed())).await? {
+                break Err(PeerError::Outrun);
+            }
+        };
+        pace.note_frame(began.elapsed());
+        Ok(received)
+    }
+
+    /// Whether the node sends a sample in less than this time for `each` frame.
+    async fn is_node_within(&mut self, each: Duration) -> Result<bool, Failure> {
+        self.read_backlog().await?;
+        self.unread = SAMPLE_FRAMES.min(self.received + self.digests.len());
+        let deadline = Instant::now() + each * self.unread as u32;
+        self.node.send(&Fallback::Sample).await?;
+        let Ok(read) = timeout_at(deadline, self.read_backlog()).await else { return Ok(false) };
+        read.map(|()| Instant::now() < deadline)
+    }
+
+    /// Reads all that the node has yet to send for earlier messages. Cancel-safe.
+    async fn read_backlog(&mut self) -> Result<(), Failure> {
+        while !self.has_all_digests {
+            self.receive_digests().await?;
+        }
+        while self.unread > 0 {
+            receive_frame(&mut self.node).await?;
+            self.unread -= 1;
+        }
+        Ok(())
+    }
+
+    async fn receive_digests(&mut self) -> Result<(), Failure> {
+        if !self.has_all_digests {
+            let Digests(digests) = receive_frame(&mut self.node).await?.decode()?;
+            self.has_all_digests = digests.is_empty();
+            self.digests.extend(digests);
+        }
+        Ok(())
     }
 }
 
 async fn receive_frame(node: &mut Link) -> Result<Frame, Failure> {
     Ok(timeout(NODE_TIMEOUT, node.receive_frame()).await.map_err(|_| Failure::NoSnapshot)??)
-}
-
-async fn receive_digests(node: &mut Link) -> Result<VecDeque<[u8; 32]>, Failure> {
-    Ok(receive_frame(node).await?.decode::<Digests>()?.0.into())
 }
 
 /// The cache that this one loads from.

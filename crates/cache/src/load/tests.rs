@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use inforce_link::{Acceptor, Credentials, Dialer, Frame, Identity, Spooler};
-use inforce_protocol::sharing::{PASSED_ON_WITHIN, SHARED_FOR, Source, Ticket};
+use inforce_link::{Acceptor, Credentials, Dialer, Frame, Identity, Link, Purpose, Spooler};
+use inforce_protocol::sharing::{
+    Digests, Fallback, MOST_SAMPLES, Offer, PASSED_ON_WITHIN, SAMPLE_FRAMES, SHARED_FOR, Source,
+    Ticket,
+};
+use inforce_protocol::{FromFeeder, NodeAddress};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, advance};
 
 use super::relay::{Offered, pass_on, serve};
-use super::stream::{Peer, PeerError};
+use super::stream::{Peer, PeerError, SnapshotStream};
 use crate::test_authority::TestAuthority;
 
 /// A cache that has a snapshot, and what another needs in order to load from it.
@@ -21,7 +25,7 @@ struct Pair {
     spooler: Spooler,
     dialer: Dialer,
     source: Source,
-    _authority: TestAuthority,
+    authority: TestAuthority,
     _clock_is_held: std::sync::mpsc::Sender<()>,
 }
 
@@ -44,7 +48,7 @@ fn pair() -> Pair {
         spooler,
         dialer: Dialer::new(credentials, Vec::new()),
         source: Source { name, address, ticket, hops: 1 },
-        _authority: authority,
+        authority,
         _clock_is_held,
     }
 }
@@ -86,12 +90,94 @@ async fn a_source_that_is_just_quick_enough_is_given_up_in_the_end() {
     assert_eq!(given.as_secs(), PASSED_ON_WITHIN.as_secs());
 }
 
-/// Promise 18 gives a server 5 s to answer again.
+/// What came of a load from a slow source.
+#[derive(Debug, Default)]
+struct Load {
+    /// When the cache turned to the node, if it did.
+    left_after: Option<Duration>,
+    samples: u32,
+}
+
+/// Loads 2,000 frames from a source that is `hops` from the node, and sends one each `interval`. The
+/// node takes `sample_takes` over a sample.
+async fn load(hops: u32, interval: Duration, sample_takes: Duration) -> Load {
+    let mut pair = pair();
+    let frames = Vec::from_iter((0..2_000u32).map(|it| FromFeeder::Part(it.to_string().into())));
+    let encoded = Vec::from_iter(frames.iter().map(Frame::encode));
+    let listener = TcpListener::from_std(pair.listener).unwrap();
+    tokio::spawn(async move {
+        let socket = listener.accept().await.unwrap().0;
+        pass_on(Acceptor::new(pair.credentials).accept(socket).await?, pair.offered).await
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node: NodeAddress = format!("node={}", listener.local_addr().unwrap()).parse().unwrap();
+    let acceptor = Acceptor::new(pair.authority.issue(Identity::Node(node.name)));
+    let (dialed, accepted) = tokio::join!(pair.dialer.dial(&node, Purpose::Share), async {
+        acceptor.accept(listener.accept().await.unwrap().0).await.unwrap().link
+    });
+    let source = Source { hops, ..pair.source };
+    let node = tokio::spawn(stand_by(accepted, source, encoded.clone(), sample_takes));
+
+    let offer = Offer { port: 1, ticket: Ticket([0; 16]) };
+    let stream = SnapshotStream::shared(dialed.unwrap(), &pair.dialer, offer, Spooler::default());
+    let mut stream = stream.await.unwrap();
+    pair.spooler.push(&encoded[0]);
+    assert_eq!(stream.next().await.unwrap(), frames[0]);
+    for (frame, encoded) in frames.iter().zip(&encoded).skip(1) {
+        let trickle = async {
+            advance(interval).await;
+            // The cache is to find that its patience has ended before it finds the frame.
+            yield_now().await;
+            pair.spooler.push(encoded);
+        };
+        assert_eq!(&tokio::join!(biased; stream.next(), trickle).0.unwrap(), frame);
+    }
+    drop(stream);
+    node.await.unwrap()
+}
+
+/// Plays the node.
+async fn stand_by(mut link: Link, source: Source, all: Vec<Frame>, sample_takes: Duration) -> Load {
+    let began = Instant::now();
+    link.receive::<Offer>().await.unwrap();
+    link.send(&Some(source)).await.unwrap();
+    for batch in all.chunks(64).chain([&[][..]]) {
+        link.send(&Digests(batch.iter().map(Frame::digest).collect())).await.unwrap();
+    }
+    let mut load = Load::default();
+    while let Ok(asked) = link.receive().await {
+        if let Fallback::Resume { frames } = asked {
+            load.left_after = Some(began.elapsed());
+            link.send_frames(&all[frames..]).await.unwrap();
+        } else {
+            load.samples += 1;
+            advance(sample_takes).await;
+            link.send_frames(&all[..SAMPLE_FRAMES]).await.unwrap();
+        }
+    }
+    load
+}
+
+/// Promise 18 gives a server 5 s to answer again. Of 1,200 servers, the last is 10 hops from the node.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "held up a start for over 5 s")]
-async fn known_issue_a_slow_source_holds_up_a_start_for_over_five_seconds() {
-    let given = time_given_to_a_source(Duration::from_millis(15)).await;
-    assert!(given <= Duration::from_secs(5), "it held up a start for over 5 s: {given:?}");
+async fn a_slow_source_holds_up_a_start_for_under_five_seconds() {
+    for (hops, interval) in [(1, 15), (10, 15), (1, 3), (10, 3)] {
+        let load = load(hops, Duration::from_millis(interval), Duration::from_millis(5)).await;
+        let is_in_time = load.left_after.is_some_and(|it| it <= Duration::from_secs(5));
+        assert!(is_in_time, "it held up a start for over 5 s: {load:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_source_far_from_the_node_holds_up_a_start_for_under_five_seconds() {
+    let load = load(10, Duration::from_secs(4), Duration::from_millis(5)).await;
+    assert!(load.left_after.is_some_and(|it| it <= Duration::from_secs(5)), "{load:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_source_is_kept_if_the_node_is_no_quicker_and_the_node_is_seldom_asked() {
+    let load = load(1, Duration::from_millis(15), Duration::from_millis(100)).await;
+    assert_eq!((load.left_after, load.samples), (None, MOST_SAMPLES));
 }
 
 #[tokio::test(start_paused = true)]

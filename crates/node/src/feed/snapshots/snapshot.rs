@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
 use inforce_protocol::CacheName;
-use inforce_protocol::sharing::{Digests, Offer, PASSED_ON_WITHIN, Resume, SHARED_FOR, Tree};
+use inforce_protocol::sharing::{
+    Digests, Fallback, MOST_SAMPLES, Offer, PASSED_ON_WITHIN, SAMPLE_FRAMES, SHARED_FOR, Tree,
+};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
@@ -72,20 +74,21 @@ impl Snapshot {
         let source = self.sharers.lock().join(name, address, offer.ticket);
         self.until_withdrawn(async {
             link.send(&source).await?;
-            let mut resume = Resume { frames: 0 };
+            let mut skipped = 0;
             if source.is_some() {
                 let standing_by = timeout(STANDING_BY, self.stand_by(&mut link));
-                resume = standing_by.await.map_err(|_| LinkError::TimedOut)??;
+                skipped = standing_by.await.map_err(|_| LinkError::TimedOut)??;
             }
-            self.frames.send(&mut link, resume.frames).await?;
+            self.frames.send(&mut link, skipped).await?;
             // While frames are on their way the cache is still loading, and others can join it.
             link.receive_within(HANGING_UP).await
         })
         .await
     }
 
-    /// A cache reads digests only as it needs them, so a full link is no sign that it has stalled.
-    async fn stand_by(&self, link: &mut Link) -> Result<Resume, LinkError> {
+    /// Returns how many frames the cache has, once it asks for the rest. It reads digests and samples
+    /// only as it needs them, so a full link is no sign that it has stalled.
+    async fn stand_by(&self, link: &mut Link) -> Result<usize, LinkError> {
         let digests = self.digests.get_or_init(|| {
             let digests = Spooler::default();
             let spool = digests.spool();
@@ -97,7 +100,23 @@ impl Snapshot {
             link.send_frame(&frame).await?;
             next += 1;
         }
-        link.receive().await
+        let mut samples = 0;
+        loop {
+            match link.receive().await? {
+                Fallback::Resume { frames } => return Ok(frames),
+                Fallback::Sample if samples < MOST_SAMPLES => self.send_sample(link).await?,
+                Fallback::Sample => return Err(LinkError::OverLimit),
+            }
+            samples += 1;
+        }
+    }
+
+    async fn send_sample(&self, link: &mut Link) -> Result<(), LinkError> {
+        for place in 0..SAMPLE_FRAMES {
+            let Some(frame) = self.frames.frame(place).await else { break };
+            link.send_frame(&frame).await?;
+        }
+        Ok(())
     }
 
     async fn until_withdrawn(

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, Link, Purpose};
 use inforce_protocol::NodeAddress;
-use inforce_protocol::sharing::{Digests, Offer, Resume, SHARED_FOR, Source, Ticket};
+use inforce_protocol::sharing::{
+    Digests, Fallback, MOST_SAMPLES, Offer, SAMPLE_FRAMES, SHARED_FOR, Source, Ticket,
+};
 use tokio::net::TcpListener;
 use tokio::time::advance;
 
@@ -83,9 +85,27 @@ async fn a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled
         settle().await;
         advance(Duration::from_secs(5)).await;
     }
-    link.send(&Resume { frames: FRAMES - 1 }).await.unwrap();
+    link.send(&Fallback::Resume { frames: FRAMES - 1 }).await.unwrap();
     while !link.receive::<Digests>().await.unwrap().0.is_empty() {}
     assert_eq!(link.receive::<usize>().await.unwrap(), FRAMES - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_gets_a_few_samples_and_can_still_fall_back_but_gets_no_more_of_them() {
+    let _clock = hold_the_clock();
+    for (last, expected) in [(Fallback::Resume { frames: 99 }, Some(99)), (Fallback::Sample, None)]
+    {
+        let (mut link, _) = sent_to_another(100).await;
+        while !link.receive::<Digests>().await.unwrap().0.is_empty() {}
+        for _ in 0..MOST_SAMPLES {
+            link.send(&Fallback::Sample).await.unwrap();
+            for number in 0..SAMPLE_FRAMES {
+                assert_eq!(link.receive::<usize>().await.unwrap(), number);
+            }
+        }
+        link.send(&last).await.unwrap();
+        assert_eq!(link.receive::<usize>().await.ok(), expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
