@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::backoff;
 use crate::feed_link::{Event, FeedLink};
+use crate::spare::Spare;
 
 /// A dial that is under way. It yields nothing if it fails.
 type Dial = AbortOnDropHandle<Option<(NodeName, Link)>>;
@@ -24,6 +25,7 @@ pub(crate) struct Feed {
     link: Option<FeedLink>,
     /// Oldest first. Each times out, and the replica turns once a period or when the last has failed.
     dials: Vec<Dial>,
+    spares: Vec<Spare>,
     /// The first message on the next link.
     first: Option<ToFeeder>,
     /// How many feeders have failed in a row.
@@ -35,13 +37,27 @@ impl Feed {
     pub(crate) fn follow(&mut self, dialer: Dialer, node: NodeAddress, first: ToFeeder) {
         let failures = self.failures;
         self.first = Some(first);
+        let spare = self.spares.extract_if(.., |it| it.node == node).next();
         self.dials.push(AbortOnDropHandle::new(tokio::spawn(async move {
             backoff::pause(failures).await;
+            if let Some(spare) = spare {
+                return Some((node.name, spare.take().await?));
+            }
             // It holds up no later dial, so it can have all the time that a handshake may take.
             let dialed = dialer.dial(&node, Purpose::Feed).await;
             let log = |error: &LinkError| tracing::debug!(%node, %error, "cannot reach the feeder");
             Some((node.name, dialed.inspect_err(log).ok()?))
         })));
+    }
+
+    /// Keeps spare links to exactly these `nodes`.
+    pub(crate) fn keep_spares(&mut self, dialer: &Dialer, nodes: &[&NodeAddress]) {
+        self.spares.retain(|spare| nodes.contains(&&spare.node));
+        for &node in nodes {
+            if self.spares.iter().all(|spare| spare.node != *node) {
+                self.spares.push(Spare::open(dialer.clone(), node.clone()));
+            }
+        }
     }
 
     /// Shortens the next pause to what `most` failures would bring.
@@ -124,6 +140,33 @@ mod tests {
 
     use super::*;
     use crate::test_authority::TestAuthority;
+
+    #[tokio::test]
+    async fn a_spare_link_is_dialed_again_if_it_breaks_and_then_followed_without_a_handshake() {
+        let authority = TestAuthority::new();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node: NodeAddress = format!("node={}", listener.local_addr().unwrap()).parse().unwrap();
+        let acceptor = Acceptor::new(authority.issue(Identity::Node(node.name)));
+        let dialer =
+            Dialer::new(authority.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
+        let accept = async || {
+            let mut link = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap().link;
+            assert_eq!(link.receive::<ToFeeder>().await.unwrap(), ToFeeder::StandBy);
+            link
+        };
+
+        let mut feed = Feed::default();
+        feed.keep_spares(&dialer, &[&node]);
+        drop(accept().await);
+        let mut link = accept().await;
+        drop(listener);
+        feed.follow(dialer, node, ToFeeder::Load);
+        tokio::spawn(async move {
+            while link.receive::<ToFeeder>().await.unwrap() != ToFeeder::Load {}
+            link.send(&FromFeeder::Compacted).await.unwrap();
+        });
+        assert!(matches!(feed.next(true).await, Some(Event::Compacted(_))));
+    }
 
     #[tokio::test]
     async fn dials_that_keep_failing_back_off_although_the_old_link_works() {

@@ -16,6 +16,7 @@ mod lease_links;
 mod load;
 mod region_dir;
 mod running;
+mod spare;
 mod state;
 mod supervisor;
 #[cfg(test)]

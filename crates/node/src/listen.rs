@@ -94,8 +94,7 @@ async fn greet(
 }
 
 async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
-    let first = link.receive_within(HELLO_TIMEOUT).await?;
-    match first {
+    match stand_by(&mut link).await? {
         _ if !node.may_feed() => {}
         ToFeeder::Load => lend_snapshot(&node, name, async |it| it.send(link).await).await?,
         ToFeeder::Follow { incarnation, applied, relayed } => {
@@ -109,9 +108,24 @@ async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Res
                 subscriber.serve(applied, link).await
             })
         }
-        ToFeeder::Applied(_) | ToFeeder::Renew(_) => {}
+        ToFeeder::Applied(_) | ToFeeder::Renew(_) | ToFeeder::StandBy => {}
     }
     Ok(())
+}
+
+/// The message that says what a feed link is for. A spare link is kept open until then, unless its
+/// cache sends over twice as many messages as that takes.
+async fn stand_by(link: &mut Link) -> Result<ToFeeder, LinkError> {
+    let mut due = Instant::now();
+    loop {
+        match link.receive_within(HELLO_TIMEOUT).await? {
+            ToFeeder::StandBy if due > Instant::now() + HELLO_TIMEOUT => {
+                return Err(LinkError::OverLimit);
+            }
+            ToFeeder::StandBy => due = due.max(Instant::now()) + ToFeeder::STAND_BY_EVERY / 2,
+            first => return Ok(first),
+        }
+    }
 }
 
 async fn share_snapshot(node: &Services, name: CacheName, mut link: Link) -> Result<(), LinkError> {

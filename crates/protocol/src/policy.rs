@@ -4,6 +4,7 @@
 //! reference, and never sees a floor or a vouch. The simulation shows it by running a random policy.
 
 mod delay;
+pub(crate) mod distance;
 pub(crate) mod feeder;
 mod flow;
 pub(crate) mod length;
@@ -15,6 +16,7 @@ mod suppression;
 pub(crate) mod tuning;
 
 use std::fmt::Debug;
+use std::time::Duration;
 
 pub use delay::{DelayMeter, Probe};
 pub use flow::{Backlog, Flow, Step};
@@ -72,6 +74,8 @@ pub struct Cache<'a, Account> {
 pub struct Decision {
     /// How long the lease is to last, or why there is none.
     pub length: Result<LeaseLength, Withheld>,
+    /// How much sooner it is to end for a cache that still lacks what the node has applied by now.
+    pub sooner_if_behind: Duration,
     /// See [`LeaseReply::warning`](crate::LeaseReply::warning).
     pub warning: bool,
 }

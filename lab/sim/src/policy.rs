@@ -41,7 +41,9 @@ impl Policy for SimPolicy {
         } else {
             Ok(LeaseLength::clamped(dice.spell(MAX_LEASE + Duration::from_millis(500))))
         };
-        Decision { length, warning: dice.chance(0.02) }
+        let sooner_if_behind =
+            if dice.chance(0.3) { dice.spell(MAX_LEASE) } else { Duration::ZERO };
+        Decision { length, sooner_if_behind, warning: dice.chance(0.02) }
     }
 
     fn on_entries(&mut self, now: Moment, position: Position) {

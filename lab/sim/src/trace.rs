@@ -126,6 +126,7 @@ fn to_grantor(message: &ToGrantor) -> impl Display {
 
 fn to_feeder(message: &ToFeeder) -> impl Display {
     fmt::from_fn(move |f| match message {
+        ToFeeder::StandBy => write!(f, "keeps a spare link"),
         ToFeeder::Load => write!(f, "asks for a snapshot"),
         ToFeeder::Follow { applied, .. } => write!(f, "follows from {}", applied.position),
         ToFeeder::Renew(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),

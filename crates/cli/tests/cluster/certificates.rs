@@ -350,6 +350,23 @@ async fn a_cache_cannot_save_up_reports_to_send_at_once() {
 }
 
 #[tokio::test]
+async fn a_spare_feed_link_can_be_put_to_use_and_cannot_be_flooded() {
+    let cluster = Cluster::start(1).await;
+    let cache = dialer(&cluster.server(0).tls);
+    let LeaseRequest { incarnation, applied, .. } = request(0);
+    let is_fed_after = async |stand_bys| {
+        let mut feed = cache.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
+        let mut frames = vec![Frame::encode(&ToFeeder::StandBy); stand_bys];
+        frames.push(Frame::encode(&ToFeeder::Follow { incarnation, applied, relayed: true }));
+        feed.send_frames(&frames).await.is_ok() && feed.receive_frame().await.is_ok()
+    };
+    // A write's reply shows that this node has started, and so feeds.
+    cluster.client.only(0).write(&WriteRequest::new(vec![reader("ana").grant()])).await.unwrap();
+    assert!(is_fed_after(3).await);
+    assert!(!is_fed_after(100).await);
+}
+
+#[tokio::test]
 async fn a_running_node_presents_its_renewed_certificate() {
     let cluster = Cluster::start(1).await;
     let cache = &cluster.server(0).tls;

@@ -76,7 +76,8 @@ impl Policy for Suppression {
             self.servers.entry(server).and_modify(|it| it.is_down = false);
             Ok(self.length(now, request, allowed, record))
         };
-        Decision { length, warning: account.penalty.needs_warning(now, terms.scale) }
+        let warning = account.penalty.needs_warning(now, terms.scale);
+        Decision { length, sooner_if_behind: self.sooner_if_behind(now, request, record), warning }
     }
 
     fn on_entries(&mut self, now: Moment, position: Position) {
@@ -244,9 +245,7 @@ impl Suppression {
     ) -> LeaseLength {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
-        // The cache's clock may be an eighth slow.
-        let unheard_for = request.health.unheard_for.min(MAX_LEASE) * 8 / 7;
-        let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for);
+        let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for(request));
         let mut length = request.length.get().min(allowed).saturating_sub(deaf_for);
         if request.health.renewal != Renewal::Fixed {
             // N2 would lift a longer lease's floor above the cache, which could then not use it.
@@ -255,6 +254,19 @@ impl Suppression {
         }
         LeaseLength::clamped(length)
     }
+
+    /// A deaf cache may have no peers that are ahead, so its lease also counts from when it fell behind
+    /// this node. But so does every healthy cache, with each write. This part of the lease is therefore
+    /// not taken away, but only kept from a cache that does not get the write.
+    fn sooner_if_behind(&self, now: Moment, request: &LeaseRequest, record: &Record) -> Duration {
+        let deaf_for = self.progress.behind_node(now, record.applied()).min(unheard_for(request));
+        deaf_for.saturating_sub(self.progress.behind_peers(now, record.applied()))
+    }
+}
+
+/// For how long the cache has heard no node. Its clock may be an eighth slow.
+fn unheard_for(request: &LeaseRequest) -> Duration {
+    request.health.unheard_for.min(MAX_LEASE) * 8 / 7
 }
 
 #[cfg(test)]

@@ -116,6 +116,10 @@ pub(super) const REST_FACTOR: u32 = 4;
 /// No direct link rests for longer either, since a cache cannot leave its feeder meanwhile.
 pub(super) const LONGEST_QUIET: Duration = Duration::from_millis(500);
 
+/// A cache is distant if its quickest round trip to most nodes takes this long. A nearer one has the
+/// time to judge its feeder by the other nodes' replies, and then to shake hands with the next.
+pub(super) const DISTANT: Duration = Duration::from_millis(100);
+
 /// A direct link that has been idle for this long is used once, which keeps it open and tests it.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 

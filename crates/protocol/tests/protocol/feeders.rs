@@ -131,6 +131,24 @@ fn no_warning_sends_a_cache_to_a_slow_node() {
     assert_eq!(Vec::from_iter(feeders), [node(1), node(2)]);
 }
 
+/// Seed 27975 of the simulation found this.
+#[test]
+fn nor_does_a_warning_that_comes_just_after_another_node_has_failed() {
+    let mut stage = new_cache(0);
+    followed(&mut stage, ms(500), &[0]);
+    let failed = stage.cache.feeder();
+    stage.tell_cache(Replica::feed_lost);
+    for _ in 0..3 {
+        stage.wait(ROUND);
+        stage.tell_cache(Replica::tick);
+        let mut replies = stage.grant();
+        replies.iter_mut().for_each(|(_, reply)| reply.warning = true);
+        stage.deliver(replies);
+        assert_ne!(stage.cache.feeder(), Some(node(0)));
+    }
+    assert_eq!(stage.cache.feeder(), failed);
+}
+
 #[test]
 fn a_new_cache_passes_over_a_node_that_is_slow_only_towards_it() {
     for mut stage in (0..20).map(new_cache) {
@@ -296,8 +314,7 @@ fn longest_lapse_at_a_distance(frozen: bool) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "its lapse outlasted the grace period")]
-fn known_issue_a_distant_cache_refuses_when_its_feeder_freezes() {
+fn a_distant_cache_that_renews_directly_refuses_nothing_when_its_feeder_freezes() {
     assert!(longest_lapse_at_a_distance(false) < GRACE_PERIOD, "it refused with a sound feeder");
     let lapse = longest_lapse_at_a_distance(true);
     assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");

@@ -2,6 +2,7 @@
 
 mod census;
 mod congestion;
+mod distance;
 mod expiries;
 mod feeders;
 mod garbage;

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use inforce_protocol::policy::{Backlog, Flow, LONGEST_ROUND, Pacer, Step};
-use inforce_protocol::{Moment, Position};
+use inforce_protocol::{LeaseLength, Moment, Position, Renewal};
 
 use crate::riding::ms;
+use crate::stage::{Stage, request, server};
 
 const TICK: Duration = Duration::from_micros(250);
 
@@ -242,6 +243,35 @@ fn a_burst_goes_to_a_few_subscribers_at_a_time_while_the_rest_get_heartbeats() {
     let burst = Feeder::new(1_000, micros(35), ms(0)).burst(micros(300));
     assert!((100..=128).contains(&burst.most_in_flight), "{burst:?}");
     assert!(burst.longest_silence < ms(100) && burst.took < ms(400), "{burst:?}");
+}
+
+/// Of 9,600 caches, each of 5 nodes feeds 1,920. A burst of 20,000 revocations is then 160 MB from
+/// each node, and this network carries 80 MB/s. Nodes hold a write for up to 2 s after they have applied it.
+#[test]
+#[should_panic(expected = "a write waited for over 2 s")]
+fn known_issue_a_burst_to_9600_caches_on_a_slow_network_holds_a_write_for_over_2_s() {
+    const COMMIT: Duration = Duration::from_millis(100);
+    let each = Duration::from_secs(160 / 80) / 1_920;
+    let mut feeder = Feeder::new(1_920, micros(65), ms(0));
+    let began = feeder.now;
+    feeder.burst(each);
+    let last_arrives = feeder.busy_until.since(began);
+
+    // The last cache goes on renewing, and there are no others to be late for.
+    let mut stage = Stage::new();
+    let mut asked = request(1, stage.log[1].history.mark(), LeaseLength::DEFAULT);
+    asked.health.renewal = Renewal::Relayed;
+    let mut write = None;
+    let mut waited = Duration::ZERO;
+    while write.is_none_or(|it| stage.in_force() < it) && waited < COMMIT + last_arrives {
+        for grantor in &mut stage.nodes {
+            grantor.request(stage.now, server("ward"), asked);
+        }
+        write = write.or_else(|| (waited >= COMMIT).then(|| stage.commit()));
+        stage.wait(ms(10));
+        waited += ms(10);
+    }
+    assert!(waited <= ms(2_000), "a write waited for over 2 s: {waited:?}");
 }
 
 #[test]

@@ -209,10 +209,9 @@ fn a_cache_that_is_heard_but_deaf_delays_a_write_by_one_lease() {
     assert_eq!(stage.in_force(), position);
 }
 
-/// With no healthy peer to be compared with, it is granted a whole lease after the cut.
+/// It has no healthy peer to be compared with.
 #[test]
-#[should_panic(expected = "delayed a write for over one lease")]
-fn known_issue_a_deaf_cache_with_no_peers_delays_a_write_for_over_one_lease() {
+fn a_deaf_cache_with_no_peers_delays_a_write_by_one_lease() {
     let mut stage = Stage::new();
     stage.renew();
     let position = stage.commit();
@@ -222,6 +221,29 @@ fn known_issue_a_deaf_cache_with_no_peers_delays_a_write_for_over_one_lease() {
         stage.grant();
     }
     assert!(stage.in_force() == position, "it delayed a write for over one lease");
+}
+
+/// The nodes cannot tell it from a deaf one when they grant, and it must lose nothing by that.
+#[test]
+fn a_cache_that_renews_while_a_write_is_on_its_way_has_its_whole_lease_once_that_has_come() {
+    let mut stage = Stage::new();
+    let first = stage.grant();
+    stage.deliver(first);
+    let position = stage.commit();
+    stage.wait(ROUND);
+    stage.tell_cache(Replica::tick);
+    let replies = stage.grant();
+    stage.deliver(replies);
+    let usable = LeaseLength::DEFAULT.usable();
+    assert!(stage.check().is_some());
+    assert_eq!(stage.check_after(LEASE - ROUND), None, "the write could be in force by then");
+
+    stage.feed(stage.range(1, 2));
+    assert_eq!(stage.check_after(usable - ROUND / 100), Some(position));
+    // The nodes hold the next write for the whole lease too.
+    let next = stage.commit();
+    stage.wait(usable);
+    assert!(stage.in_force() < next);
 }
 
 /// A round on a clock that runs 11% slow is more than a quarter of a lease.

@@ -137,6 +137,7 @@ impl<L: Ledger> Process<L> {
     ) -> Verdict {
         match message {
             _ if !self.grantor.is_granting() => env.refuse_feed(self.id, from),
+            ToFeeder::StandBy => {}
             ToFeeder::Load => {
                 self.feed.unfollow(from);
                 let entry = Rc::clone(&self.applied);
@@ -211,9 +212,14 @@ impl<L: Ledger> Process<L> {
         let reply = self.grantor.request(now, to.name(), request);
         if let Ok(floor) = reply.floor {
             env.tally.count(Count::Leases);
-            let floor = Rc::clone(env.log.at(floor.position));
-            let expiry = self.clock.reaches(now + reply.length.get());
-            env.judge.granted(env.now, request.incarnation, Lease { node: self.id, floor, expiry });
+            let first = (floor, reply.floor_rises_after.unwrap_or(reply.length));
+            let second = reply.floor_rises_after.map(|_| (reply.latest, reply.length));
+            for (floor, length) in [first].into_iter().chain(second) {
+                let floor = Rc::clone(env.log.at(floor.position));
+                let expiry = self.clock.reaches(now + length.get());
+                let lease = Lease { node: self.id, floor, expiry };
+                env.judge.granted(env.now, request.incarnation, lease);
+            }
         }
         reply
     }

@@ -22,13 +22,20 @@ impl Replica {
     /// keeps moving away, so that no timer wakes the cache.
     pub fn next_tick(&self) -> Moment {
         let slot = self.rota.next_slot.max(self.riding_until());
-        self.rescue_at().map_or(slot, |rescue| rescue.min(slot))
+        let silent_at = self.feeders.silent_at(self.is_relayed(), &self.nodes);
+        self.rescue_at().into_iter().chain(silent_at).fold(slot, Moment::min)
     }
 
     /// Renews the leases that the feed has not, and once a period reconsiders the feeder.
     pub fn tick(&mut self, now: Moment) {
         if self.left {
             return;
+        }
+        if self.applying.is_some() {
+            self.feeders.hear(now);
+        }
+        if self.feeders.is_silent(now, self.is_relayed(), &self.nodes) {
+            self.feed_lost(now);
         }
         if self.rescue_at().is_some_and(|at| at <= now) {
             self.rescue(now);
@@ -99,8 +106,7 @@ impl Replica {
     /// nor another feeder's handshake would help. Rescues go on regardless.
     fn is_backing_off(&self, now: Moment) -> bool {
         let is_resting = |node: &_| self.nodes.get(node).is_some_and(|it| it.is_resting(now));
-        matches!(self.length, Length::Adaptive(..))
-            && self.head.membership.roster.reached_by_majority(is_resting)
+        self.is_relayed() && self.head.membership.roster.reached_by_majority(is_resting)
     }
 
     fn use_slot(&mut self, now: Moment) {

@@ -30,8 +30,12 @@ impl FleetProgress {
     /// For how much longer N2 lets a cache answer from `applied`. The time that this node took over
     /// a heavy batch does not count, since the cache could not begin until it had finished.
     pub(super) fn until_overdue(&self, now: Moment, applied: Position) -> Duration {
-        let behind = self.applied.passed(applied).map_or(Duration::ZERO, |since| now.since(since));
-        MAX_LEASE.saturating_sub(behind)
+        MAX_LEASE.saturating_sub(self.behind_node(now, applied))
+    }
+
+    /// For how long this node has had something to send to a cache that is still at `applied`.
+    pub(super) fn behind_node(&self, now: Moment, applied: Position) -> Duration {
+        self.applied.passed(applied).map_or(Duration::ZERO, |since| now.since(since))
     }
 
     /// For how long this node has been ahead of a cache that is still at `applied`.
