@@ -3,7 +3,7 @@
 **Decision.** With `--share`, servers that load a snapshot at the same time pass it down a binary tree, and check each frame against a hash from the
 node. The node sends one copy, so snapshots do not crowd the log off its link.
 
-**Status: stands.**
+**Status: stands.** A cache now also [leaves a source that is merely slow](bugs/slow_source_holds_up_a_start.md), which the text below describes as not built.
 
 An agent with an empty disk downloads 357 MB. On one machine three of them took 1.3 s, and loopback has no bandwidth to run out of.
 So we tried 96 agents on 16 virtual machines of 4 cores, with 60 million grants and 500 changes a second, and emptied the disks of 24 at once.

@@ -194,12 +194,14 @@ A promise about time or recovery was broken.
 | [The costly requests of several callers can still delay a lock-out](costly_requests_add_up.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refuse for over 5 s](power_cut_amid_large_requests.md) | **open** |
-| [A server that is far behind can take much longer than 5 s to answer again](far_behind_server_answers_late.md) | **open** |
-| [A distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
+| [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
+| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [Python's client does not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | **open** |
-| [With `--share`, a slow server holds up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | **open** |
-| [A cache that can send but not receive can delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | **open** |
+| [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
+| [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
+| [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
+| [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
 | [Deactivations by SCIM's PUT committed one at a time](put_deactivations_commit_singly.md) | mended |
 | [On slow disks, an election took twice as long after a leader's term had lapsed](lapsed_term_slows_election.md) | mended |
 | [A server with a fixed lease of 2 s could delay every write by 250 ms for ever](hostile_lease_delays_every_write.md) | mended |

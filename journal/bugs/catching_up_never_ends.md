@@ -10,6 +10,6 @@ State: mended.
 
 **Test.** `links_that_break_are_charged_only_for_what_they_carried` and `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet`, in `node/src/feed/pieces.rs`.
 
-**Cost.** On a feed link a part may now be empty, and grants may come between the parts of a range. Such a server [still takes longer than 5 s](far_behind_server_answers_late.md).
+**Cost.** On a feed link a part may now be empty, and grants may come between the parts of a range. That such a server still took longer than 5 s was [another bug](far_behind_server_answers_late.md).
 
 **Review.** By reading, grants between the parts of a range are safe: a lease counts from its request, and is usable only once the published state contains its floor. An empty part is always followed by a range, and is never sent within a snapshot, where it would mean the end.

@@ -16,6 +16,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
 | An export that overlaps heavy writing can fail, and has to be repeated. | [exports](slow_export_fills_memory.md) |
+| A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |
 | Log lines are lost while nobody reads standard error. | [logging](blocked_log_stops_nodes.md) |
 
 ## Speed
@@ -29,6 +30,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A batch of checks that meets a write does its work twice. | no | [batches](batch_sees_half_a_write.md) |
 | A start rewrites the log's last file, of up to 16 MB and one entry, and needs room for that. | no | [failed syncs](failed_sync_leaves_a_hole.md) |
 | In Rust, C and the command, a large write leaves a frozen node later. | about 3 s, where it was under 1 s | [slow links](slow_link_never_lands_batch.md) |
+| A cache that is 100 ms or more from the nodes keeps a feed link open to each of them. | no | [distance](distant_server_refuses_for_seconds.md) |
+| In a slow wave with `--share`, each cache takes up to 2 MiB of samples from its node, and some then load from it. | no | [slow sources](slow_source_holds_up_a_start.md) |
 | A server that fails every 5 s or more is not suppressed, and so delays writes each time. | one lease | [pauses](short_pauses_suppress.md) |
 
 The figures of [the performance page](../../docs/performance.md) were all measured before these fixes.

@@ -1,14 +1,18 @@
-# A cache that can send but not receive can delay a write by 1.25 leases
+# A cache that could send but not receive could delay a write by 1.25 leases
 
-State: open.
+State: mended.
 
-**How it showed.** The guarantees had come to except this from promise 5's one lease. It takes a cache that has no peers, or over 25% of the fleet.
+**How it showed.** The guarantees had come to except this from promise 5's one lease. It took a cache that has no peers, or over 25% of the fleet.
 
-**Cause.** Such a cache asks once more, a quarter of a lease after the cut. The nodes cannot know that their replies are lost, so a write must wait for that lease too.
-They shorten it by as long as the cache has been behind its peers, but here there are no peers that are ahead.
+**Cause.** Such a cache asks once more, a quarter of a lease after the cut. The nodes cannot know that their replies are lost, so a write had to wait for that lease too.
+They shortened it by as long as the cache had been behind its peers, but here there are no peers that are ahead.
 
-**Fix.** None, and none has been tried. Shortening a lease by as long as the cache has been behind the node would close it. But that would also shorten the lease of every healthy cache while a write is on its way, and so risk refusals, to save 25 ms of a lease of 100 ms.
+**Fix.** A lease's floor can now rise (N2). If the cache lacks something that the node has applied, the low floor holds for one lease from when the cache last heard a node, or from when it fell behind if that is later. For the rest of the lease, the floor is what the node had applied when it granted.
+So the write waits for one lease, and a healthy cache that gets the write meanwhile keeps its whole lease. Such a reply is two leases, which the node records and the cache counts like any others. The simulation's random policy raises floors at random times.
 
-The other exceptions for overload are no defects, and [the guarantees](../../docs/guarantees.md#when-servers-refuse) say why no design can do without them. Refusals behind very large requests belong to [another bug](one_request_holds_the_log.md).
+**Test.** The protocol's `a_deaf_cache_with_no_peers_delays_a_write_by_one_lease` and `a_cache_that_renews_while_a_write_is_on_its_way_has_its_whole_lease_once_that_has_come`, and the mutant `cache-ignores-a-rising-floor`.
 
-**Test.** The protocol's `known_issue_a_deaf_cache_with_no_peers_delays_a_write_for_over_one_lease` is expected to fail. It moves the clock itself.
+**Cost.** `LeaseReply` has the new field `floor_rises_after`. A cache that renews directly, and then neither gets the write nor renews again, lapses sooner by as long as it had heard nothing: about 70 ms of a fixed lease of 500 ms. Promise 5 demands that, since the nodes cannot tell it from a deaf one.
+Renewals that ride on the feed answer a delivery at once, and lose nothing.
+
+The lease that is meant is the one that the cache last asked for. One that adapts asks for up to twice as much when its feed is late.

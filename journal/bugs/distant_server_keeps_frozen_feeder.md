@@ -10,6 +10,6 @@ State: mended.
 
 **Test.** `a_distant_cache_leaves_a_frozen_feeder` and `a_cache_keeps_a_feeder_that_is_only_as_slow_as_the_other_nodes`, in the protocol's `feeders.rs`.
 
-**Cost.** None. A server that is 400 ms away [still refuses for some seconds](distant_server_refuses_for_seconds.md), while it finds out and shakes hands with the next feeder.
+**Cost.** None. That such a server still refused for some seconds is [another bug](distant_server_refuses_for_seconds.md).
 
 **Review.** By reading, the rule only chooses a feeder, and so cannot make an answer stale. It needs replies that keep coming while the feed brings no range, no KiB and no grants, and the old link stays open until a new one is. It has not been tried on an overloaded fleet of full size.

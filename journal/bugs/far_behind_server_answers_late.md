@@ -1,11 +1,15 @@
-# A server that is far behind can take much longer than 5 s to answer again
+# A server that was far behind could take much longer than 5 s to answer again
 
-State: open.
+State: mended.
 
 **How it showed.** A server missed an import of 100 MB, and its connections then kept breaking for 10 s. It answered 24 s after the network was sound, in a debug build. Promise 18 allows 5 s. It refused meanwhile, and gave no stale answer.
+A server with 8 private caches that had missed as much needed no broken link for that.
 
-**Cause.** A node sends each server 512 MiB of the log's past at once, and then 4 MiB a second, so that one server cannot take its bandwidth. What was written to a link that then broke counts too.
+**Cause.** A node sent each server 512 MiB of the log's past at once, and then 4 MiB a second, so that one server cannot take its bandwidth. What was written to a link that then broke counted too. The server's far larger allowance for snapshots lay unused meanwhile.
 
-**Fix.** None was tried. Only [the debt that never ended](catching_up_never_ends.md) is mended.
+**Fix.** The past is paid for from the allowance for snapshots, which is 8 GiB and then 32 MiB a second. The old allowance is now a reserve for a link that has already carried 64 MiB, so links that keep breaking early cannot use it up.
+However long they have broken, the first sound link gets those 64 MiB in 2 s, and the rest of the window at its own speed. The most that a server can take is still 36 MiB a second.
 
-**Test.** `known_issue_a_server_that_is_far_behind_catches_up_late_after_broken_links`, in `node/src/feed/pieces.rs`, is expected to fail. In virtual time, a range of 100 MiB that takes under 2 s with a fresh allowance takes 25 s after 10 s of broken links.
+**Test.** `a_server_that_is_far_behind_catches_up_in_time_after_broken_links`, `a_whole_window_arrives_in_time_although_broken_links_have_taken_all_that_they_can` and `a_servers_8_private_caches_all_catch_up_in_time`, in `node/src/feed/pieces.rs`. Two more tests hold the limit, and that the past keeps no snapshot waiting.
+
+**Cost.** Catching up uses the allowance for snapshots, but never runs it into debt. Caches of one server share the rate once they have taken 8 GiB from a node. While snapshots have left a server in debt, it has only the reserve, as before.

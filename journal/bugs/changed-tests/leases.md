@@ -15,3 +15,13 @@ The second reader changed the following, and a third has checked them by reading
 | `break_glass::somebody_else_reviews_it…`, `disks::an_excuse_that_would_lose…`, the test in `disks.rs` that looks for "set aside", `formats::a_worker_refuses_another_releases_region…`, `in_force::a_server_started_amid_revocations…` | They wait for the line. |
 | the tests in `sharing.rs` | They wait for the line that ends the load, which follows all that they look for. |
 | the protocol's `a_cache_on_a_slow_line_tries_each_other_feeder_once…` | It demands exactly 2 new starts in place of 1, since [the rule has changed](../slow_server_restarts_its_range.md). |
+
+These changed with the later fixes for servers that are far behind, distant or deaf, and for slow sources:
+
+| test | change |
+| --- | --- |
+| The expected failures for a server that is far behind, a distant cache and a deaf cache | They are plain tests under new names, with the same bodies. |
+| `known_issue_a_slow_source_holds_up_a_start_for_over_five_seconds` | `a_slow_source_holds_up_a_start_for_under_five_seconds` replaces it, with the same speed and limit and 3 more cases. It now has a node, since the fix compares the source with one. |
+| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It first runs the snapshots' allowance into debt, which the past now draws on. Its limits are the same. |
+| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past in whichever bucket the product chooses. Its limits are the same. |
+| the simulation | Its judge records both leases of a reply whose floor rises, and its random policy raises floors. |

@@ -1,0 +1,13 @@
+# A distant cache chose no feeder until it had missed a write
+
+State: mended.
+
+**How it showed.** In virtual time, a cache that was 700 ms from the nodes, or 400 ms with `--lease 1s`, had no feeder 20 s after its start. The first write then made it refuse for some seconds, with no fault anywhere.
+
+**Cause.** It waited for a moment at which a majority of the nodes had answered all that they were asked. A distant cache asks again as soon as it has a reply.
+
+**Fix.** It is enough that a majority has answered.
+
+**Test.** The protocol's `a_cache_that_always_has_requests_under_way_finds_a_feeder_before_the_first_write`.
+
+**Cost.** None.
