@@ -1,12 +1,14 @@
-# An administrator with a scope over a plain group's memberships can make a person's checks fail
+# An administrator with a scope over a plain group's memberships could make a person's checks fail
 
-State: open.
+State: mended.
 
-**How it showed.** This was found by reading. Such an administrator can put a person in over 1,024 groups. Her checks then walk the groups downwards, and can fail as `too_complex`, which never allows.
-That affects only the checks that depend on those groups.
+**How it showed.** A scope put a doctor in 1,025 groups. Her check of a patient, whose unit bans a group with 2,000 others below it, then failed as `too_complex`, though she was in none of those.
 
-**Cause.** [The limit on what a scope may build](scope_makes_checks_too_complex.md) counts what is above an object, and not the plain groups of a user.
+**Cause.** A check collects up to 1,024 of its user's plain groups, and beyond that walks the groups downwards. [The limit on what a scope may build](scope_makes_checks_too_complex.md) counted only what is above an object.
 
-**Fix.** None was tried.
+**Fix.** A request from a scope may not add a membership that leaves a user or a group in more than 768 plain groups of a store, or with over 12,288 memberships on the way. Nesting a group holds everybody below it to that.
+Letting a check collect more would only have moved the limit.
 
-**Test.** `known_issue_a_scope_puts_a_person_in_too_many_groups`, in the ledger's `relations/lineage.rs`, is expected to fail. The limits on a scope let a doctor be put in 1,025 groups. Her check of a patient, whose unit bans a group with 2,000 others below it, then fails, though she is in none of those. With 300 below it, the check still succeeded.
+**Test.** `a_scope_puts_nobody_in_more_groups_than_a_check_collects` and the tests after it, in the ledger's `relations/lineage.rs`, and `a_scope_of_memberships_nests_no_more_groups_than_checks_collect` in the `rights` crate.
+
+**Cost.** Such a request is judged on the log's thread, with as many reads again as links may take. One that needs more, such as nesting a group of over about 150,000 members, needs the right `change`. A label, in snapshots, has two new fields.

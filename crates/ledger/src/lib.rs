@@ -21,6 +21,7 @@ mod ledger;
 mod lineage;
 mod lockouts;
 mod names;
+mod nesting;
 mod objection;
 mod parents;
 mod pin;
@@ -52,7 +53,7 @@ pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;
 pub use request::{BadRequest, Op, Precondition, Request, Triple, TupleKey};
-pub use size::Growth;
+pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;
 pub use stores::{
     ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS,

@@ -9,8 +9,9 @@ use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{Plan, Step};
 
+use crate::nesting::MAX_GROUPS;
 use crate::reads::{from_user, spend};
-use crate::stores::Stores;
+use crate::stores::{Label, Stores};
 use crate::{Ledger, Op};
 
 /// A check goes 24 levels deep. The rest is left for relations that lead to others of one object.
@@ -34,7 +35,7 @@ pub fn may_move_many(user: &str) -> bool {
     !user.starts_with("user:") || user.contains('#')
 }
 
-fn steps_for(changes: &[Op<'_>]) -> usize {
+pub(crate) fn steps_for(changes: &[Op<'_>]) -> usize {
     let is_costly = |op: &Op<'_>| match op {
         Op::WriteTuple { tuple, .. } => may_move_many(tuple.user),
         _ => false,
@@ -53,6 +54,8 @@ pub enum LineageError {
     TooDeep,
     #[error("this would leave an object with more than {MAX_VISITS} relations on those above it")]
     TooWide,
+    #[error("this would leave somebody in more than {MAX_GROUPS} groups, or in too many ways")]
+    TooManyGroups,
     #[error("this moves too many objects at once")]
     TooManyMoved,
 }
@@ -101,6 +104,44 @@ pub(crate) fn followed_labels(plan: &Plan) -> Vec<(usize, u32)> {
     steps.filter_map(followed).collect()
 }
 
+/// What some changes come to for the tuples of some labels, as those leave their users. Names that
+/// the state does not know get ids that it does not use.
+pub(crate) struct NetChanges {
+    pub(crate) added: Vec<Edge>,
+    pub(crate) removed: HashSet<Edge>,
+}
+
+impl NetChanges {
+    pub(crate) fn of(
+        before: View<'_>,
+        stores: &Stores,
+        changes: &[Op<'_>],
+        is_wanted: impl Fn(&Label) -> bool,
+    ) -> Self {
+        let mut unknown = HashMap::default();
+        let mut id = |name: &str| {
+            let unused = Id(before.id_limit(Space::Subject) + unknown.len() as u32);
+            let known = before.id(Space::Subject, name);
+            Some(known.unwrap_or_else(|| *unknown.entry(name.to_owned()).or_insert(unused)))
+        };
+        let tuples = changes.iter().filter_map(|change| {
+            let home = stores.home(before, change.tuple()?)?;
+            let tuple = is_wanted(&stores.labels[&home.label.0]).then(|| home.edge(&mut id))??;
+            Some((tuple, change))
+        });
+        let mut net = Self { added: Vec::new(), removed: HashSet::default() };
+        // The last change to a tuple wins.
+        for (tuple, change) in BTreeMap::from_iter(tuples) {
+            if matches!(change, Op::DeleteTuple { .. }) {
+                net.removed.insert(from_user(tuple));
+            } else if !before.contains(tuple) {
+                net.added.push(from_user(tuple));
+            }
+        }
+        net
+    }
+}
+
 /// An object, after the id of the store in which it is looked at.
 type Node<'a> = (&'a str, Id);
 
@@ -127,35 +168,13 @@ struct Walk {
 
 impl<'a> Graph<'a> {
     fn after(before: View<'a>, stores: &'a Stores, changes: &[Op<'_>]) -> Self {
-        let mut unknown = HashMap::default();
-        let mut id = |name: &str| {
-            let unused = Id(before.id_limit(Space::Subject) + unknown.len() as u32);
-            let known = before.id(Space::Subject, name);
-            Some(known.unwrap_or_else(|| *unknown.entry(name.to_owned()).or_insert(unused)))
-        };
-        let tuples = changes.iter().filter_map(|change| {
-            let home = stores.home(before, change.tuple()?)?;
-            let tuple = (stores.labels[&home.label.0].visits > 0).then(|| home.edge(&mut id))??;
-            Some((tuple, change))
-        });
-        let added = HashMap::default();
-        let removed = HashSet::default();
-        let mut after = Self { before, stores, added, removed, steps_left: steps_for(changes) };
-        // The last change to a tuple wins.
-        for (tuple, change) in BTreeMap::from_iter(tuples) {
-            let edge @ Edge { from: user, to: label, action: object, .. } = from_user(tuple);
-            if matches!(change, Op::DeleteTuple { .. }) {
-                after.removed.insert(edge);
-            } else if !before.contains(tuple) {
-                let upward = Edge::tuple(Relation::Links, object, label, user);
-                after
-                    .added
-                    .entry((&stores.labels[&label.0].store, object))
-                    .or_default()
-                    .push(upward);
-            }
+        let net = NetChanges::of(before, stores, changes, |label| label.visits > 0);
+        let mut added = HashMap::<Node<'a>, Vec<Edge>>::default();
+        for Edge { from: user, to: label, action: object, .. } in net.added {
+            let upward = Edge::tuple(Relation::Links, object, label, user);
+            added.entry((&stores.labels[&label.0].store, object)).or_default().push(upward);
         }
-        after
+        Self { before, stores, added, removed: net.removed, steps_left: steps_for(changes) }
     }
 
     fn check_above(&mut self, node: Node<'a>) -> Result<(), LineageError> {

@@ -6,6 +6,7 @@
 use inforce_api::DEACTIVATED;
 use inforce_index::{Delta, Edge, Relation, Space, View};
 
+use crate::reads::edge_of;
 use crate::{Ledger, Op, TupleKey, also_covered};
 
 /// What a name takes besides its own bytes: its record, and its share of two tables.
@@ -23,12 +24,17 @@ const NODE_BYTES_PER_EXPIRY: u64 = 192;
 /// No change that a scope allows makes edges that mention more names than this, but for a context.
 const MOST_MENTIONS: u64 = 16;
 
+/// The most that deactivating the user `name` adds to the [size](Ledger::size).
+pub fn deactivation_bytes(name: &str) -> u64 {
+    BYTES_PER_NAME + name.len() as u64 + 2 * BYTES_PER_MENTION
+}
+
 /// What some changes can do to the size of the state, from the least to the most doubtful.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Growth {
     /// They only remove.
     None,
-    /// All that they add is lock-outs and blocks.
+    /// All that they add is lock-outs, blocks, and ends to grants and tuples that exist.
     Protective,
     /// They add something else.
     Ordinary,
@@ -61,7 +67,12 @@ impl Op<'_> {
             }
             _ => 0,
         };
-        fact + if self.expires() { NODE_BYTES_PER_EXPIRY } else { 0 }
+        fact + self.expiry_bytes()
+    }
+
+    /// The most that it adds to the [expiries' bytes](Ledger::expiry_bytes).
+    pub fn expiry_bytes(&self) -> u64 {
+        if self.expires() { NODE_BYTES_PER_EXPIRY } else { 0 }
     }
 }
 
@@ -133,6 +144,7 @@ impl Ledger {
                 Growth::None
             }
             Op::Suspend { .. } => Growth::Protective,
+            _ if change.expires() && self.has_fact_of(change) => Growth::Protective,
             Op::Join { group, .. } if self.is_suspended(group) => Growth::Protective,
             Op::WriteTuple { tuple, .. } if self.could_block(tuple) => Growth::Protective,
             Op::Grant { .. }
@@ -144,6 +156,18 @@ impl Ledger {
             | Op::WriteModel { .. }
             | Op::BindGroups { .. } => Growth::Ordinary,
         }
+    }
+
+    /// Whether the grant or the tuple that `change` writes is there already.
+    fn has_fact_of(&self, change: &Op<'_>) -> bool {
+        let view = self.index.view();
+        let edge = match *change {
+            Op::Grant { grant, .. } => edge_of(view, grant),
+            Op::WriteTuple { tuple, .. } => (self.stores.home(view, tuple))
+                .and_then(|home| home.edge(|name| view.id(Space::Subject, name))),
+            _ => None,
+        };
+        edge.is_some_and(|edge| view.contains(edge))
     }
 
     fn could_block(&self, tuple: TupleKey<'_>) -> bool {

@@ -126,6 +126,10 @@ pub(crate) struct Label {
     /// The most relations that a check can visit on the user of one of its tuples, under any model
     /// so far. It is 0 unless checks follow those tuples from their objects.
     pub(crate) visits: u32,
+    /// Set for good by any model under which checks collect its tuples, as those of plain groups.
+    pub(crate) is_collected: bool,
+    /// The label that nests those groups in each other, under any model so far. It may be this one.
+    pub(crate) nesting: Option<u32>,
     /// Its store is deleted, and its tuples are waiting to be swept.
     pub(crate) is_dead: bool,
 }

@@ -54,6 +54,7 @@ pub(crate) fn check(
     }
     ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
     ledger.check_lineage(&request.changes).map_err(needs_no_scope)?;
+    ledger.check_nesting(&request.changes).map_err(needs_no_scope)?;
     ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
 }
 
@@ -96,13 +97,13 @@ mod tests {
         Request { id: "once", actor: "maria", reason: None, preconditions: Vec::new(), changes }
     }
 
-    #[test]
-    fn a_scope_of_links_builds_no_chain_that_checks_cannot_follow() {
-        let definition = r#"{"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "unit",
-            "relations": {"parent": {"this": {}}, "staff": {"union": {"child": [{"this": {}},
-                {"tupleToUserset": {"tupleset": {"relation": "parent"}, "computedUserset": {"relation": "staff"}}}]}}},
-            "metadata": {"relations": {"parent": {"directly_related_user_types": [{"type": "unit"}]},
-                "staff": {"directly_related_user_types": [{"type": "user"}]}}}}]}"#;
+    /// Judges the first `count` links of a chain of units, for a scope over the store.
+    fn judge_chain(
+        definition: &str,
+        relation: &str,
+        suffix: &str,
+        count: usize,
+    ) -> Result<(), Refusal> {
         let mut ledger = Ledger::new().unwrap();
         for (id, change) in [
             ("store", Op::CreateStore { name: "s", id: None, allow_same_name: false }),
@@ -111,9 +112,10 @@ mod tests {
             let request = Request { id, ..request(vec![change]) };
             ledger.apply(ledger.position().next(), 0, &request).unwrap();
         }
-        let units = Vec::from_iter((0..=30).map(|n| format!("unit:{n}")));
-        let chain = units.windows(2).map(|pair| Op::WriteTuple {
-            tuple: TupleKey { store: "s", user: &pair[1], relation: "parent", object: &pair[0] },
+        let link = |n| [format!("unit:{}{suffix}", n + 1), format!("unit:{n}")];
+        let links = Vec::from_iter((0..count).map(link));
+        let chain = links.iter().map(|[user, object]| Op::WriteTuple {
+            tuple: TupleKey { store: "s", user, relation, object },
             model: None,
             expires_unix_ms: None,
             strict: false,
@@ -121,8 +123,28 @@ mod tests {
             old_condition: Default::default(),
             tombstone: false,
         });
-        let scopes = [Name::new("tuples:s:unit#parent").unwrap()];
-        let judge = |links| check(&request(chain.clone().take(links).collect()), &scopes, &ledger);
+        let scopes = [Name::new(format!("tuples:s:unit#{relation}")).unwrap()];
+        check(&request(chain.collect()), &scopes, &ledger)
+    }
+
+    #[test]
+    fn a_scope_of_memberships_nests_no_more_groups_than_checks_collect() {
+        let definition = r#"{"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "unit",
+            "relations": {"member": {"this": {}}}, "metadata": {"relations": {"member":
+                {"directly_related_user_types": [{"type": "user"}, {"type": "unit", "relation": "member"}]}}}}]}"#;
+        let judge = |links| judge_chain(definition, "member", "#member", links);
+        assert_eq!(judge(30), Ok(()));
+        assert_eq!(judge(800), Err(needs_no_scope(inforce_ledger::LineageError::TooManyGroups)));
+    }
+
+    #[test]
+    fn a_scope_of_links_builds_no_chain_that_checks_cannot_follow() {
+        let definition = r#"{"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "unit",
+            "relations": {"parent": {"this": {}}, "staff": {"union": {"child": [{"this": {}},
+                {"tupleToUserset": {"tupleset": {"relation": "parent"}, "computedUserset": {"relation": "staff"}}}]}}},
+            "metadata": {"relations": {"parent": {"directly_related_user_types": [{"type": "unit"}]},
+                "staff": {"directly_related_user_types": [{"type": "user"}]}}}}]}"#;
+        let judge = |links| judge_chain(definition, "parent", "", links);
         assert_eq!(judge(3), Ok(()));
         assert_eq!(judge(30), Err(needs_no_scope(inforce_ledger::LineageError::TooDeep)));
     }

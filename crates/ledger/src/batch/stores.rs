@@ -13,6 +13,7 @@ use inforce_model::Plan;
 use super::Batch;
 use crate::Op;
 use crate::lineage::followed_labels;
+use crate::nesting::collected_labels;
 use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {
@@ -133,6 +134,11 @@ impl Batch<'_> {
         for (label, visits) in followed_labels(&plan) {
             let most = &mut self.stores.labels[&labels[label]].visits;
             *most = visits.max(*most);
+        }
+        for (label, nesting) in collected_labels(&plan) {
+            let label = &mut self.stores.labels[&labels[label]];
+            label.is_collected = true;
+            label.nesting = nesting.map(|it| labels[it]).or(label.nesting);
         }
         let definitions: Vec<_> = (plan.definitions.iter())
             .map(|it| self.built_id(Space::Action, &plan::definition_name(number, &it.name)).0)

@@ -1,7 +1,7 @@
 //! What an administrator with a scope may leave above an object.
 
 use inforce_api::WriteRequest;
-use inforce_ledger::LineageError::{self, TooDeep, TooManyMoved, TooWide};
+use inforce_ledger::LineageError::{self, TooDeep, TooManyGroups, TooManyMoved, TooWide};
 use inforce_ledger::Request;
 use serde_json::Value;
 
@@ -32,7 +32,9 @@ impl Node {
     ) -> Result<(), LineageError> {
         let changes = Value::from_iter(tuples.into_iter().map(|it| change("write_tuple", &it)));
         let request = WriteRequest::new(serde_json::from_value(changes.clone()).unwrap());
-        self.ledger.check_lineage(&Request::new(&request, "desk").changes)?;
+        let ops = Request::new(&request, "desk").changes;
+        self.ledger.check_lineage(&ops)?;
+        self.ledger.check_nesting(&ops)?;
         self.send(changes).unwrap();
         Ok(())
     }
@@ -82,8 +84,7 @@ fn plain_groups_nest_to_any_depth() {
 
 /// None of her new groups has anything to do with the patient.
 #[test]
-#[should_panic(expected = "a scope made her check fail")]
-fn known_issue_a_scope_puts_a_person_in_too_many_groups() {
+fn a_scope_puts_nobody_in_more_groups_than_a_check_collects() {
     let nested = (0..2_000).map(|n| format!("group:{}#member member group:{}", n + 1, n / 20));
     let mut node = hospital();
     node.write_in_scope(nested.chain(["group:0#member banned unit:0".to_owned()])).unwrap();
@@ -95,11 +96,51 @@ fn known_issue_a_scope_puts_a_person_in_too_many_groups() {
     let changes = Request::new(&request, "desk").changes;
     if node.ledger.check_crowding(&changes).is_ok()
         && node.ledger.check_lineage(&changes).is_ok()
+        && node.ledger.check_nesting(&changes).is_ok()
         && node.ledger.check_ancestry(&changes).is_ok()
     {
         node.send(joins).unwrap();
     }
     assert_eq!(node.check(READS), Ok(true), "a scope made her check fail");
+}
+
+fn nest(inner: &str, outer: usize) -> String {
+    format!("group:{inner}#member member group:{outer}")
+}
+
+#[test]
+fn groups_count_however_they_are_reached_and_in_whichever_order() {
+    let join = |group: &str| format!("user:doctor member group:{group}");
+    let mut node = hospital();
+    node.write_in_scope((0..400).map(|n| nest("a", n))).unwrap();
+    node.write_in_scope((400..800).map(|n| nest("b", n))).unwrap();
+    node.write_in_scope([join("a"), join("team"), "group:team#member member group:c".into()])
+        .unwrap();
+    assert_eq!(node.write_in_scope([join("b")]), Err(TooManyGroups));
+    assert_eq!(node.write_in_scope(["group:c#member member group:b".into()]), Err(TooManyGroups));
+    // It has no member yet, but a provider could give it one.
+    assert_eq!(node.write_in_scope((0..400).map(|n| nest("b", n))), Err(TooManyGroups));
+
+    // What her groups share counts once, and what the request removes does not count.
+    node.write_in_scope((0..400).map(|n| nest("c", n))).unwrap();
+    let leave = |group| change("delete_tuple", &join(group));
+    let moves = Value::from([leave("a"), leave("team"), change("write_tuple", &join("b"))]);
+    let request = WriteRequest::new(serde_json::from_value(moves).unwrap());
+    assert_eq!(node.ledger.check_nesting(&Request::new(&request, "desk").changes), Ok(()));
+}
+
+#[test]
+fn few_groups_with_too_many_ways_between_them_are_refused() {
+    let mut node = hospital();
+    let layer = |inner: usize| (200..330).map(move |outer| nest(&inner.to_string(), outer));
+    node.write_in_scope((0..130).flat_map(layer)).unwrap();
+    assert_eq!(node.write_in_scope((0..130).map(|n| nest("a", n))), Err(TooManyGroups));
+}
+
+#[test]
+fn tuples_that_no_check_collects_are_not_groups() {
+    let treats = (2..2_000).map(|n| format!("user:doctor treats patient:{n}"));
+    assert_eq!(hospital().write_in_scope(treats), Ok(()));
 }
 
 #[test]
