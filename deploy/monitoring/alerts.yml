@@ -192,10 +192,10 @@ groups:
           runbook: somebody-broke-the-glass
 
       - alert: InforceStateFillingUp
-        expr: max(inforce_state_bytes / inforce_state_ceiling_bytes) >= 0.75 or max(inforce_directory_bytes / inforce_state_ceiling_bytes) >= 0.75
+        expr: max(inforce_state_bytes / inforce_state_ceiling_bytes) >= 0.75 or max(inforce_directory_bytes / inforce_state_ceiling_bytes) >= 0.75 or max(inforce_expiry_bytes / inforce_state_ceiling_bytes / 1.5) >= 0.75
         labels: {severity: warning}
         annotations:
-          summary: "The state or the directory takes {{ $value | humanizePercentage }} of the ceiling, at which grants or new users are refused."
+          summary: "The state, the directory or the expiries take {{ $value | humanizePercentage }} of their ceiling, at which grants or new users are refused."
           runbook: a-full-state
 
       - alert: InforceAuditVolumesMissing

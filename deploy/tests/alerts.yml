@@ -269,3 +269,16 @@ tests:
       - expr: *filling
         eval_time: 12m
         exp_samples: [{value: 1}]
+
+  - name: the expiries grow past three quarters of theirs
+    interval: 1m
+    input_series:
+      - {series: inforce_expiry_bytes, values: 112x9 113x10}
+      - {series: inforce_state_ceiling_bytes, values: 100x20}
+    promql_expr_test:
+      - expr: *filling
+        eval_time: 9m
+        exp_samples: []
+      - expr: *filling
+        eval_time: 12m
+        exp_samples: [{value: 1}]

@@ -85,9 +85,9 @@ systemctl start inforce-agent
 eventually as nurse $check
 
 step "the doctor, the probe, retention, a backup and the archive"
-admin admin appoint upkeep --read --operate
+admin admin appoint upkeep --read --operate --outside-directory
 admin admin issue-token upkeep --out upkeep.token
-admin admin appoint probe --change-under inforce-probe
+admin admin appoint probe --change-under inforce-probe --outside-directory
 admin admin issue-token probe --out probe.token
 put {upkeep,probe}.token
 as inforce inforce doctor --config /etc/inforce/server.toml &>doctor.log

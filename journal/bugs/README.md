@@ -68,8 +68,8 @@ Somebody gained or kept a right, or evaded the audit trail.
 | what went wrong | state |
 | --- | --- |
 | [Whoever could write to the directory of backups decided what a restore granted](forged_backup_restores.md) | mended |
-| [An administrator whose `sub` is neither her `userName` nor her `externalId` escapes her deactivation](unrelated_sub_escapes_deactivation.md) | **open** |
-| [Deactivating whoever issued the provider's token ends all later deactivations](provider_stops_with_its_issuer.md) | **open** |
+| [An administrator whose `sub` was neither her `userName` nor her `externalId` escaped her deactivation](unrelated_sub_escapes_deactivation.md) | mended |
+| [Deactivating whoever had issued the provider's token ended all later deactivations](provider_stops_with_its_issuer.md) | mended |
 | [An administrator could make the directory forget her, so that her deactivation got a 404](admin_dodges_deactivation.md) | mended |
 | [An administrator who was appointed under her `sub` kept her rights after her deactivation](deactivated_admin_keeps_rights.md) | mended earlier |
 | [An administrator who was appointed under her `sub` could end her own suspension, and hide from her deactivation](locked_out_admin_acts_under_her_sub.md) | mended |
@@ -79,13 +79,13 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [An edit on a stale page appointed a dismissed administrator again](stale_page_reappoints.md) | mended |
 | [A dismissed operator's enrolment token worked once somebody had issued another for that name](ended_enrolment_token_works.md) | mended |
 | [With a stolen issuer, one spent token's serial number enrolled any name](spent_token_enrols_any_name.md) | mended |
-| [Revoking a leaked token said nothing of the tokens that had been issued with it](revoked_token_lives_on.md) | mended |
+| [Revoking a leaked token left those working that had been issued with it](revoked_token_lives_on.md) | mended |
 | [`audit verify` called a trail intact from which a segment had been removed](verify_misses_removed_segment.md) | mended |
 | [One entry with many control characters stopped every watch and audit export](scoped_admin_blinds_watch.md) | mended |
 | [One SCIM request about very long names stopped every watch](scim_rename_blinds_watch.md) | mended |
 | [`audit --actor` missed what an operator had done with a token that she had issued for another](audit_misses_issued_token.md) | mended |
 | [An administrator with a scope of links could make other people's checks fail](scope_makes_checks_too_complex.md) | mended |
-| [An administrator with a scope over a plain group's memberships can make a person's checks fail](scope_puts_person_in_too_many_groups.md) | **open** |
+| [An administrator with a scope over a plain group's memberships could make a person's checks fail](scope_puts_person_in_too_many_groups.md) | mended |
 | [An operator could move the leadership after her dismissal](dismissed_operator_drains.md) | mended |
 | [A refused rename told the identity provider one of the person's tuples](provider_reads_tuples.md) | mended |
 
@@ -154,8 +154,8 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [An identity provider's users filled the nodes' memory, whatever the ceiling](provider_outgrows_the_ceiling.md) | mended |
 | [Lock-outs of invented names took the state past its ceiling, and stopped a server](lockouts_outgrow_the_ceiling.md) | mended |
 | [A scope's expiring grants took ten times its share of the nodes' memory](expiring_grants_outgrow_their_share.md) | mended |
-| [A provider's deactivations can take a full state beyond its ceiling](deactivations_outgrow_the_ceiling.md) | **open** |
-| [Expiries that are set with the right `change` can fill the nodes' memory below the ceiling](unscoped_expiries_outgrow_the_ceiling.md) | **open** |
+| [A provider's deactivations could take a full state beyond its ceiling](deactivations_outgrow_the_ceiling.md) | mended |
+| [Expiries that were set with the right `change` could fill the nodes' memory below the ceiling](unscoped_expiries_outgrow_the_ceiling.md) | mended |
 | [Short requests that are costly to apply filled the log ahead of a lock-out](change_admin_stalls_lockouts.md) | mended |
 | [A scope's short requests for a link filled the log ahead of a lock-out](scoped_links_stall_lockouts.md) | mended |
 | [Whoever had an expired token could use up its holder's rate](dead_token_starves_provider.md) | mended |
@@ -223,6 +223,7 @@ Some fixes changed or replaced an existing test. These pages list the changes, w
 - [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
 - [The fixes to backups, the trail and the clocks](changed-tests/log.md)
 - [The fixes to the repair](changed-tests/repair.md)
+- [The fixes to deactivations, tokens and expiries](changed-tests/rights.md)
 - [The fixes to the SDKs' clients](changed-tests/sdks.md)
 - [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)
 - [Changed tests: expiry, admission and elections](changed-tests/time.md)

@@ -15,6 +15,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
+| An administrator of whom nothing says which user she is, or that she is none, has no rights from the provider's first deactivation on. | [unrelated names](unrelated_sub_escapes_deactivation.md) |
+| Only the root token issues a provider's token, and revoking a token ends those that were issued with it. | [providers](provider_stops_with_its_issuer.md), [tokens](revoked_token_lives_on.md) |
 | An export that overlaps heavy writing can fail, and has to be repeated. | [exports](slow_export_fills_memory.md) |
 | A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |
 | Log lines are lost while nobody reads standard error. | [logging](blocked_log_stops_nodes.md) |
@@ -70,6 +72,9 @@ The first run after the fixes waited longer for the host's processors than the o
 | cost | fix |
 | --- | --- |
 | The ceiling also limits the identity provider's directory: 3 million users need about 2,200 MB. | [the directory](provider_outgrows_the_ceiling.md) |
+| Room for the deactivation of 3 million users takes about 270 MB of the ceiling. | [deactivations](deactivations_outgrow_the_ceiling.md) |
+| The default ceiling allows 31 million expiries, where they had no limit of their own. | [expiries](unscoped_expiries_outgrow_the_ceiling.md) |
+| A scope can put a user in at most 768 plain groups of a store. | [groups](scope_puts_person_in_too_many_groups.md) |
 | A scope can add about 500,000 expiring grants a day, where it could add 6 million. | [shares](expiring_grants_outgrow_their_share.md) |
 | In a full state, an administrator other than root has 1 MB a day for blocks and for lock-outs of unknown names. | [a full state](lockouts_outgrow_the_ceiling.md) |
 | A SCIM list with over about 300,000 members gets a 429. | [lists](scim_list_fills_memory.md) |

@@ -8,7 +8,7 @@ State: mended earlier.
 
 **Fix.** A deactivation or a deletion also locks out the administrator whose name is the user's `externalId`. One gap was left, and is closed now: somebody who was appointed under that id after the deactivation had rights. Such an appointment is refused.
 
-If the name claim holds neither attribute, nothing that the provider sends says who the administrator is. [The documents](../../docs/administrators.md#when-the-provider-deactivates-an-administrator) say how to check for that.
+If the name claim holds neither attribute, nothing that the provider sends says who the administrator is, so [her appointment must](unrelated_sub_escapes_deactivation.md).
 
 **Test.** `a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_after` in `crates/node/src/state/trust_tests.rs`.
 

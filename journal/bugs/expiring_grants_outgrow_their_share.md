@@ -13,4 +13,4 @@ The right `change` has no share, and its expiries are still limited only by the 
 
 **Cost.** With the default ceiling, a scope can add about 500,000 expiring grants a day, where it could add 6 million.
 
-**Review.** By reading, the new limit refuses only a request that writes an expiry. The expiries of `change` [are an open bug](unscoped_expiries_outgrow_the_ceiling.md).
+**Review.** By reading, the new limit refuses only a request that writes an expiry. The expiries of `change` [got a ceiling later](unscoped_expiries_outgrow_the_ceiling.md).

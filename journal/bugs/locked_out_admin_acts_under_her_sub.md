@@ -12,4 +12,4 @@ State: mended.
 
 **Cost.** Judging a request takes a look-up in the directory, which was not measured. No format has changed.
 
-**Review.** By reading, each place that judges rights now asks the directory. Nothing was found. A name that is neither of the two [is an open bug](unrelated_sub_escapes_deactivation.md).
+**Review.** By reading, each place that judges rights now asks the directory. Nothing was found. A name that is neither of the two [was mended later](unrelated_sub_escapes_deactivation.md).

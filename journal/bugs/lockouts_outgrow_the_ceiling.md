@@ -13,4 +13,4 @@ The deactivations of users who are in the directory already still apply, and the
 
 **Cost.** While the state is full, blocks and lock-outs of unknown names beyond the reserve need root, and a provider cannot create a user who holds nothing yet.
 
-**Review.** By reading, no removal needs the reserve, and nor does suspending a known subject, user or administrator. What a provider can still add [is an open bug](deactivations_outgrow_the_ceiling.md).
+**Review.** By reading, no removal needs the reserve, and nor does suspending a known subject, user or administrator. What a provider could still add [was mended later](deactivations_outgrow_the_ceiling.md).

@@ -1,11 +1,16 @@
-# Deactivating whoever issued the provider's token ends all later deactivations
+# Deactivating whoever had issued the provider's token ended all later deactivations
 
-State: open.
+State: mended.
 
-**How it showed.** An operator issued the provider's token, and later left. The provider deactivated her, and its next deactivation was refused. [An alert now says so](provider_is_stopped_in_silence.md), but leavers keep their access until somebody issues another token.
+**How it showed.** An operator issued the provider's token, and later left. The provider deactivated her, and its next deactivation was refused. [An alert said so](provider_is_stopped_in_silence.md), but leavers kept their access until somebody issued another token.
 
 **Cause.** A token works only while its issuers are operators and not locked out, since they have seen it.
 
-**Fix.** None was tried. Letting the token go on would let a dismissed operator deactivate everybody. Letting only root issue a provider's token would remove the cause, but root would then be needed for every renewal.
+**Fix.** Only the root token issues a token to a holder of `provision`, and nobody gets that right while they hold a token from somebody else. So no provider's token depends on a person.
+No rule that lets an operator issue it can be right: she and the provider then send the same bytes, so either both are obeyed or neither is. Obeying only deactivations would let a dismissed operator lock out the whole hospital.
 
-**Test.** `known_issue_a_provider_stops_when_its_tokens_issuer_is_deactivated` is expected to fail.
+A second way to stop the provider is closed too. Anybody with `change` could suspend it before her own deactivation. Suspending a provider, or joining it to a group, now needs `operate`. A holder of `provision` who is one of the directory's users can be suspended as before.
+
+**Test.** `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out`, in `crates/node/src/state/trust_tests/departures.rs`.
+
+**Cost.** Each renewal of the provider's token needs the root token, and so does any token of a person who has `provision`. A write by somebody without `operate` looks up the subject of each `suspend` and `join` among the administrators.

@@ -1,15 +1,14 @@
-# Revoking a leaked token said nothing of the tokens that had been issued with it
+# Revoking a leaked token left those working that had been issued with it
 
 State: mended.
 
-**How it showed.** A thief used an operator's token to issue another for 365 days. `revoke-token` said only that it was in force, and he went on.
+**How it showed.** A thief used an operator's token to issue another for 365 days. `revoke-token` said only that it was in force, and he went on. A first fix only listed such tokens.
 
-**Cause.** Nothing looked for such tokens.
+**Cause.** A token recorded its issuers' names, and not the token that it was issued with.
 
-**Fix.** The command and the console list every later token that has the holder among its issuers, and point to a dismissal, which ends them all. Ending them with the revoked token would break every rotation, in which the old token issues the new one.
+**Fix.** It records that too, and a revocation ends every token down the chain. A token that has expired and is forgotten hands its place in the chain on.
+The token that sends the revocation is spared, so that an old token can still be replaced by one that was issued with it. A thief who does that ends the owner's token himself, and the owner's revocation then fails aloud.
 
-**Test.** The cluster test `revoking_a_token_names_those_that_may_have_been_issued_with_it`, and one of the same name for the console.
+**Test.** `a_revocation_ends_the_tokens_that_were_issued_with_that_one_except_its_sender` in `crates/rights`, and the cluster test `revoking_a_token_ends_and_names_those_that_were_issued_with_it`.
 
-**Cost.** The command reads the list of administrators before and after the revocation.
-
-**Review.** By reading, the list is complete, since every token down a chain keeps the holder among its issuers. The listed tokens do go on working. Ending them would not put the thief out either: whoever can issue a token can also appoint an account of his own, so a leak of such a token always needs a review of the trail.
+**Cost.** Revoking an operator's token stops the programs whose tokens she issued with it. A token, in snapshots, has a new field. The command reads the list of administrators before and after the revocation.

@@ -1,11 +1,17 @@
-# An administrator whose `sub` is neither her `userName` nor her `externalId` escapes her deactivation
+# An administrator whose `sub` was neither her `userName` nor her `externalId` escaped her deactivation
 
-State: open.
+State: mended.
 
 **How it showed.** The user `maria` had the `externalId` `00u17`, and was appointed under a third name, as with a provider that gives each application its own `sub`. After her deactivation she could still write.
 
-**Cause.** Nothing that inforce is told links that name to the user.
+**Cause.** Nothing that inforce was told linked that name to the user.
 
-**Fix.** None was tried. One is possible: an appointment could name its user, and be required to while there is a directory. That changes the API and the format. Until then, appoint her under one of the two names, or dismiss her.
+**Fix.** An appointment can name its user, or say that it is outside the directory. The user is kept by her SCIM id, so the link follows a rename, and ends with her deletion. Nobody can change what was said of themselves.
+An administrator of whom nothing was said, and whose name is not exactly one person's, is unidentified. While there are users, such an appointment is refused.
+Refusing alone would miss earlier appointments and changes of `externalId`, so the rule is also judged with every request: an unidentified administrator has no rights once any user has been deactivated or deleted.
+Ending her rights with the first user was rejected, since everybody whom the provider had not sent yet would have lost them. An unidentified holder of `provision` who writes to the directory is taken for the provider, which must never stop.
 
-**Test.** `known_issue_an_administrator_under_an_unrelated_sub_escapes_her_deactivation` is expected to fail.
+**Test.** `crates/node/src/state/trust_tests/departures.rs`, and the cluster test `an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another`.
+
+**Cost.** A program that was appointed before the directory, without `--outside-directory`, stops at the first deactivation. `status` warns of that from the first user on.
+`appoint` and `amend` have the field `directory`, so the log, snapshots, the archive and the audit trail have new formats.

@@ -1,11 +1,15 @@
-# Expiries that are set with the right `change` can fill the nodes' memory below the ceiling
+# Expiries that were set with the right `change` could fill the nodes' memory below the ceiling
 
-State: open.
+State: mended.
 
-**How it showed.** Under a ceiling of 100 kB, an administrator with `change` made 2,000 expiring grants, whose expiries take about 400 kB on a node.
+**How it showed.** Under a ceiling of 100 kB, an administrator with `change` made 2,000 expiring grants, whose expiries took about 400 kB on a node.
 
-**Cause.** The ceiling counts what a server holds, which is 8 bytes of an expiry's 200. [Only scopes pay for the rest](expiring_grants_outgrow_their_share.md).
+**Cause.** The ceiling counts what a server holds, which is 8 bytes of an expiry's 200. [Only scopes paid for the rest](expiring_grants_outgrow_their_share.md).
 
-**Fix.** None was tried. The limit that scopes have would, by default, refuse an import of 60 million grants if a third of them expired, and would refuse to put an end on a grant that has none. It needs a ceiling of its own, with a warning.
+**Fix.** The expiries have a ceiling of their own, 1.5 times the state's, with the same warning and alert. By default that fits 31 million, so half of 60 million grants may expire.
+Beyond it, a new grant that expires is refused. A block, or a grant that exists, can still be given an end: by root without limit, and by others out of their daily reserve, which is 5,000 expiries.
+Without that bound, granting first and adding the end afterwards would get around the ceiling. A full state now takes such an end too.
 
-**Test.** `known_issue_expiries_without_a_scope_outgrow_the_ceiling` is expected to fail.
+**Test.** `expiries_without_a_scope_stop_at_a_ceiling_of_their_own`, `full_expiries_let_a_grant_be_given_an_end_from_a_reserve_or_by_root` and `the_defaults_fit_3_million_users_and_60_million_grants_of_which_half_expire`.
+
+**Cost.** More than 31 million expiries need a higher ceiling, and the warning comes at 23 million. The status has a new field, `expiry_bytes`, and there is a metric of that name.

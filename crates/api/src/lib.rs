@@ -74,7 +74,7 @@ pub use status::{
     StoppedProvider, TokenWarning, Waits,
 };
 pub use stored::{
-    Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, Review, Rights,
+    Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, InDirectory, Review, Rights,
     RightsChange, RosterChange, Safeguard,
 };
 pub use stores::{

@@ -17,6 +17,9 @@ pub struct Administrator {
     pub name: Name,
     /// What they may do.
     pub rights: Rights,
+    /// Who they are in the directory. If nothing says so, they have no rights once the provider has
+    /// deactivated or deleted anybody.
+    pub directory: Option<crate::InDirectory>,
     /// Their API tokens. One who signs in through the identity provider needs none.
     pub tokens: Vec<ApiToken>,
 }

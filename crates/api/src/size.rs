@@ -10,28 +10,47 @@ use crate::{Reason, RequestId};
 pub struct StateSize {
     /// An estimate from its names and facts, which is the same on every node.
     pub bytes: u64,
+    /// What is set aside for the names of the identity provider's users, since a deactivation adds
+    /// one to the state and is never refused. It counts towards the ceiling together with `bytes`.
+    #[serde(default)]
+    pub reserved_bytes: u64,
     /// From this size on, only removals, lock-outs, blocks and breaking the glass apply.
     pub ceiling_bytes: u64,
     /// What the identity provider's users and groups take of each node's memory. They are not part
     /// of `bytes`, and may take as much as the ceiling by themselves.
     #[serde(default)]
     pub directory_bytes: u64,
+    /// What the expiries take of each node's memory. That is not part of `bytes` either, and may be
+    /// 1.5 times the ceiling.
+    #[serde(default)]
+    pub expiry_bytes: u64,
 }
 
 impl StateSize {
     /// The directory's size, to be judged by the same ceiling.
     pub fn of_directory(self) -> Self {
-        Self { bytes: self.directory_bytes, ..self }
+        Self { bytes: self.directory_bytes, reserved_bytes: 0, ..self }
+    }
+
+    /// The size of the expiries, and their own ceiling. By default, that fits 31 million of them.
+    pub fn of_expiries(self) -> Self {
+        let ceiling_bytes = self.ceiling_bytes.saturating_add(self.ceiling_bytes / 2);
+        Self { bytes: self.expiry_bytes, reserved_bytes: 0, ceiling_bytes, ..self }
+    }
+
+    /// What counts towards the ceiling.
+    pub fn taken_bytes(self) -> u64 {
+        self.bytes + self.reserved_bytes
     }
 
     /// Whether it has reached the ceiling.
     pub fn is_full(self) -> bool {
-        self.bytes >= self.ceiling_bytes
+        self.taken_bytes() >= self.ceiling_bytes
     }
 
     /// Whether it has reached 75% of the ceiling, so that somebody should make room.
     pub fn is_filling_up(self) -> bool {
-        self.bytes >= self.ceiling_bytes / 4 * 3
+        self.taken_bytes() >= self.ceiling_bytes / 4 * 3
     }
 }
 

@@ -51,6 +51,11 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub stopped_providers: Vec<StoppedProvider>,
+    /// The administrators who could be any of the directory's users, and so have no rights from its
+    /// first deactivation on. Needs `operate`.
+    #[serde(default)]
+    #[schema(required)]
+    pub unidentified_administrators: Vec<Name>,
     /// The size of the state, and its ceiling.
     pub size: Option<crate::StateSize>,
 }
@@ -93,7 +98,7 @@ pub struct TokenWarning {
     pub refused_at: Option<Timestamp>,
 }
 
-/// An administrator with the right `provision` who is locked out, or whose token's issuer has no rights.
+/// An administrator with the right `provision` who is locked out, or whose last token was revoked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoppedProvider {
     /// The administrator.

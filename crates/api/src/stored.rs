@@ -159,15 +159,28 @@ pub struct ApiToken {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum RightsChange {
-    /// Gives `name` exactly these `rights`.
-    Appoint { name: Name, rights: Rights },
+    /// Gives `name` exactly these `rights`. Once SCIM has sent users, a new administrator needs
+    /// `directory`, unless `name` is a user's `userName` or `externalId`. Without it, what was said
+    /// before still holds.
+    Appoint { name: Name, rights: Rights, directory: Option<InDirectory> },
     /// Takes all rights and tokens from `name`, and ends every token with `name` in its `issued_by`.
     Dismiss { name: Name },
-    /// Stops the token of `name` that has this `id` from working.
+    /// Ends the token of `name` that has this `id`, and those that were issued with it, and with
+    /// them in turn. Of those, only the one that sends this is spared.
     RevokeToken { name: Name, id: Position },
     /// Gives `name` exactly these `rights`, provided that they are appointed and have exactly those
     /// in `from`. So an edit of what was read earlier undoes nothing that has happened since.
-    Amend { name: Name, from: Rights, rights: Rights },
+    Amend { name: Name, from: Rights, rights: Rights, directory: Option<InDirectory> },
+}
+
+/// Who an administrator is among the users that the identity provider sends through SCIM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum InDirectory {
+    /// The user who has this `userName` now. Her lock-out or deletion ends the administrator's rights.
+    User(Name),
+    /// None of them: a program, or a person whom the provider does not send.
+    Outside,
 }
 
 /// Adds a node, removes one, or replaces one by another in a single step.

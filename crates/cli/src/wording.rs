@@ -1,8 +1,8 @@
 //! Puts changes, rights and explanations into the words that several commands print.
 
 use inforce_api::{
-    Administration, ApiToken, Because, Change, Explanation, Grant, HeldGrant, HeldTuple, Name,
-    Rights, RightsChange, RosterChange, StoreName, Timestamp,
+    Administration, ApiToken, Because, Change, Explanation, Grant, HeldGrant, HeldTuple,
+    InDirectory, Name, Rights, RightsChange, RosterChange, StoreName, Timestamp,
 };
 
 use crate::output::{harmless, warn};
@@ -68,9 +68,12 @@ pub(crate) fn change(change: &Change) -> String {
 pub(crate) fn administration(action: &Administration) -> String {
     match action {
         Administration::Rights(
-            RightsChange::Appoint { name, rights } | RightsChange::Amend { name, rights, .. },
+            RightsChange::Appoint { name, rights, directory }
+            | RightsChange::Amend { name, rights, directory, .. },
         ) => {
-            format!("{}: {}", phrase("appoint", [name]), self::rights(rights))
+            let who = directory.as_ref().map(|it| format!(" ({})", in_directory(it)));
+            let who = phrase("appoint", [name]) + &who.unwrap_or_default();
+            format!("{who}: {}", self::rights(rights))
         }
         Administration::Rights(RightsChange::Dismiss { name }) => phrase("dismiss", [name]),
         Administration::Rights(RightsChange::RevokeToken { name, id }) => {
@@ -130,6 +133,13 @@ pub(crate) fn rights(Rights { read, change, change_under, operate, provision }: 
     let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
     let rights: Vec<_> = whole.chain(scoped).collect();
     if rights.is_empty() { "none".to_owned() } else { rights.join(", ") }
+}
+
+pub(crate) fn in_directory(who: &InDirectory) -> String {
+    match who {
+        InDirectory::User(user) => phrase("user", [user]),
+        InDirectory::Outside => "outside the directory".to_owned(),
+    }
 }
 
 /// Who issued a token, and who issued theirs.

@@ -16,7 +16,8 @@ test("the trail is filtered, and exported whole with its formulas disarmed", asy
   await cluster.write([grant("somebody else", "read", "cot/1")]);
   await cluster.write([{ op: "revoke_all", subject: "tess" }], "Left");
   await visit(page, "audit");
-  await expect(page.getByText("Appoint auditor to read, change under ward/9")).toBeVisible();
+  const appointment = "Appoint auditor (outside the directory) to read, change under ward/9";
+  await expect(page.getByText(appointment)).toBeVisible();
   await expectAccessible(page);
 
   await enter(page, { "Person or group": "tess" });

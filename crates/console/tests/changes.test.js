@@ -96,8 +96,11 @@ test("an administrator is appointed, given a token, and dismissed", async ({ pag
   await enter(page, { Name: "vera", "Change under": "ward/4" });
   await page.getByLabel("Operate").check();
   await expect(preview(page)).toContainText("vera gains: Operate, Change under ward/4.");
+  await page.getByLabel("Outside the directory").check();
+  await expect(preview(page)).toContainText("vera is outside the directory.");
   await expectAccessible(page);
   await confirm(page, "Appoint");
+  await expect(page.getByRole("row", { name: /vera/ })).toContainText("Is outside the directory");
 
   await press(page, "Issue token to vera");
   const soon = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 16);
@@ -129,7 +132,7 @@ test("an administrator is appointed, given a token, and dismissed", async ({ pag
   expect((await asVera("whoami")).status).toBe(401);
 });
 
-test("revoking a token names those that may have been issued with it", async ({
+test("revoking a token names and ends those that were issued with it", async ({
   page,
   cluster,
 }) => {
@@ -142,8 +145,10 @@ test("revoking a token names those that may have been issued with it", async ({
   const { id } = await issued.json();
   await visit(page, "administrators");
   await press(page, `Revoke token ${leaked.split("_")[1]}`);
-  await expect(preview(page)).toContainText(`issued with it stayToken ${id} of mara`);
+  await expect(preview(page)).toContainText(`issued with itToken ${id} of mara`);
   await confirm(page, "Revoke");
+  const { administrators } = await cluster.api("administrators");
+  expect(administrators.find(({ name }) => name === "mara").tokens).toEqual([]);
 });
 
 test("an edit on a page that is out of date appoints nobody again", async ({ page, cluster }) => {

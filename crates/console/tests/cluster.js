@@ -72,7 +72,7 @@ export class Cluster {
 
   /** Resolves to a sign-in link for a new administrator. */
   async appoint(name, rights) {
-    await this.administer({ appoint: { name, rights } });
+    await this.administer({ appoint: { name, rights, directory: "outside" } });
     const { token } = await this.api("tokens", {
       name,
       expires_at: new Date(Date.now() + 3_600_000),

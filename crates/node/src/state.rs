@@ -2,6 +2,7 @@
 //! it reads no clock and does no I/O.
 
 mod accounts;
+mod appointments;
 mod break_glass;
 mod capacity;
 mod certificates;

@@ -119,6 +119,18 @@ pub enum Refusal {
     /// A restore may have brought back an administrator who had been dismissed (H2).
     #[error("the cluster is held after a restore: until it is released, only root may do this")]
     Held,
+    /// They could be any user of the directory, and one has been deactivated or deleted.
+    #[error(
+        "{0:?} is locked out, since nothing says which user of the directory they are: an operator \
+         must appoint them with --user or --outside-directory"
+    )]
+    Unidentified(String),
+    /// The change at this index could lock an identity provider out.
+    #[error("change {0} could stop an identity provider, so it needs the right `operate`")]
+    StopsProvider(usize),
+    /// It would stop with its issuer, who has seen it, and with it all deactivations.
+    #[error("only the root token may issue a token to a holder of the right `provision`")]
+    ProvidersToken,
 }
 
 impl Refusal {
@@ -135,6 +147,8 @@ impl Refusal {
             Self::BadToken => ProblemKind::Unauthenticated,
             Self::Stranger(_) | Self::Lacks(_) | Self::OutOfScope(_) => ProblemKind::Forbidden,
             Self::LockedOut(_) | Self::Issuer(_) | Self::RootOnly => ProblemKind::Forbidden,
+            Self::Unidentified(_) | Self::StopsProvider(_) => ProblemKind::Forbidden,
+            Self::ProvidersToken => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::NoRoom(_) => ProblemKind::NoRoom,
             Self::Sealed | Self::Held | Self::HeldUp => ProblemKind::Unavailable,

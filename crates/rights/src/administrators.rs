@@ -1,13 +1,13 @@
 //! The administrators, their rights and their tokens at one position. This is replicated state, so
 //! the code reads no clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_api::{
-    Administration, Administrator, ApiToken, Name, Reason, RequestId, Rights, RightsChange,
-    StoppedProvider, Timestamp, unix_ms,
+    Administration, ApiToken, Name, Reason, RequestId, Rights, RightsChange, StoppedProvider,
+    Timestamp, unix_ms,
 };
 use inforce_ledger::{Ledger, Request};
 use inforce_protocol::Position;
@@ -33,8 +33,8 @@ pub struct Administrators {
     /// Every act clones the administrators, and one administrator's scopes can take 100 kB.
     rights: BTreeMap<Name, Arc<Rights>>,
     tokens: BTreeMap<Position, Issued>,
-    /// For each holder of `provision`, the last of its tokens that ended with an issuer's dismissal,
-    /// or was revoked while it had no other, until it is issued another.
+    /// For each holder of `provision`, the token that was revoked while it had no other, until it is
+    /// issued another.
     lost_tokens: BTreeMap<Name, Position>,
     /// The idempotency keys of recent acts.
     pub attempts: Attempts,
@@ -58,6 +58,8 @@ struct Issued {
     expires_at: Timestamp,
     /// See [`ApiToken::issued_by`].
     issuers: Arc<[Name]>,
+    /// The token that it was issued with. If that is gone, the one before it in the chain.
+    parent: Option<Position>,
 }
 
 /// An API token, and whom it stands for.
@@ -195,8 +197,8 @@ impl Administrators {
     }
 
     /// Everyone but root, by name.
-    pub fn list(&self) -> Vec<Administrator> {
-        self.rights.iter().map(|(name, rights)| self.describe(name, rights)).collect()
+    pub fn all(&self) -> impl Iterator<Item = (&Name, &Rights)> {
+        self.rights.iter().map(|(name, rights)| (name, &**rights))
     }
 
     /// Every token that has not been revoked or forgotten, even if it has expired.
@@ -214,39 +216,29 @@ impl Administrators {
     /// The holders of `provision` who are turned away because of what was done to somebody's rights.
     /// Nobody may have meant that, and a provider tells nobody that its deactivations fail.
     pub fn stopped_providers(&self, context: Context<'_>) -> Vec<StoppedProvider> {
-        let mut stopped = BTreeMap::new();
-        for (holder, id) in &self.lost_tokens {
-            stopped.insert(holder, format!("token {id} was revoked, or its issuer was dismissed"));
-        }
-        for HeldToken { id, holder, .. } in self.tokens().filter(|it| it.rights.provision) {
-            let judged = self.rights_of(holder, Credential::Token(id), context);
-            if let Err(Refusal::Issuer(issuer)) = judged {
-                let why =
-                    format!("token {id} is from {issuer:?}, who is locked out or may not operate");
-                stopped.insert(holder, why);
-            }
-        }
         let providers = self.rights.iter().filter(|(_, rights)| rights.provision);
         let describe = |(name, _): (&Name, _)| {
             let lockout = (context.locked_out)(name).then(|| "it is locked out".to_owned());
-            Some(StoppedProvider { name: name.clone(), why: lockout.or(stopped.remove(name))? })
+            let loss = self.lost_tokens.get(name).map(|id| format!("token {id} was revoked"));
+            Some(StoppedProvider { name: name.clone(), why: lockout.or(loss)? })
         };
         providers.filter_map(describe).collect()
     }
 
-    /// One administrator with their tokens.
-    pub fn describe(&self, name: &Name, rights: &Rights) -> Administrator {
+    /// The tokens of one administrator.
+    pub fn tokens_of(&self, name: &Name) -> Vec<ApiToken> {
         let theirs = self.tokens.iter().filter(|(_, issued)| issued.to == *name);
-        let tokens = theirs.filter_map(|(&id, _)| self.token(Credential::Token(id)));
-        Administrator { name: name.clone(), rights: rights.clone(), tokens: tokens.collect() }
+        theirs.filter_map(|(&id, _)| self.token(Credential::Token(id))).collect()
     }
 
-    /// Judges and applies an act. No trim may reach into the last `min_retention`.
+    /// Judges and applies an act. No trim may reach into the last `min_retention`. What the rest of
+    /// the state says, `allowed`, does not count for a repeat: the first attempt may have applied.
     pub fn apply(
         &mut self,
         position: Position,
         act: &Act,
         min_retention: Duration,
+        allowed: Result<(), Refusal>,
         context: Context<'_>,
     ) -> Result<Done, Refusal> {
         self.admit(&act.actor, Need::Operate, context)?;
@@ -256,6 +248,7 @@ impl Administrators {
         if let Some(first) = self.attempts.recall(act) {
             return first;
         }
+        allowed?;
         self.attempts.make_room(act)?;
         let result = self.perform(position, context, act).map(|()| position);
         self.attempts.remember(act, result.clone());
@@ -269,11 +262,17 @@ impl Administrators {
         act: &Act,
     ) -> Result<(), Refusal> {
         match &act.action {
-            Administration::Rights(change) => self.change(change),
+            Administration::Rights(change) => self.change(change, act.actor.credential),
             Administration::IssueToken { name, expires_at } => {
                 let hash = act.secret_hash.ok_or_else(|| invalid("a token needs a secret"))?;
+                let is_provider = self.rights(name).is_some_and(|it| it.provision);
+                if is_provider && act.actor.credential != Credential::Root {
+                    return Err(Refusal::ProvidersToken);
+                }
                 let issuers = self.chain_from(&act.actor)?.into();
-                let token = Issued { to: name.clone(), hash, expires_at: *expires_at, issuers };
+                let parent = self.token(act.actor.credential).map(|it| it.id);
+                let token =
+                    Issued { to: name.clone(), hash, expires_at: *expires_at, issuers, parent };
                 self.issue(position, context.now_ms, token)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
@@ -296,9 +295,9 @@ impl Administrators {
         }
     }
 
-    fn change(&mut self, change: &RightsChange) -> Result<(), Refusal> {
+    fn change(&mut self, change: &RightsChange, sender: Credential) -> Result<(), Refusal> {
         match change {
-            RightsChange::Appoint { name, rights } => {
+            RightsChange::Appoint { name, rights, .. } => {
                 if [ROOT_ACTOR, EXPIRY_ACTOR].contains(&name.as_str()) {
                     return Err(invalid(format!("the name {name:?} is reserved")));
                 }
@@ -307,9 +306,11 @@ impl Administrators {
                         "{MAX_ADMINISTRATORS} administrators are the most"
                     )));
                 }
+                self.check_issuers(name, rights)?;
                 self.rights.insert(name.clone(), rights.clone().into());
             }
-            RightsChange::Amend { name, from, rights } => {
+            RightsChange::Amend { name, from, rights, .. } => {
+                self.check_issuers(name, rights)?;
                 let held = self.rights.get_mut(name).ok_or_else(|| no_such("administrator"))?;
                 if **held != *from {
                     return Err(invalid("their rights have changed since; look at them again"));
@@ -320,20 +321,14 @@ impl Administrators {
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
                 self.lost_tokens.remove(name);
-                self.tokens.retain(|&id, Issued { to, issuers, .. }| {
-                    let ends = to == name || issuers.contains(name);
-                    if ends && self.rights.get(to).is_some_and(|it| it.provision) {
-                        self.lost_tokens.insert(to.clone(), id);
-                    }
-                    !ends
-                });
+                self.tokens.retain(|_, it| it.to != *name && !it.issuers.contains(name));
             }
             RightsChange::RevokeToken { name, id } if self.lost_tokens.get(name) == Some(id) => {
                 self.lost_tokens.remove(name);
             }
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
-                self.tokens.remove(id);
+                self.revoke(*id, sender);
                 let is_provider = self.rights.get(name).is_some_and(|it| it.provision);
                 if is_provider && self.tokens.values().all(|it| it.to != *name) {
                     self.lost_tokens.insert(name.clone(), *id);
@@ -341,6 +336,44 @@ impl Administrators {
             }
         }
         Ok(())
+    }
+
+    /// A thief may have issued others with a token, so those end too. The `sender` is spared, since
+    /// that is how a token is replaced.
+    fn revoke(&mut self, revoked: Position, sender: Credential) {
+        let mut ended = BTreeSet::new();
+        self.remove_tokens(|id, token| {
+            let descends = token.parent.is_some_and(|it| ended.contains(&it));
+            (id == revoked || (descends && sender != Credential::Token(id))) && ended.insert(id)
+        });
+    }
+
+    /// Asks of each token whether it `ends`, the oldest first, and closes the gaps in the chains.
+    fn remove_tokens(&mut self, mut ends: impl FnMut(Position, &Issued) -> bool) {
+        let mut parents_of_ended = BTreeMap::new();
+        self.tokens.retain(|&id, token| {
+            let ends = ends(id, token);
+            let parent = token.parent;
+            token.parent =
+                parent.and_then(|it| parents_of_ended.get(&it).copied().unwrap_or(parent));
+            if ends {
+                parents_of_ended.insert(id, token.parent);
+            }
+            !ends
+        });
+    }
+
+    /// A provider's token must outlast everybody's departure, so it can be from nobody but root.
+    fn check_issuers(&self, name: &Name, rights: &Rights) -> Result<(), Refusal> {
+        let is_from_root =
+            |token: &Issued| token.issuers.iter().all(|it| it.as_str() == ROOT_ACTOR);
+        let mut tokens = self.tokens.iter().take_while(|_| rights.provision);
+        match tokens.find(|(_, token)| token.to == *name && !is_from_root(token)) {
+            Some((id, _)) => Err(invalid(format!(
+                "a holder of `provision` may have only tokens that root issued: revoke token {id}"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Whoever issued the token that `issuer` holds may be the one who is using it. Without them, an
@@ -367,7 +400,7 @@ impl Administrators {
         let anyones = self.tokens.len() == MAX_TOKENS;
         let is_spent =
             |old: &Issued| unix_ms(old.expires_at) <= now_ms && (anyones || old.to == token.to);
-        self.tokens.retain(|_, old| !is_spent(old));
+        self.remove_tokens(|_, old| is_spent(old));
         if self.tokens.len() == MAX_TOKENS {
             return Err(invalid(format!("{MAX_TOKENS} tokens are the most: revoke some")));
         }

@@ -1,5 +1,6 @@
 //! The users and groups as the provider has described them, at one position.
 
+mod administrators;
 mod follow;
 mod people;
 mod provision;
@@ -9,10 +10,11 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
-use inforce_ledger::Ledger;
+use inforce_ledger::{Ledger, deactivation_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::administrators::Stated;
 pub use self::provision::{MAX_UNLISTED, Provisioned};
 use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
@@ -38,6 +40,10 @@ pub struct Directory {
     removals: LastRemovals,
     /// The users who are inactive only by an administrator's word, and not by the provider's.
     deactivated_by_hand: OrdSet<Id>,
+    /// What their appointments said of administrators.
+    administrators: OrdMap<Name, Stated>,
+    /// Whether any user has ever been deactivated or deleted.
+    has_had_leaver: bool,
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
     by_subject: OrdSet<(u64, Id)>,
@@ -48,6 +54,9 @@ pub struct Directory {
     /// The sum of [`Record::bytes`].
     #[serde(skip)]
     record_bytes: usize,
+    /// What deactivating every user could add to the state.
+    #[serde(skip)]
+    reserved_bytes: u64,
 }
 
 impl Serialize for Directory {
@@ -65,6 +74,8 @@ impl<'de> Deserialize<'de> for Directory {
         keys.sort_unstable();
         directory.by_subject = keys.into_iter().collect();
         directory.record_bytes = directory.records.iter().flatten().map(|it| it.1.bytes()).sum();
+        let users = directory.all(Kind::User).iter();
+        directory.reserved_bytes = users.map(|(&id, user)| user.reserved_bytes(id)).sum();
         Ok(directory)
     }
 }
@@ -91,6 +102,12 @@ impl Directory {
     pub fn size(&self) -> u64 {
         let indexes = self.by_key.len() * KEY_BYTES + self.members.len() * MEMBERSHIP_BYTES;
         (self.record_bytes + indexes) as u64
+    }
+
+    /// The room that the state must keep for deactivations. A name that it knows now counts too,
+    /// since any revocation may be the last that mentions it.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
     }
 
     /// The subject of the user or the group that has this id.
@@ -166,13 +183,17 @@ impl Directory {
 
     fn store(&mut self, id: Id, record: Record) {
         self.record_bytes += record.bytes();
-        let old = self.records[id.kind as usize].insert(id, record.into());
-        self.record_bytes -= old.map_or(0, |old| old.bytes());
+        self.reserved_bytes += record.reserved_bytes(id);
+        if let Some(old) = self.records[id.kind as usize].insert(id, record.into()) {
+            self.record_bytes -= old.bytes();
+            self.reserved_bytes -= old.reserved_bytes(id);
+        }
     }
 
     fn take(&mut self, id: Id) -> Option<Arc<Record>> {
         let record = self.records[id.kind as usize].remove(&id)?;
         self.record_bytes -= record.bytes();
+        self.reserved_bytes -= record.reserved_bytes(id);
         self.by_subject.remove(&(self.subject_key(&record.subject), id));
         for key in record.keys(id) {
             self.by_key.remove(&key);
@@ -199,6 +220,10 @@ impl Record {
 
     fn bytes(&self) -> usize {
         RECORD_BYTES + self.subject.len() + self.attributes.len()
+    }
+
+    fn reserved_bytes(&self, id: Id) -> u64 {
+        if id.kind == Kind::User { deactivation_bytes(&self.subject) } else { 0 }
     }
 
     pub(crate) fn attributes(&self) -> Object {

@@ -57,7 +57,8 @@ pub(crate) fn patch(id: Id, operations: &[Value]) -> Option<Operation> {
 }
 
 pub(crate) fn appointment(name: &Name, scopes: &[Name]) -> Act {
-    act(json!({"rights": {"appoint": {"name": name, "rights": {"change_under": scopes}}}}))
+    let appoint = json!({"name": name, "rights": {"change_under": scopes}, "directory": "outside"});
+    act(json!({"rights": {"appoint": appoint}}))
 }
 
 fn act(action: Value) -> Act {

@@ -105,7 +105,8 @@ impl Product {
     ) -> Result<(), Problem> {
         let name = person.id();
         let rights = |change| Administration::Rights(read(&change));
-        self.node.act(Actor::root(), rights(json!({"appoint": {"name": name, "rights": {}}})))?;
+        let appointment = json!({"name": name, "rights": {}, "directory": "outside"});
+        self.node.act(Actor::root(), rights(json!({"appoint": appointment})))?;
         let credential = Credential::Provider { expires_unix_ms: u64::MAX };
         let access = json!({
             "action": "reader",

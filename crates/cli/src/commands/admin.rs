@@ -1,5 +1,6 @@
 //! `inforce admin`: who may administer.
 
+use std::collections::BTreeSet;
 use std::fs::OpenOptions;
 use std::io::Write as _;
 use std::os::unix::fs::OpenOptionsExt;
@@ -8,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inforce_api::{
-    Administrator, Administrators, ApiToken, Name, Reason, Rights, RightsChange, Timestamp,
-    TokenReply, TokenRequest,
+    Administrator, Administrators, ApiToken, InDirectory, Name, Reason, Rights, RightsChange,
+    Timestamp, TokenReply, TokenRequest,
 };
 use inforce_protocol::Position;
 use serde_json::json;
@@ -35,6 +36,13 @@ pub(crate) enum Command {
         name: Name,
         #[command(flatten)]
         rights: RightsFlags,
+        /// Their `userName` in SCIM, so that this user's deactivation ends their rights. It is needed
+        /// once SCIM has sent users, unless NAME is a user's `userName` or `externalId`.
+        #[arg(long, value_name = "USER_NAME")]
+        user: Option<Name>,
+        /// They are none of SCIM's users: a program, or a person whom the provider does not send.
+        #[arg(long, conflicts_with = "user")]
+        outside_directory: bool,
         #[command(flatten)]
         write: Write,
     },
@@ -52,12 +60,15 @@ pub(crate) enum Command {
         write: Write,
     },
     /// Make an API token for an administrator, which is shown this once
+    ///
+    /// Only the root token can issue one to a holder of the right `provision`.
     #[command(after_help = "Example:
   inforce admin issue-token maria --expires 30d --out maria.token --cluster demo")]
     IssueToken(Issue),
-    /// Stop one token from working
+    /// End a token, and those that were issued with it
     ///
-    /// Tokens that may have been issued with it go on working. Those are listed on standard error.
+    /// Those are listed on standard error. The one that sends this command is spared, so that it can
+    /// replace the token that it was issued with.
     #[command(after_help = "Example:\n  inforce admin revoke-token maria 17 --cluster demo")]
     RevokeToken {
         /// The administrator.
@@ -127,10 +138,12 @@ pub(crate) struct Issue {
 
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Appoint { name, rights, write } => {
+        Command::Appoint { name, rights, user, outside_directory, write } => {
             let RightsFlags { read, change, change_under, operate, provision } = rights;
             let rights = Rights { read, change, change_under, operate, provision };
-            write.send_rights(RightsChange::Appoint { name, rights }, output).await
+            let outside = outside_directory.then_some(InDirectory::Outside);
+            let directory = user.map(InDirectory::User).or(outside);
+            write.send_rights(RightsChange::Appoint { name, rights, directory }, output).await
         }
         Command::Dismiss { name, dry_run, write } => {
             let all = write.connection.client()?.administrators().await;
@@ -179,30 +192,30 @@ async fn issue(args: Issue, output: Output) -> Result<()> {
     output.show(&json!({"id": id, "file": path, "expires_at": expires_at}), text)
 }
 
-/// Revokes a token, and lists those that may have been issued with it. They go on working, since
-/// that is how a token is replaced.
+/// Revokes a token, and lists those that have ended with it.
 async fn revoke_token(name: Name, id: Position, write: Write, output: Output) -> Result<()> {
     let client = write.connection.client()?.with_timeout(LISTING_TIMEOUT);
-    // Before, in case this very token is revoked, and after, in case a thief is still issuing.
     let before = client.administrators().await;
     write.send_rights(RightsChange::RevokeToken { name: name.clone(), id }, output).await?;
-    let Ok(Administrators { administrators: mut heirs }) = client.administrators().await.or(before)
-    else {
-        warn("tokens that were issued with it still work: see `inforce admin list`");
+    let Ok(Administrators { administrators: mut heirs }) = before else {
+        warn("tokens that were issued with it have ended too: see `inforce admin list`");
         return Ok(());
     };
+    // This very token may be the one that was revoked.
+    let after = client.administrators().await.ok();
+    let left = after.iter().flat_map(|it| &it.administrators).flat_map(|it| &it.tokens);
+    let left = BTreeSet::from_iter(left.map(|it| it.id));
     heirs.retain_mut(|holder| {
-        holder.tokens.retain(|token| token.id > id && token.issued_by.contains(&name));
+        holder
+            .tokens
+            .retain(|it| it.id > id && it.issued_by.contains(&name) && !left.contains(&it.id));
         !holder.tokens.is_empty()
     });
+    let have = if after.is_some() { "have" } else { "may have" };
     match output {
         _ if heirs.is_empty() => {}
-        Output::Text => warn(format!(
-            "these tokens may have been issued with it, and still work. If it had leaked, revoke \
-             them too, or dismiss its holder:\n{}",
-            describe(&heirs)
-        )),
-        Output::Json => warn(json!({"still_working": heirs})),
+        Output::Text => warn(format!("these tokens {have} ended with it:\n{}", describe(&heirs))),
+        Output::Json => warn(json!({"ended": heirs, "certain": after.is_some()})),
     }
     Ok(())
 }
@@ -219,12 +232,13 @@ fn issued_for_others(issuer: &Name, mut all: Administrators) -> Administrators {
 fn describe(administrators: &[Administrator]) -> String {
     let token =
         |it: &ApiToken| format!("{} from {} until {:.0}", it.id, issuers(it), it.expires_at);
-    let row = |Administrator { name, rights, tokens }: &Administrator| {
+    let row = |Administrator { name, rights, directory, tokens }: &Administrator| {
         [
             harmless(name),
             wording::rights(rights),
+            directory.as_ref().map_or("unknown".to_owned(), wording::in_directory),
             tokens.iter().map(token).collect::<Vec<_>>().join(", "),
         ]
     };
-    table(["NAME", "RIGHTS", "TOKENS"], administrators.iter().map(row))
+    table(["NAME", "RIGHTS", "DIRECTORY", "TOKENS"], administrators.iter().map(row))
 }

@@ -44,6 +44,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .map(|outage| outage.advice.clone())
         .chain(parts)
         .chain(stopped_providers(&status))
+        .chain(unidentified(&status))
         .chain(tokens(&status));
     output.show(&status, Vec::from_iter(parts).join("\n\n"))?;
     let well = status.outage.is_none() && status.reaches_majority;
@@ -80,20 +81,29 @@ fn summary(status: &Status) -> String {
 }
 
 fn fullness(size: StateSize) -> String {
-    let [used, ceiling] = [size.bytes, size.ceiling_bytes].map(|bytes| bytes / MEGABYTE);
+    let [used, ceiling] = [size.taken_bytes(), size.ceiling_bytes].map(|bytes| bytes / MEGABYTE);
     let mut figures = format!("The state takes {used} of {ceiling} MB.");
     if size.directory_bytes >= MEGABYTE {
         figures += &format!(" The directory takes {} MB.", size.directory_bytes / MEGABYTE);
+    }
+    let expiries = size.of_expiries();
+    if expiries.bytes >= MEGABYTE {
+        let [used, ceiling] = [expiries.bytes, expiries.ceiling_bytes].map(|it| it / MEGABYTE);
+        figures += &format!(" The expiries take {used} of {ceiling} MB.");
     }
     let advice = "See \"A full state\" in docs/runbook.md.";
     if size.is_full() {
         format!("FULL: {figures} Only removals, lock-outs and blocks apply. {advice}")
     } else if size.of_directory().is_full() {
         format!("FULL: {figures} The identity provider can add nothing. {advice}")
+    } else if expiries.is_full() {
+        format!("FULL: {figures} New grants that expire are refused. {advice}")
     } else if size.is_filling_up() {
         format!("WARNING: {figures} At the ceiling, grants are refused. {advice}")
     } else if size.of_directory().is_filling_up() {
         format!("WARNING: {figures} At the ceiling, new users are refused. {advice}")
+    } else if expiries.is_filling_up() {
+        format!("WARNING: {figures} At their ceiling, new grants that expire are refused. {advice}")
     } else {
         figures
     }
@@ -139,6 +149,14 @@ fn stopped_providers(status: &Status) -> Option<String> {
                   token, or end its lock-out. Dismiss one that is no longer needed.";
     let providers = table(["STOPPED PROVIDER", "WHY"], rows);
     (!status.stopped_providers.is_empty()).then(|| format!("{providers}\n\n{advice}"))
+}
+
+fn unidentified(status: &Status) -> Option<String> {
+    let names = &status.unidentified_administrators;
+    let advice = "Each could be any user of the directory, and so has no rights from its first \
+                  deactivation on. Appoint them again, with --user or --outside-directory.";
+    let listed = table(["UNIDENTIFIED ADMINISTRATOR"], names.iter().map(|it| [harmless(it)]));
+    (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
 }
 
 fn tokens(status: &Status) -> Option<String> {

@@ -185,16 +185,18 @@ async fn status_warns_of_tokens_that_expire_soon_or_have_expired_and_are_still_n
 }
 
 #[tokio::test]
-async fn status_warns_of_a_provider_that_is_locked_out_or_whose_token_ended_with_its_issuer() {
+async fn status_warns_of_a_provider_that_is_locked_out_and_no_operator_issues_its_token() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let olga = cluster.appoint("olga", "--operate").await;
-    cluster.run_all(&["admin appoint okta --provision"]).await;
-    cluster.token_from(&olga, "okta").await;
+    let okta = cluster.appoint("okta", "--provision").await;
+    cluster.run_as(&olga, "admin issue-token okta").await.ended(1, "only the root token");
+    let revoke = format!("admin revoke-token okta {}", okta.split('_').nth(1).unwrap());
     let steps = [
         ("suspend okta", Some("it is locked out")),
         ("resume okta", None),
-        ("suspend olga", Some("is from \"olga\"")),
-        ("admin dismiss olga", Some("its issuer was dismissed")),
+        ("suspend olga", None),
+        ("admin dismiss olga", None),
+        (&revoke, Some("was revoked")),
         ("admin issue-token okta", None),
     ];
     for (line, warning) in steps {
@@ -208,7 +210,27 @@ async fn status_warns_of_a_provider_that_is_locked_out_or_whose_token_ended_with
 }
 
 #[tokio::test]
-async fn revoking_a_token_names_those_that_may_have_been_issued_with_it() {
+async fn an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let early = cluster.appoint("early", "--read").await;
+    let (user, _) = cluster.provider().create("Users", json!({"userName": "maria"})).await;
+    cluster.inforce("status").run().await.ended(0, "UNIDENTIFIED ADMINISTRATOR");
+    cluster.inforce("admin appoint f81d --read").run().await.ended(2, "--outside-directory");
+    let maria = cluster.appoint("f81d", "--read --user maria").await;
+    cluster.run_as(&maria, "admin whoami").await.ended(0, "user maria");
+
+    let inactive = json!({"userName": "maria", "active": false});
+    let deactivate = cluster.http(0, Method::PUT, &format!("/scim/v2/{user}")).json(&inactive);
+    assert_eq!(reply(deactivate).await.0, 200);
+    cluster.assert_has_no_rights(&maria).await;
+    cluster.run_as(&early, "export").await.ended(1, "nothing says which user");
+    cluster.run_all(&["admin appoint early --read --outside-directory"]).await;
+    cluster.run_as(&early, "export").await.succeeded();
+    cluster.inforce("audit").run().await.ended(0, "appoint f81d (user maria): read");
+}
+
+#[tokio::test]
+async fn revoking_a_token_ends_and_names_those_that_were_issued_with_it() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let leaked = cluster.appoint("maria", "--operate").await;
     let kept = cluster.token_from(&leaked, "maria").await;
@@ -216,6 +238,7 @@ async fn revoking_a_token_names_those_that_may_have_been_issued_with_it() {
     // With the very token, which can list nothing afterwards.
     let revoked = cluster.run_as(&leaked, &format!("admin revoke-token maria {leaked_id}")).await;
     revoked.ended(0, &format!("{kept_id} from maria"));
+    assert_eq!(cluster.status_for(&kept, Method::GET, "/v1/whoami").await, 401);
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
     let cluster = Cluster::start(1).await;
     cluster.write(["ana", "bo", "cy"].map(|name| reader(name).grant())).await;
     let (cy, _) = cluster.provider().create("Users", json!({"userName": "cy"})).await;
-    let appoint = "admin appoint mallory --read --change --operate --provision";
+    let appoint = "admin appoint mallory --read --change --operate --provision --outside-directory";
     cluster.inforce(appoint).run().await.succeeded();
     let issued =
         cluster.inforce("admin issue-token mallory --expires 1d --json").run().await.json();

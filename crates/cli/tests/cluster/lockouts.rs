@@ -61,5 +61,11 @@ async fn a_renamed_users_old_name_is_unknown_and_an_administrators_is_not() {
     for line in ["suspend bo", "revoke-all bo"] {
         cluster.inforce(line).run().await.ended(1, "renamed");
     }
-    cluster.run_all(&["suspend bob", "admin appoint otto --operate", "suspend otto"]).await;
+    cluster
+        .run_all(&[
+            "suspend bob",
+            "admin appoint otto --operate --outside-directory",
+            "suspend otto",
+        ])
+        .await;
 }

@@ -343,9 +343,9 @@ async fn one_administrators_flood_is_turned_away_and_nobody_elses_requests_are()
 async fn a_token_that_has_stopped_working_does_not_use_up_its_holders_rate() {
     let flags = ["--requests-per-second", "1"].map(String::from).into();
     let cluster = Cluster::start_with(|config| config.node_args = flags).await;
-    let good = cluster.appoint("okta", "--provision").await;
+    let good = cluster.appoint("hr", "--change").await;
     let olga = cluster.appoint("olga", "--operate").await;
-    let dead = cluster.token_from(&olga, "okta").await;
+    let dead = cluster.token_from(&olga, "hr").await;
     cluster.run_all(&["suspend olga"]).await;
     // This read returns once the node has applied that.
     assert_eq!(cluster.status_for(cluster.token(), Method::GET, "/v1/stores").await, 200);

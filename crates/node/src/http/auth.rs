@@ -179,7 +179,14 @@ impl Api {
         let applied @ AppliedRights { administrators, mode, .. } = &self.node.reader.rights.get();
         let now_ms = self.leases.wall_clock.unix_ms();
         let locked_out = &|it: &str| applied.locks_out(it);
-        let rights = administrators.admit(actor, need, Context { now_ms, locked_out })?;
+        let explain = |refusal| match refusal {
+            Refusal::LockedOut(name) if applied.directory.may_have_left(&name) => {
+                Refusal::Unidentified(name)
+            }
+            other => other,
+        };
+        let admitted = administrators.admit(actor, need, Context { now_ms, locked_out });
+        let rights = admitted.map_err(explain)?;
         mode.admit_need(actor.credential, need).map(|()| rights.clone())
     }
 

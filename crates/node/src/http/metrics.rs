@@ -185,10 +185,12 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     scrape.gauge("tokens_expiring", "API tokens that expire within 21 days", expiring as u64);
     let ended = (expired + status.stopped_providers.len()) as u64;
     scrape.gauge("tokens_expired", "API tokens that are still needed, and no longer work", ended);
-    if let Some(StateSize { bytes, ceiling_bytes, directory_bytes }) = status.size {
+    if let Some(size @ StateSize { ceiling_bytes, directory_bytes, .. }) = status.size {
+        let bytes = size.taken_bytes();
         scrape.gauge("state_bytes", "About what the state takes of shared memory", bytes);
         scrape.gauge("state_ceiling_bytes", "The size at which grants are refused", ceiling_bytes);
         scrape.gauge("directory_bytes", "About what SCIM's users and groups take", directory_bytes);
+        scrape.gauge("expiry_bytes", "About what the expiries take on a node", size.expiry_bytes);
     }
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());

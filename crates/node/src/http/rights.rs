@@ -33,7 +33,7 @@ pub(super) async fn whoami(
     caller: Caller,
 ) -> Result<Json<Administrator>, Problem> {
     let rights = api.admit_afresh(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.reader.administrators().describe(&caller.0.name, &rights)))
+    Ok(Json(api.node.reader.rights.get().describe(&caller.0.name, &rights)))
 }
 
 /// List the administrators
@@ -46,7 +46,9 @@ pub(super) async fn whoami(
 )]
 pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Administrators>, Problem> {
     api.node.reader.refresh_rights().await.map_err(unavailable)?;
-    Ok(Json(Administrators { administrators: api.node.reader.administrators().list() }))
+    let applied = api.node.reader.rights.get();
+    let all = applied.administrators.all().map(|(name, rights)| applied.describe(name, rights));
+    Ok(Json(Administrators { administrators: all.collect() }))
 }
 
 /// Appoint or dismiss an administrator, or revoke a token
@@ -73,7 +75,8 @@ pub(super) async fn change_rights(
 
 /// Issue an API token
 ///
-/// Needs the right `operate`. The token is shown this once: only its hash is kept.
+/// Needs the right `operate`, or the root token if the holder has the right `provision`. The token
+/// is shown this once: only its hash is kept.
 #[utoipa::path(
     post,
     path = "/v1/tokens",

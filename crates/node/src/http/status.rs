@@ -74,6 +74,7 @@ impl Api {
                 now_ms: self.leases.wall_clock.unix_ms(),
                 locked_out: &|it| rights.locks_out(it),
             }),
+            unidentified_administrators: rights.unidentified(),
             token_warnings: self.token_expiry.warnings(
                 &rights.administrators,
                 inforce_api::time(self.leases.wall_clock.unix_ms()),

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod tests;
 
+use std::slice;
+
 use inforce_api::{Administration, Name, RightsChange, StateSize};
 use inforce_ledger::{Growth, Op, Request};
 use inforce_rights::Refusal;
@@ -46,21 +48,26 @@ impl Ceiling {
     }
 }
 
-/// What the ledger took before an entry.
+/// What the state took before an entry.
 #[derive(Clone, Copy)]
 pub(super) struct Usage {
-    size: u64,
+    size: StateSize,
     footprint: u64,
 }
 
 impl State {
     pub(crate) fn size(&self) -> StateSize {
-        let directory_bytes = self.directory.size();
-        StateSize { bytes: self.ledger.size(), ceiling_bytes: self.ceiling.0, directory_bytes }
+        StateSize {
+            bytes: self.ledger.size(),
+            reserved_bytes: self.directory.reserved_bytes(),
+            ceiling_bytes: self.ceiling.0,
+            directory_bytes: self.directory.size(),
+            expiry_bytes: self.ledger.expiry_bytes(),
+        }
     }
 
     pub(super) fn usage(&self) -> Usage {
-        Usage { size: self.ledger.size(), footprint: self.ledger.footprint() }
+        Usage { size: self.size(), footprint: self.ledger.footprint() }
     }
 
     /// Charges `sender` for an entry of `bytes`, and for what the state has grown by.
@@ -70,14 +77,18 @@ impl State {
         let logged = (bytes + ENTRY_OVERHEAD_BYTES) as i64;
         account.logged.add(logged, now_ms, Allowance::for_log(rights));
         let grown = self.ledger.footprint() as i64 - before.footprint as i64;
-        if rights.change && before.size >= self.ceiling.0 {
+        let expiries = self.ledger.expiry_bytes() as i64 - before.size.expiry_bytes as i64;
+        if rights.change && before.size.is_full() {
             account.reserve.add(grown, now_ms, RESERVE);
+        } else if rights.change && before.size.of_expiries().is_full() {
+            account.reserve.add(expiries, now_ms, RESERVE);
         }
         if rights.change || rights.change_under.is_empty() {
             return;
         }
-        let share = self.ceiling.share(before.size);
-        if grown <= account.stored.left(now_ms, share) as i64 {
+        let share = self.ceiling.share(before.size.taken_bytes());
+        let had_no_room = expiries > 0 && self.ceiling.scoped_room(before.size.expiry_bytes) == 0;
+        if !had_no_room && grown <= account.stored.left(now_ms, share) as i64 {
             account.stored.add(grown, now_ms, share);
         } else {
             account.reserve.add(grown, now_ms, RESERVE);
@@ -90,10 +101,37 @@ impl State {
             Some(rights) if !rights.change => self.admit_scoped_growth(request, now_ms),
             Some(_) => {
                 self.admit_growth(&request.changes)?;
+                let reserve = self.accounts.of(request.actor).reserve.left(now_ms, RESERVE);
+                self.admit_expiries(&request.changes, reserve)?;
                 self.admit_protective_growth(request, now_ms)
             }
-            None => self.admit_growth(&request.changes),
+            None => {
+                self.admit_growth(&request.changes)?;
+                self.admit_expiries(&request.changes, u64::MAX)
+            }
         }
+    }
+
+    /// Once the expiries fill their own ceiling, only a block or a fact that exists gets another,
+    /// and only from what is left of its sender's `reserve`.
+    fn admit_expiries(&self, changes: &[Op<'_>], reserve: u64) -> Result<(), Refusal> {
+        if !self.size().of_expiries().is_full() {
+            return Ok(());
+        }
+        let is_new = |change: &Op<'_>| {
+            change.expires() && self.ledger.growth(slice::from_ref(change)) == Growth::Ordinary
+        };
+        if changes.iter().any(is_new) {
+            return Err(too_many_expiries());
+        }
+        let at_most = changes.iter().map(Op::expiry_bytes).sum::<u64>();
+        if at_most <= reserve {
+            return Ok(());
+        }
+        Err(Refusal::NoRoom(format!(
+            "the expiries have reached their ceiling, this could add {at_most} bytes, and {reserve} \
+             are left of your daily reserve: send less, or use the root token"
+        )))
     }
 
     /// Lock-outs of invented names would otherwise grow a full state until no server could hold it.
@@ -151,7 +189,7 @@ impl State {
     fn admit_scoped_growth(&self, request: &Request<'_>, now_ms: u64) -> Result<(), Refusal> {
         let Request { actor, changes, .. } = request;
         let account = self.accounts.of(actor);
-        let share = self.ceiling.share(self.ledger.size());
+        let share = self.ceiling.share(self.size().taken_bytes());
         // Expiries hardly add to the size, so shrinking shares would not stop them in time.
         let has_too_many_expiries = self.ceiling.scoped_room(self.ledger.expiry_bytes()) == 0
             && changes.iter().any(Op::expires);
@@ -165,11 +203,7 @@ impl State {
             return Ok(());
         }
         if has_too_many_expiries {
-            return Err(Refusal::NoRoom(
-                "the nodes have no room for more expiries: remove some, or ask an operator to raise \
-                 the ceiling"
-                    .to_owned(),
-            ));
+            return Err(too_many_expiries());
         }
         Err(Refusal::NoRoom(format!(
             "this could add {at_most} bytes to the state, and {left} are left of your daily share: \
@@ -185,6 +219,14 @@ impl State {
             _ => {}
         }
     }
+}
+
+fn too_many_expiries() -> Refusal {
+    Refusal::NoRoom(
+        "the nodes have no room for more expiries: remove some, or ask an operator to raise the \
+         ceiling"
+            .to_owned(),
+    )
 }
 
 fn full() -> Refusal {

@@ -134,15 +134,16 @@ impl State {
                 let locked_out =
                     &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
                 let context = Context { now_ms, locked_out };
-                let appointable = self.admit_appointment(&act.action);
+                let appointable = self.admit_appointment(&act);
                 let administrators = Arc::make_mut(&mut self.administrators);
-                let done = (self.mode.admit_act(&act.action))
-                    .and(appointable)
-                    .and_then(|()| administrators.apply(position, &act, min_retention, context));
+                let done = self.mode.admit_act(&act.action).and_then(|()| {
+                    administrators.apply(position, &act, min_retention, appointable, context)
+                });
                 let done = done.and_then(|done| self.revoke_certificate(&act).map(|()| done));
                 let done = done.inspect(|_| self.enrolments.note(&act, at));
                 if done == Ok(Done::Now) {
                     self.change_capacity(&act.action);
+                    self.note_appointment(&act.action);
                 }
                 done.inspect(|_| self.change_mode(&act.action))
             }
@@ -214,6 +215,7 @@ impl State {
         let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_write(credential, request)?;
+        self.spare_providers(request)?;
         self.admit_size(request, now_ms)?;
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
         Ok(self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it)))

@@ -4,7 +4,7 @@
 use std::io;
 
 use bytes::Bytes;
-use inforce_api::{Administration, AuditOutcome, RightsChange};
+use inforce_api::AuditOutcome;
 use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_rights::{Context, Need, Refusal};
@@ -67,7 +67,7 @@ impl State {
                 if outcome != Outcome::Applied {
                     return encode(&Err(Refusal::IdReused));
                 }
-                self.directory = directory.clone();
+                self.replace_directory(directory.clone(), &actor.name);
                 delta.merge(effect);
                 AuditOutcome::Applied
             }
@@ -85,20 +85,6 @@ impl State {
             if is_partial { Progress::Partial } else { Progress::Done(it.resource) }
         };
         encode(&judged.map(|applied| applied.map(progress)))
-    }
-
-    /// A deactivation locks out only those who were administrators then, so nobody may become one
-    /// under a deactivated user's `externalId`.
-    pub(super) fn admit_appointment(&self, action: &Administration) -> Result<(), Refusal> {
-        match action {
-            Administration::Rights(RightsChange::Appoint { name, .. })
-                if !self.administrators.contains(name)
-                    && self.directory.is_alias_of_deactivated(name, &self.ledger) =>
-            {
-                Err(Refusal::Invalid(format!("{name:?} is the externalId of a deactivated user")))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// In a full state or directory a deletion still applies, and so does a deactivation, if need be without the

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use inforce_api::StateSize;
+use inforce_api::{Administrator, Name, Rights, StateSize};
 use inforce_ledger::Suspensions;
 use inforce_protocol::Position;
 use inforce_rights::Administrators;
@@ -30,6 +30,22 @@ impl AppliedRights {
     /// Whether the administrator of this name is locked out.
     pub(crate) fn locks_out(&self, name: &str) -> bool {
         self.directory.locks_out(name, |it| self.suspensions.lock_out(it))
+    }
+
+    /// One administrator, with their user and their tokens.
+    pub(crate) fn describe(&self, name: &Name, rights: &Rights) -> Administrator {
+        Administrator {
+            name: name.clone(),
+            rights: rights.clone(),
+            directory: self.directory.identify(name),
+            tokens: self.administrators.tokens_of(name),
+        }
+    }
+
+    /// The administrators who could be any of the directory's users, if it has any.
+    pub(crate) fn unidentified(&self) -> Vec<Name> {
+        let names = self.administrators.all().take_while(|_| self.directory.is_in_use());
+        names.map(|it| it.0).filter(|it| self.directory.identify(it).is_none()).cloned().collect()
     }
 }
 

@@ -1,5 +1,7 @@
 //! Tests that no sender's request, however late or cunning, undoes or swallows another's.
 
+mod departures;
+
 use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
@@ -97,7 +99,7 @@ fn name(text: &str) -> Name {
 
 fn appointment(who: &str, rights: Value) -> Administration {
     let rights = serde_json::from_value(rights).unwrap();
-    Administration::Rights(RightsChange::Appoint { name: name(who), rights })
+    Administration::Rights(RightsChange::Appoint { name: name(who), rights, directory: None })
 }
 
 fn dismissal(who: &str) -> Administration {
@@ -236,11 +238,12 @@ fn a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_aft
 fn an_administrator_under_an_external_id_shares_every_lock_out_of_her_user() {
     let mut node = Node::new();
     let root = Actor::root();
+    let [bo, cy] = ["bo", "cy"].map(|it| node.appoint(it, json!({"change": true})));
     node.hire(json!({"userName": "maria", "externalId": "00u17"}));
     // Neither an email nor another user's name makes anybody her.
     node.hire(json!({"userName": "otto", "externalId": "bo", "emails": [{"value": "cy"}]}));
     node.hire(json!({"userName": "bo"}));
-    let [maria, bo, cy] = ["00u17", "bo", "cy"].map(|it| node.appoint(it, json!({"change": true})));
+    let maria = node.appoint("00u17", json!({"change": true}));
     let change = |op: &str, subject: &str| json!({"op": op, "subject": subject});
     let locked_out = Err(Refusal::LockedOut("00u17".into()));
 
@@ -314,30 +317,4 @@ fn during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in() {
         node.write(&ana_as_administrator, "after", json!([])),
         Err(Refusal::LockedOut("ana".into()))
     );
-}
-
-#[test]
-#[should_panic(expected = "she has kept her rights")]
-fn known_issue_an_administrator_under_an_unrelated_sub_escapes_her_deactivation() {
-    let mut node = Node::new();
-    let deactivation = node.hire(json!({"userName": "maria", "externalId": "00u17"}));
-    let maria = node.appoint("pairwise-sub-of-maria", json!({"change": true}));
-    assert!(node.provision(&deactivation));
-    assert!(node.write(&maria, "after", json!([])).is_err(), "she has kept her rights");
-}
-
-#[test]
-#[should_panic(expected = "the provider is stopped")]
-fn known_issue_a_provider_stops_when_its_tokens_issuer_is_deactivated() {
-    let mut node = Node::new();
-    let [olga_leaves, ana_leaves] = ["olga", "ana"].map(|it| node.hire(json!({"userName": it})));
-    let olga = node.appoint("olga", json!({"operate": true}));
-    node.appoint("okta", json!({"provision": true}));
-    let expires_at = inforce_api::time(node.now_ms + 3_600_000);
-    let issue = Administration::IssueToken { name: name("okta"), expires_at };
-    assert_eq!(node.act(&olga, "issue", issue), APPLIED);
-    let credential = Credential::Token(node.state.ledger.position());
-    let okta = Actor { name: name("okta"), credential };
-    assert!(node.provision_as(&okta, &olga_leaves));
-    assert!(node.provision_as(&okta, &ana_leaves), "the provider is stopped");
 }

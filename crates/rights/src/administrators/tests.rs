@@ -19,12 +19,13 @@ fn appoint(
 ) -> Actor {
     let name = Name::new(name).unwrap();
     let expires_at = time(context.now_ms + DAY_MS);
-    let appoint = RightsChange::Appoint { name: name.clone(), rights: EVERY_RIGHT.clone() };
+    let appoint =
+        RightsChange::Appoint { name: name.clone(), rights: EVERY_RIGHT.clone(), directory: None };
     let issue = Administration::IssueToken { name: name.clone(), expires_at };
     for action in [Administration::Rights(appoint), issue] {
         let secret_hash = Some([0; 32]);
         let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash };
-        administrators.apply(Position(id), &act, Duration::ZERO, context).unwrap();
+        administrators.apply(Position(id), &act, Duration::ZERO, Ok(()), context).unwrap();
     }
     Actor { name, credential: Credential::Token(Position(id)) }
 }
@@ -47,14 +48,15 @@ fn an_amendment_gives_back_nothing_that_was_taken_since_the_rights_were_read() {
         name: name.clone(),
         from: EVERY_RIGHT.clone(),
         rights: rights.clone(),
+        directory: None,
     };
     let stale = amend(&Rights { operate: false, ..EVERY_RIGHT.clone() });
     let reader = Rights { read: true, ..Rights::default() };
-    administrators.change(&amend(&reader)).unwrap();
-    administrators.change(&stale).unwrap_err();
+    administrators.change(&amend(&reader), Credential::Root).unwrap();
+    administrators.change(&stale, Credential::Root).unwrap_err();
     assert_eq!(administrators.rights("maria"), Some(&reader));
-    administrators.change(&RightsChange::Dismiss { name: name.clone() }).unwrap();
-    administrators.change(&stale).unwrap_err();
+    administrators.change(&RightsChange::Dismiss { name: name.clone() }, Credential::Root).unwrap();
+    administrators.change(&stale, Credential::Root).unwrap_err();
     assert_eq!(administrators.rights("maria"), None);
 }
 
@@ -66,9 +68,41 @@ fn a_provider_whose_last_token_is_revoked_shows_as_stopped_until_it_has_another(
     appoint(&mut administrators, "okta", 2, now);
     for (id, stopped) in [(1, 0), (2, 1)] {
         let revoke = RightsChange::RevokeToken { name: name.clone(), id: Position(id) };
-        administrators.change(&revoke).unwrap();
+        administrators.change(&revoke, Credential::Root).unwrap();
         assert_eq!(administrators.stopped_providers(now).len(), stopped, "token {id}");
     }
     appoint(&mut administrators, "okta", 3, now);
     assert_eq!(administrators.stopped_providers(now), []);
+}
+
+#[test]
+fn a_revocation_ends_the_tokens_that_were_issued_with_that_one_except_its_sender() {
+    let mut all = Administrators::default();
+    let name = Name::new("maria").unwrap();
+    let rights = Rights { operate: true, ..Rights::default() };
+    let appoint = RightsChange::Appoint { name: name.clone(), rights, directory: None };
+    all.change(&appoint, Credential::Root).unwrap();
+    let token = |id| Credential::Token(Position(id));
+    // Token 2 has expired, and is forgotten, by the time that token 4 is issued.
+    for (id, credential, day, days) in [
+        (1, Credential::Root, 0, 9),
+        (2, token(1), 0, 1),
+        (3, token(2), 0, 9),
+        (4, token(3), 2, 9),
+        (5, token(1), 2, 9),
+        (6, token(5), 2, 9),
+        (7, Credential::Provider { expires_unix_ms: u64::MAX }, 2, 9),
+    ] {
+        let issue = Administration::IssueToken {
+            name: name.clone(),
+            expires_at: time(NOW_MS + days * DAY_MS),
+        };
+        let act = Act::new(Actor { name: name.clone(), credential }, issue, None);
+        let act = Act { secret_hash: Some([0; 32]), ..act };
+        all.perform(Position(id), context(NOW_MS + day * DAY_MS), &act).unwrap();
+    }
+    let left = |all: &Administrators| Vec::from_iter(all.tokens().map(|it| it.id.0));
+    assert_eq!(left(&all), [1, 3, 4, 5, 6, 7]);
+    all.change(&RightsChange::RevokeToken { name, id: Position(1) }, token(5)).unwrap();
+    assert_eq!(left(&all), [5, 6, 7]);
 }

@@ -130,6 +130,9 @@ impl Directory {
         }
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
         self.revise_login(active, [before, &subject], entry, access)?;
+        if !active {
+            self.note_leaver(id, old.as_deref(), access);
+        }
         if *before != subject {
             self.keep_locked_out(before, id, access);
         }
@@ -157,16 +160,14 @@ impl Directory {
             && self.known_as(name).any(|user| ledger.is_member(user, DEACTIVATED))
     }
 
-    /// Whether the administrator `name` is locked out: under that name, or as the user whose
-    /// `externalId` it is. She could otherwise end any lock-out that the provider had not made.
-    pub fn locks_out(&self, name: &str, subject_is_locked_out: impl Fn(&str) -> bool) -> bool {
-        subject_is_locked_out(name) || self.known_as(name).any(|user| subject_is_locked_out(user))
+    /// The subjects of the users whose `externalId` is `name`, unless that is a user's own name.
+    pub(super) fn known_as<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Name> {
+        self.with_external_id(name).filter(|_| !self.has_user(name))
     }
 
-    /// The subjects of the users whose `externalId` is `name`, unless that is a user's own name.
-    fn known_as<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Name> {
+    pub(super) fn with_external_id<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Name> {
         let ids = self.called(Kind::User, name).take(MAX_NAMESAKES);
-        let users = ids.filter(|_| !self.has_user(name)).filter_map(|id| self.record(id));
+        let users = ids.filter_map(|id| self.record(id));
         users.filter(move |it| it.has_external_id(name)).map(|it| &it.subject)
     }
 
@@ -297,6 +298,7 @@ impl Directory {
         let record = self.take(id).ok_or(Error::NotFound)?;
         match id.kind {
             Kind::User => {
+                self.note_leaver(id, Some(&record), access);
                 self.deactivate(&record.subject, entry, access);
                 self.keep_locked_out(&record.subject, id, access);
                 if let Some(administrator) = self.administrator(&record.attributes(), access) {

@@ -19,7 +19,7 @@ import { notice } from "../../ui/layout.js";
 import { loading } from "../../ui/loading.js";
 import { name } from "../../ui/name.js";
 import { offer } from "../../ui/offer.js";
-import { describe, RIGHTS } from "./rights.js";
+import { describe, inDirectory, RIGHTS } from "./rights.js";
 
 /** Changes the rights of `who`, or without one appoints somebody. */
 export function appoint(everyone, who) {
@@ -34,12 +34,21 @@ export function appoint(everyone, who) {
       checkbox(label, { name: right, hint, checked: who?.rights[right] }),
     ),
     linesField("Change under", scopes, who?.rights.change_under),
+    field("User in the directory", {
+      name: "user",
+      hint: "Their userName in SCIM, if their name here is neither that nor their externalId. Leave it empty to change nothing.",
+    }),
+    checkbox("Outside the directory", {
+      name: "outside",
+      hint: "A program, or a person whom the identity provider does not send.",
+    }),
   ];
   const appointment = (values) => {
     const rights = Object.fromEntries(Object.keys(RIGHTS).map((right) => [right, right in values]));
     return {
       name: who?.name ?? values.name,
       rights: { ...rights, change_under: linesOf(values.change_under) },
+      directory: values.user ? { user: values.user } : "outside" in values ? "outside" : undefined,
     };
   };
   const foresee = (values) => difference(everyone, appointment(values));
@@ -53,14 +62,15 @@ export function appoint(everyone, who) {
   }));
 }
 
-function difference(everyone, { name: who, rights }) {
+function difference(everyone, { name: who, rights, directory }) {
   const before = everyone.find((it) => it.name === who)?.rights;
   const [old, now] = [before ? describe(before) : [], describe(rights)];
   const line = (verb, these, those) => {
     const only = these.filter((it) => !those.includes(it));
     return only.length > 0 && h("p", name(who), ` ${verb}: `, joined(only.map(name), ", "), ".");
   };
-  const lines = [line("gains", now, old), line("loses", old, now)].filter(Boolean);
+  const identity = directory && h("p", name(who), " is ", inDirectory(directory), ".");
+  const lines = [line("gains", now, old), line("loses", old, now), identity].filter(Boolean);
   return [
     lines.length > 0
       ? lines
@@ -104,11 +114,11 @@ export function revokeToken(everyone, who, id) {
       .filter((it) => it.id > id && it.issued_by.includes(who))
       .map((it) => h("li", `Token ${it.id} of `, name(holder))),
   );
-  const advice = h("p", "If it has leaked, revoke these too, or dismiss its holder.");
+  const advice = h("p", "Each of these ends if it was, unless you are signed in with it.");
   const foresee = () => [
-    h("p", "Their rights and their other tokens stay."),
+    h("p", "Their rights stay, and so do the tokens that were not issued with this one."),
     heirs.length > 0 &&
-      notice("warn", "Tokens that may have been issued with it stay", h("ul", heirs), advice),
+      notice("warn", "Tokens that may have been issued with it", h("ul", heirs), advice),
   ];
   offer({ title: "Revoke a token", verb: "Revoke", kind: "danger", about, foresee }, () => ({
     change: { revoke_token: { name: who, id } },

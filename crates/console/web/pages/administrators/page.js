@@ -11,7 +11,7 @@ import { action, name } from "../../ui/name.js";
 import { table } from "../../ui/table.js";
 import { issuers } from "../audit/lines.js";
 import { appoint, dismiss, issueToken, revokeToken } from "./changes.js";
-import { describe } from "./rights.js";
+import { describe, inDirectory } from "./rights.js";
 
 export function administrators() {
   const actions = h("span");
@@ -30,6 +30,7 @@ export function administrators() {
 const columns = (all) => ({
   Name: (who) => [
     h("strong", name(who.name)),
+    who.directory && h("small", "Is ", inDirectory(who.directory)),
     h("small", h("a", { href: link("audit", { actor: who.name }) }, "What they did")),
   ],
   Rights: ({ rights }) => {

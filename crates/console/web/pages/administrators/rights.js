@@ -1,5 +1,7 @@
 // An administrator's rights, in words.
 
+import { name } from "../../ui/name.js";
+
 /** The label and the meaning of each right that is either held or not. */
 export const RIGHTS = {
   read: ["Read", "See people, resources and the audit trail."],
@@ -12,3 +14,7 @@ export const describe = (rights) => [
   ...Object.entries(RIGHTS).flatMap(([right, [label]]) => (rights[right] ? [label] : [])),
   ...rights.change_under.map((scope) => `Change under ${scope}`),
 ];
+
+/** Who an administrator is among the identity provider's users. */
+export const inDirectory = (who) =>
+  who.user ? ["the user ", name(who.user)] : "outside the directory";

@@ -123,5 +123,8 @@ function administered(action, { text, resource, time }) {
   const names = ["read", "change", "operate", "provision"];
   const whole = names.filter((right) => appoint.rights[right]);
   const scoped = appoint.rights.change_under.map((scope) => ["change under ", resource(scope)]);
-  return ["Appoint ", text(appoint.name), " to ", joined([...whole, ...scoped], ", ")];
+  const { directory } = appoint;
+  const who = directory?.user ? ["the user ", text(directory.user)] : "outside the directory";
+  const named = [text(appoint.name), directory ? [" (", who, ")"] : []];
+  return ["Appoint ", named, " to ", joined([...whole, ...scoped], ", ")];
 }

@@ -51,7 +51,7 @@ impl Node {
     fn appoint(&mut self, name: &str, rights: Value) -> Actor {
         let name = Name::new(name).unwrap();
         let rights: Rights = serde_json::from_value(rights).unwrap();
-        let change = RightsChange::Appoint { name: name.clone(), rights };
+        let change = RightsChange::Appoint { name: name.clone(), rights, directory: None };
         self.act(&Actor::root(), Administration::Rights(change)).unwrap();
         Actor { name, credential: Credential::Provider { expires_unix_ms: u64::MAX } }
     }
@@ -390,8 +390,7 @@ fn the_defaults_admit_an_import_of_60_million_grants_by_root_and_by_an_administr
 }
 
 #[test]
-#[should_panic(expected = "the state is far beyond its ceiling")]
-fn known_issue_deactivations_take_a_full_state_beyond_its_ceiling() {
+fn a_full_state_has_kept_room_for_every_deactivation() {
     const CEILING: u64 = 200_000;
     let mut node = Node::with_ceiling(CEILING);
     let ids = Vec::from_iter((0..50).map(|_| Id::random(Kind::User)));
@@ -399,17 +398,21 @@ fn known_issue_deactivations_take_a_full_state_beyond_its_ceiling() {
         let create = Operation::Create(id, user(&json!({"userName": long(name)})));
         node.provision(&create).unwrap().unwrap();
     }
+    let reserved = node.state.size().reserved_bytes;
+    node.restart();
+    assert_eq!(node.state.size().reserved_bytes, reserved);
     (1_000..).find(|&it| has_no_room(&node.write(&Actor::root(), [change("grant", long(it))])));
     for (name, &id) in ids.iter().enumerate() {
         let leaver = user(&json!({"userName": long(name), "active": false}));
         node.provision(&Operation::Revise(id, leaver)).unwrap().unwrap();
     }
     assert!(node.state.size().bytes < CEILING * 11 / 10, "the state is far beyond its ceiling");
+    ids.iter().for_each(|&id| _ = node.provision(&Operation::Delete(id)).unwrap().unwrap());
+    assert_eq!(node.state.size().reserved_bytes, 0);
 }
 
 #[test]
-#[should_panic(expected = "the expiries take more than the ceiling")]
-fn known_issue_expiries_without_a_scope_outgrow_the_ceiling() {
+fn expiries_without_a_scope_stop_at_a_ceiling_of_their_own() {
     const CEILING: u64 = 100_000;
     let mut node = Node::with_ceiling(CEILING);
     let mallory = node.appoint("mallory", json!({"change": true}));
@@ -426,4 +429,58 @@ fn known_issue_expiries_without_a_scope_outgrow_the_ceiling() {
         node.state.ledger.expiry_bytes() < 2 * CEILING,
         "the expiries take more than the ceiling"
     );
+}
+
+fn expiring(mut grant: Value) -> Value {
+    grant["expires_at"] = "2100-01-01T00:00:00Z".into();
+    grant
+}
+
+#[test]
+fn full_expiries_let_a_grant_be_given_an_end_from_a_reserve_or_by_root() {
+    let mut node = Node::with_ceiling(1_000_000);
+    let root = Actor::root();
+    let hr = node.appoint("hr", json!({"change": true}));
+    let maria = node.appoint("maria", json!({"change_under": ["ward"]}));
+    let grant = |it: usize| {
+        let [subject, action] = [it / 100, it % 100].map(|it| it.to_string());
+        json!({"op": "grant", "subject": subject, "action": action, "resource": "ward"})
+    };
+    node.write(&root, (0..30_000).map(grant)).unwrap();
+    node.write(&root, (0..8_000).map(grant).map(expiring)).unwrap();
+    assert!(node.state.size().of_expiries().is_full() && !node.state.size().is_full());
+
+    for (actor, first) in [(&hr, 10_000), (&maria, 20_000)] {
+        assert!(has_no_room(&node.write(actor, [expiring(change("grant", "new"))])));
+        assert_eq!(node.write(actor, [change("grant", first)]), Ok(Outcome::Applied));
+        let applies =
+            |&it: &usize| !has_no_room(&node.write(actor, (it..it + 20).map(grant).map(expiring)));
+        let ended = 20 * (first..first + 10_000).step_by(20).take_while(applies).count();
+        assert!((4_900..5_300).contains(&ended), "{ended}");
+    }
+    assert!(has_no_room(&node.write(&root, [expiring(change("grant", "new"))])));
+    assert_eq!(node.write(&root, (0..30_000).map(grant).map(expiring)), Ok(Outcome::Applied));
+}
+
+/// A thousandth of the hospital, under a thousandth of the default ceiling.
+#[test]
+fn the_defaults_fit_3_million_users_and_60_million_grants_of_which_half_expire() {
+    const SCALE: u64 = 1_000;
+    let mut node = Node::with_ceiling(Ceiling::default().0 / SCALE);
+    let importer = node.appoint("importer", json!({"change": true}));
+    let subject = |number: u64| format!("employee.{number:07}@larkspur.example");
+    for number in 0..3_000_000 / SCALE {
+        let hired = user(&json!({"userName": subject(number)}));
+        node.provision(&Operation::Create(Id::random(Kind::User), hired)).unwrap().unwrap();
+    }
+    let grant = |row: u64| {
+        let resource = format!("chart/{:08x}-0000-4000-8000-000000000000", row % 20_000);
+        let grant = json!({"op": "grant", "subject": subject(row / 20), "action": "read", "resource": resource});
+        if row.is_multiple_of(2) { expiring(grant) } else { grant }
+    };
+    for first in (0..60_000_000 / SCALE).step_by(1_000) {
+        assert_eq!(node.write(&importer, (first..first + 1_000).map(grant)), Ok(Outcome::Applied));
+    }
+    let size = node.state.size();
+    assert!(!size.is_full() && !size.of_expiries().is_full(), "{size:?}");
 }

@@ -49,7 +49,7 @@ pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
 async fn appoint(fleet: &Fleet, name: Name) -> Result<String> {
     let client = fleet.client();
     let rights = Rights { read: true, ..Rights::default() };
-    let change = RightsChange::Appoint { name: name.clone(), rights };
+    let change = RightsChange::Appoint { name: name.clone(), rights, directory: None };
     client.change_rights(&RightsRequest { id: RequestId::random(), reason: None, change }).await?;
     let expires_at = Timestamp::now() + Duration::from_secs(86_400);
     Ok(client.issue_token(&TokenRequest { name, expires_at, reason: None }).await?.token)

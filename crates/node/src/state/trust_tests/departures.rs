@@ -1,0 +1,181 @@
+//! Tests that a deactivation ends its user's rights under any name, and that nobody's ends the next.
+
+use inforce_audit::Trail;
+
+use super::*;
+
+impl Node {
+    /// Has `sender` give `who` the right `change`, and say who they are.
+    fn identify(&mut self, sender: &Actor, who: &str, directory: Value) -> Reply {
+        let rights = json!({"change": true, "operate": true});
+        let appoint = json!({"name": who, "rights": rights, "directory": directory});
+        let change = serde_json::from_value(json!({"appoint": appoint})).unwrap();
+        self.act(sender, "", Administration::Rights(change))
+    }
+
+    fn issue(&mut self, issuer: &Actor, holder: &str) -> Result<Actor, Refusal> {
+        let expires_at = inforce_api::time(self.now_ms + 3_600_000);
+        self.act(issuer, "", Administration::IssueToken { name: name(holder), expires_at })?;
+        Ok(Actor {
+            name: name(holder),
+            credential: Credential::Token(self.state.ledger.position()),
+        })
+    }
+
+    fn has_rights(&mut self, actor: &Actor) -> bool {
+        let id = self.state.ledger.position().to_string();
+        let may_write = self.write(actor, &id, json!([])).is_ok();
+        assert_eq!(self.state.applied_rights().locks_out(&actor.name), !may_write);
+        may_write
+    }
+
+    fn restart(&mut self) {
+        let mut snapshot = Vec::new();
+        self.state.snapshot(|| Ok(Trail::default()))(&mut snapshot).unwrap();
+        self.state = State::restore(&snapshot[..], None).unwrap().0;
+    }
+}
+
+fn signed_in(who: &str) -> Actor {
+    Actor { name: name(who), credential: Credential::Provider { expires_unix_ms: u64::MAX } }
+}
+
+fn id_of(operation: &Operation) -> Id {
+    let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) = *operation;
+    id
+}
+
+/// Sets attributes of the user whom `other` is about.
+fn revision(other: &Operation, value: Value) -> Operation {
+    let patch = json!({"Operations": [{"op": "replace", "value": value}]});
+    let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+    Operation::Revise(id_of(other), revision)
+}
+
+#[test]
+fn an_administrator_under_an_unrelated_sub_is_appointed_only_as_a_user_and_follows_that_user() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let deactivation = node.hire(json!({"userName": "maria", "externalId": "00u17"}));
+    let maria = signed_in("pairwise-sub-of-maria");
+    node.identify(&root, &maria.name, Value::Null).unwrap_err();
+    node.identify(&root, &maria.name, json!({"user": "nobody"})).unwrap_err();
+    assert_eq!(node.identify(&root, &maria.name, json!({"user": "maria"})), APPLIED);
+    assert_eq!(node.identify(&root, &maria.name, Value::Null), APPLIED);
+    assert!(node.provision(&revision(&deactivation, json!({"userName": "maria.new"}))));
+    node.restart();
+    assert!(node.has_rights(&maria));
+
+    assert!(node.provision(&deactivation));
+    assert!(!node.has_rights(&maria), "she has kept her rights");
+    assert!(node.provision(&revision(&deactivation, json!({"active": true}))));
+    assert!(node.has_rights(&maria));
+
+    assert!(node.provision(&Operation::Delete(id_of(&deactivation))));
+    node.hire(json!({"userName": "maria.new", "active": true}));
+    assert!(!node.has_rights(&maria), "the next holder of her name has brought her back");
+    assert_eq!(node.act(&root, "", dismissal(&maria.name)), APPLIED);
+    node.identify(&root, &maria.name, Value::Null).unwrap_err();
+}
+
+#[test]
+fn an_appointment_from_before_the_directory_does_not_outlast_a_departure_that_may_be_hers() {
+    let deletion = |it: Operation| Operation::Delete(id_of(&it));
+    for departure in [|it| it, deletion] {
+        let mut node = Node::new();
+        let [maria, otto, backups] =
+            ["sub-of-maria", "otto", "backups"].map(|it| node.appoint(it, json!({"change": true})));
+        assert_eq!(node.identify(&Actor::root(), "backups", json!("outside")), APPLIED);
+        let leaves = departure(node.hire(json!({"userName": "maria"})));
+        assert!(node.has_rights(&maria) && node.has_rights(&otto));
+        assert_eq!(node.state.applied_rights().unidentified(), [name("otto"), maria.name.clone()]);
+
+        assert!(node.provision(&leaves));
+        node.restart();
+        assert!(!node.has_rights(&maria), "she has kept her rights");
+        assert!(node.has_rights(&backups));
+        node.hire(json!({"userName": "otto"}));
+        assert!(node.has_rights(&otto));
+    }
+}
+
+#[test]
+fn a_new_external_id_does_not_free_an_administrator_from_her_user() {
+    let mut node = Node::new();
+    let deactivation = node.hire(json!({"userName": "maria", "externalId": "00u17"}));
+    let maria = node.appoint("00u17", json!({"change": true, "provision": true}));
+    assert!(node.provision_as(&maria, &revision(&deactivation, json!({"externalId": "other"}))));
+    assert!(node.provision(&deactivation));
+    assert!(!node.has_rights(&maria));
+}
+
+#[test]
+fn a_name_that_two_users_have_hides_nobody_from_her_deactivation() {
+    let mut node = Node::new();
+    let deactivation = node.hire(json!({"userName": "maria", "externalId": "1234"}));
+    let maria = node.appoint("1234", json!({"change": true}));
+    node.hire(json!({"userName": "1234"}));
+    assert_eq!(node.state.applied_rights().unidentified(), [name("1234")]);
+    for departure in [&deactivation, &Operation::Delete(id_of(&deactivation))] {
+        assert!(node.provision(departure));
+        assert!(!node.has_rights(&maria));
+    }
+    assert_eq!(node.identify(&Actor::root(), "1234", json!({"user": "1234"})), APPLIED);
+    assert!(node.has_rights(&maria));
+}
+
+#[test]
+fn no_operator_takes_herself_out_of_the_directory() {
+    let mut node = Node::new();
+    node.hire(json!({"userName": "maria"}));
+    let maria = signed_in("sub");
+    assert_eq!(node.identify(&Actor::root(), "sub", json!({"user": "maria"})), APPLIED);
+    assert_eq!(node.identify(&maria, "puppet", json!("outside")), APPLIED);
+    let puppet = node.issue(&maria, "puppet").unwrap();
+    for sender in [&maria, &puppet] {
+        node.identify(sender, "sub", json!("outside")).unwrap_err();
+        assert_eq!(node.identify(sender, "sub", json!({"user": "maria"})), APPLIED);
+    }
+}
+
+#[test]
+fn a_provider_has_no_token_that_stops_with_a_person() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    node.appoint("okta", json!({"provision": true}));
+    node.appoint("entra", json!({}));
+    let [olga_leaves, ana_leaves] = ["olga", "ana"].map(|it| node.hire(json!({"userName": it})));
+    let olga = node.appoint("olga", json!({"operate": true, "provision": true}));
+    for holder in ["okta", "olga"] {
+        assert_eq!(node.issue(&olga, holder), Err(Refusal::ProvidersToken));
+    }
+    node.issue(&olga, "entra").unwrap();
+    let rights = json!({"provision": true});
+    node.act(&root, "", appointment("entra", rights.clone())).unwrap_err();
+    let amend = json!({"amend": {"name": "entra", "from": {}, "rights": rights}});
+    node.act(&root, "", Administration::Rights(serde_json::from_value(amend).unwrap()))
+        .unwrap_err();
+
+    let okta = node.issue(&root, "okta").unwrap();
+    assert!(node.provision_as(&okta, &olga_leaves));
+    assert_eq!(node.act(&root, "", dismissal("olga")), APPLIED);
+    assert!(node.provision_as(&okta, &ana_leaves), "the provider is stopped");
+}
+
+#[test]
+fn only_an_operator_locks_a_provider_out() {
+    let mut node = Node::new();
+    let okta = node.appoint("okta", json!({"provision": true}));
+    let [leaves, _] = ["maria", "fred"].map(|it| node.hire(json!({"userName": it})));
+    assert!(node.provision_as(&okta, &revision(&leaves, json!({"active": true}))));
+    let maria = node.appoint("maria", json!({"change": true}));
+    let fred = node.appoint("fred", json!({"change": true, "operate": true, "provision": true}));
+    let suspend = |subject: &str| json!([{"op": "suspend", "subject": subject}]);
+    let join = json!([{"op": "join", "subject": "okta", "group": "out"}]);
+    for changes in [suspend("okta"), suspend("user:okta"), join] {
+        assert_eq!(node.write(&maria, "dodge", changes), Err(Refusal::StopsProvider(0)));
+    }
+    assert_eq!(node.write(&fred, "stop", suspend("okta")), APPLIED);
+    assert!(!node.provision_as(&okta, &leaves));
+    assert_eq!(node.write(&maria, "a person", suspend("fred")), APPLIED);
+}

@@ -1,0 +1,92 @@
+//! Which user each administrator is, so that no deactivation misses anybody's rights.
+//!
+//! An administrator is the user whom her appointment names, or else the one whose `userName` or
+//! `externalId` is her name. One who is neither, and was not said to be outside the directory, is
+//! *unidentified*. She could be any user, so the first deactivation locks her out.
+
+use inforce_api::{InDirectory, Name};
+use serde::{Deserialize, Serialize};
+
+use super::{Directory, Record};
+use crate::access::Access;
+use crate::schema::EXTERNAL_ID;
+use crate::{Id, Kind};
+
+/// What an appointment said of its administrator.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Stated {
+    /// By the id, which follows a rename, and never passes to the next holder of a name.
+    User(Id),
+    Outside,
+}
+
+impl Directory {
+    /// Whether the provider has sent any user, even if it has deleted them all since.
+    pub fn is_in_use(&self) -> bool {
+        self.has_had_leaver || !self.all(Kind::User).is_empty()
+    }
+
+    /// Who the administrator `name` is, unless she is unidentified or her user has been deleted.
+    pub fn identify(&self, name: &str) -> Option<InDirectory> {
+        let stated = self.administrators.get(name);
+        let user = match stated {
+            Some(&Stated::User(id)) => self.subject(id),
+            _ => self.only_user_called(name),
+        };
+        let outside = (stated == Some(&Stated::Outside)).then_some(InDirectory::Outside);
+        user.cloned().map(InDirectory::User).or(outside)
+    }
+
+    /// A name that is one user's `userName` and another's `externalId` could be either's.
+    fn only_user_called<'a>(&'a self, name: &'a str) -> Option<&'a Name> {
+        let mut by_external_id = self.with_external_id(name);
+        let Some((_, user)) = self.user(name) else { return by_external_id.next() };
+        by_external_id.all(|it| *it == user.subject).then_some(&user.subject)
+    }
+
+    /// Records who the administrator `name` is. It does nothing if there is no such user.
+    pub fn state(&mut self, name: &Name, is: &InDirectory) {
+        let stated = match is {
+            InDirectory::User(user) => self.user(user).map(|(id, _)| Stated::User(id)),
+            InDirectory::Outside => Some(Stated::Outside),
+        };
+        self.administrators.extend(stated.map(|it| (name.clone(), it)));
+    }
+
+    /// Forgets that of an administrator who is dismissed.
+    pub fn dismiss(&mut self, name: &str) {
+        self.administrators.remove(name);
+    }
+
+    /// Notes that the user `id`, who `was` so until now, is deactivated or deleted. An administrator
+    /// who could be her or another is taken for her, or would be the other once she was gone.
+    pub(super) fn note_leaver(&mut self, id: Id, was: Option<&Record>, access: &Access<'_>) {
+        self.has_had_leaver = true;
+        let attributes = was.map(Record::attributes).unwrap_or_default();
+        if let Some(name) = attributes.get(EXTERNAL_ID).and_then(|it| it.as_str())
+            && access.is_administrator(name)
+            && self.user(name).is_some_and(|(other, _)| other != id)
+            && let Ok(name) = Name::new(name)
+        {
+            self.administrators.entry(name).or_insert(Stated::User(id));
+        }
+    }
+
+    /// Whether the administrator `name` is locked out because she may be a user who has left.
+    pub fn may_have_left(&self, name: &str) -> bool {
+        let is_stated = matches!(self.administrators.get(name), Some(Stated::User(_)));
+        (self.has_had_leaver || is_stated) && self.identify(name).is_none()
+    }
+
+    /// Whether the administrator `name` is locked out: under that name, or as any user whom she is
+    /// or may be. She could otherwise end any lock-out that the provider had not made.
+    pub fn locks_out(&self, name: &str, subject_is_locked_out: impl Fn(&str) -> bool) -> bool {
+        let stated = match self.administrators.get(name) {
+            Some(&Stated::User(id)) => self.subject(id),
+            _ => None,
+        };
+        subject_is_locked_out(name)
+            || self.known_as(name).chain(stated).any(|user| subject_is_locked_out(user))
+            || self.may_have_left(name)
+    }
+}
