@@ -11,4 +11,4 @@ Letting a check collect more would only have moved the limit.
 
 **Test.** `a_scope_puts_nobody_in_more_groups_than_a_check_collects` and the tests after it, in the ledger's `relations/lineage.rs`, and `a_scope_of_memberships_nests_no_more_groups_than_checks_collect` in the `rights` crate.
 
-**Cost.** Such a request is judged on the log's thread, with as many reads again as links may take. One that needs more, such as nesting a group of over about 150,000 members, needs the right `change`. A label, in snapshots, has two new fields.
+**Cost.** Such a request is judged on the log's thread, with as many reads again as links may take. Nesting a group of 300,000 members took 0.2 s in a test build. A request that takes more reads than that needs the right `change`. A label, in snapshots, has two new fields.

@@ -450,13 +450,14 @@ fn full_expiries_let_a_grant_be_given_an_end_from_a_reserve_or_by_root() {
     node.write(&root, (0..8_000).map(grant).map(expiring)).unwrap();
     assert!(node.state.size().of_expiries().is_full() && !node.state.size().is_full());
 
-    for (actor, first) in [(&hr, 10_000), (&maria, 20_000)] {
+    // A scope pays for the 8 bytes on a server too, and never out of its share.
+    for (actor, first, most) in [(&hr, 10_000, 5_208), (&maria, 20_000, 5_000)] {
         assert!(has_no_room(&node.write(actor, [expiring(change("grant", "new"))])));
         assert_eq!(node.write(actor, [change("grant", first)]), Ok(Outcome::Applied));
         let applies =
             |&it: &usize| !has_no_room(&node.write(actor, (it..it + 20).map(grant).map(expiring)));
         let ended = 20 * (first..first + 10_000).step_by(20).take_while(applies).count();
-        assert!((4_900..5_300).contains(&ended), "{ended}");
+        assert!((4_900..=most).contains(&ended), "{ended}");
     }
     assert!(has_no_room(&node.write(&root, [expiring(change("grant", "new"))])));
     assert_eq!(node.write(&root, (0..30_000).map(grant).map(expiring)), Ok(Outcome::Applied));
