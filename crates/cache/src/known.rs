@@ -1,11 +1,14 @@
 //! Where the next incarnation may load from, as far as the last one knew (H1, C9).
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use inforce_protocol::{Generation, History, NodeAddress, NodeName, Origin};
+use inforce_protocol::{Generation, History, Moment, NodeAddress, NodeName, Origin};
 
 pub(crate) struct Known {
     pub(crate) nodes: Vec<NodeAddress>,
+    /// The last incarnation's last pause, for the next to tell the nodes of.
+    pub(crate) last_pause: Option<Range<Moment>>,
     /// H1: a cache never goes back to an earlier history.
     earliest: Generation,
     /// An origin of that history's cluster.
@@ -16,7 +19,13 @@ pub(crate) struct Known {
 
 impl Known {
     pub(crate) fn new(nodes: Vec<NodeAddress>) -> Self {
-        Self { nodes, earliest: Generation::default(), home: None, outsiders: BTreeSet::new() }
+        Self {
+            nodes,
+            last_pause: None,
+            earliest: Generation::default(),
+            home: None,
+            outsiders: BTreeSet::new(),
+        }
     }
 
     /// Notes the history that an incarnation was following, or has left for.

@@ -37,6 +37,8 @@ pub(crate) struct Host {
     run_id: RunId,
     /// When the present process started.
     started: Moment,
+    /// The last pause of that process, as of its last reload.
+    last_pause: Option<std::ops::Range<Moment>>,
     /// Workers may go on reading a region after its writer has died. The last is the current one.
     regions: Vec<Rc<Region>>,
     checkpoints: Vec<Snapshot>,
@@ -64,6 +66,7 @@ impl<M: Model> Server<M> {
             slow: Default::default(),
             run_id: RunId::default(),
             started: Moment::ZERO,
+            last_pause: None,
             regions: Vec::new(),
             checkpoints: Vec::new(),
         };
@@ -99,6 +102,7 @@ impl<M: Model> Server<M> {
                     self.host.start_after(env, Duration::ZERO);
                 }
                 Some(Ending::Reload) => {
+                    self.host.last_pause = process.last_pause();
                     self.crash();
                     self.host.checkpoints.clear();
                     self.load(env);
@@ -112,6 +116,7 @@ impl<M: Model> Server<M> {
     /// Starts from any of its checkpoints, however old, or from none.
     fn start(&mut self, env: &mut Env) -> Verdict {
         self.host.started = self.host.clock.read(env.now);
+        self.host.last_pause = None;
         if env.dice.chance(0.5) {
             self.host.leave_for_predecessor(env);
         }

@@ -14,7 +14,8 @@ pub struct PauseDetector {
     process_started: Moment,
     pub(crate) scale: Scale,
     last_present: Option<Moment>,
-    last_pause: Option<Range<Moment>>,
+    /// It may have been the last incarnation's.
+    pub last_pause: Option<Range<Moment>>,
 }
 
 impl PauseDetector {

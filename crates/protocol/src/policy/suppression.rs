@@ -139,6 +139,9 @@ impl Suppression {
         if let Some(server) = self.servers.get_mut(&account.server).filter(|_| account.is_new(now))
         {
             server.note_process(now - told.running_for, account.terms.scale);
+            if pause.is_some() {
+                server.note_pause();
+            }
             account.penalty = server.penalty;
         }
     }
@@ -193,7 +196,7 @@ impl Suppression {
 
     /// A cache that is behind as it leaves has usually died, and its successor speaks for it. But it
     /// may only be reloading behind a feeder that lags. So the suppression that this outage earns
-    /// begins only if the successor turns out to be a new process.
+    /// begins only if the successor turns out to be a new process, or tells of a pause.
     fn charge_leaving(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
         let before = self.servers.get(&account.server).map(|it| it.penalty.suppressed_until);
         self.charge_silence(now, record, account);

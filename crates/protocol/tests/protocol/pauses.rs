@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Replica};
-use inforce_protocol::{Health, Moment, ToGrantor};
+use inforce_protocol::{Health, Incarnation, Moment, ToGrantor};
 
-use crate::stage::{LEASE, ROUND, Stage};
+use crate::stage::{LEASE, ROUND, Stage, node};
 
 /// What the cache said in its last request.
 fn health(stage: &Stage) -> Health {
@@ -43,6 +43,19 @@ fn it_owns_up_to_a_pause_for_one_lease() {
     assert_eq!(health(&stage).pause.unwrap().lasted, LEASE / 2);
     run(&mut stage, ROUND * 2, &[0, 1, 2]);
     assert_eq!(health(&stage).pause, None);
+}
+
+#[test]
+fn its_successor_owns_up_to_a_pause_after_which_it_had_to_reload() {
+    let mut stage = Stage::new();
+    stage.renew();
+    stage.wait(LEASE / 2);
+    (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.compacted(now, node(it))));
+    let head = stage.cache.head().clone();
+    let successor = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), None, head);
+    stage.cache = successor.after_pause(stage.cache.last_pause());
+    stage.tell_cache(|cache, now| cache.connected(now, node(0)));
+    assert_eq!(health(&stage).pause.unwrap().lasted, LEASE / 2);
 }
 
 #[test]

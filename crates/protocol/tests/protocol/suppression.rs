@@ -524,3 +524,17 @@ fn a_reload_behind_a_lagging_feeder_does_not_keep_a_cache_out_past_five_seconds(
         assert!(away < ms(5_000), "it was out for {away:?} after a good spell of {good_spell:?}");
     }
 }
+
+/// The simulation's seeds 89067 and 100507. It leaves before it has told this node of its pause.
+#[test]
+fn a_cache_that_has_to_reload_after_each_pause_stops_delaying_writes() {
+    let mut ward = Ward::with([0]);
+    for flap in 0..12 {
+        let held_up = ward.fail(flap, ms(400), flap + 1);
+        ward.node.report(ward.now, Report::Left(Incarnation([flap; 16])));
+        let process = ward.pauses.remove(&flap).unwrap();
+        ward.pauses.insert(flap + 1, process);
+        ward.run(ms(3_000));
+        assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+    }
+}

@@ -66,7 +66,8 @@ impl<I: Index> Process<I> {
         let entry = &from.entry;
         let now = host.clock.read(env.now);
         let mut process = Self {
-            replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone()),
+            replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone())
+                .after_pause(host.last_pause.clone()),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry))),
             earlier: Rc::clone(entry),
@@ -90,6 +91,10 @@ impl<I: Index> Process<I> {
 
     pub(super) fn feeder(&self) -> Option<NodeId> {
         self.feeder
+    }
+
+    pub(super) fn last_pause(&self) -> Option<std::ops::Range<Moment>> {
+        self.replica.last_pause()
     }
 
     pub(super) fn handle(

@@ -78,6 +78,11 @@ impl Penalty {
         self.suppressed_until = self.suppressed_until.max(began + self.term);
     }
 
+    /// The last outage was the cache's own fault after all, so the suppression that it earned holds.
+    pub(super) fn confirm_term(&mut self) {
+        self.restart_term(self.outage_began);
+    }
+
     /// Whether the last outage earned any suppression.
     pub(super) fn has_term(&self) -> bool {
         !self.term.is_zero()

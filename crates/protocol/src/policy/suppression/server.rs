@@ -56,6 +56,13 @@ impl ServerAccount {
         }
     }
 
+    /// A new cache tells of a pause, so its predecessor was not merely behind a feeder that lagged.
+    pub(super) fn note_pause(&mut self) {
+        if self.is_down {
+            self.penalty.confirm_term();
+        }
+    }
+
     /// The longest lease that the server could afford to abandon.
     pub(super) fn credit(&self, now: Moment) -> Duration {
         MAX_LEASE - self.spent.level(now)
