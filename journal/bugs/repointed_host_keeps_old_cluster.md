@@ -10,6 +10,6 @@ State: mended.
 
 **Test.** `successors::an_agent_follows_the_host_name_that_it_was_given_to_another_cluster`, among the cluster tests.
 
-**Cost.** A start waits up to 1 s for the lookups. After a seed's address has changed, one of the seeds must be up at the next start. A name that does not resolve casts no doubt, since the seeds may all have been retired. [The limits](../../docs/limits.md#failures) say so.
+**Cost.** A start waits up to 1 s for the lookups. After a seed's address has changed, one of the seeds must be up at the next start. A start at which no name resolves had [a bug of its own](unresolved_seeds_keep_old_cluster.md).
 
 **Review.** A second reader read the look-up and its cluster test, and ran neither. Nothing was found.

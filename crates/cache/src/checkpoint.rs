@@ -191,7 +191,8 @@ fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Resu
     if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
         return Err(io::Error::other("its head is damaged, or is not that of its state"));
     }
-    Ok(State { is_doubtful: !seeds.iter().all(|seed| old_seeds.contains(seed)), ..state })
+    let is_doubtful = seeds.is_empty() || seeds.iter().any(|seed| !old_seeds.contains(seed));
+    Ok(State { is_doubtful, ..state })
 }
 
 fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {
@@ -269,6 +270,26 @@ mod tests {
         let loaded = tokio::time::timeout(Duration::from_secs(30), checkpoints.load(None)).await;
         File::options().read(true).write(true).open(file).unwrap();
         assert!(loaded.expect("it waits for the disk").is_none());
+    }
+
+    /// An address without a port fails as a name that does not resolve would, and asks no server.
+    #[tokio::test]
+    async fn a_checkpoint_is_in_doubt_if_no_seed_resolves() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        let lost = NodeAddress { name: 1.into(), address: "lost".into() };
+        let found = NodeAddress { name: 2.into(), address: "127.0.0.1:1".into() };
+        let writer = Writer::create(None, History::default().origin(), Incarnation([0; 16]));
+        let writer = writer.unwrap();
+        let pinned = writer.pin();
+        let (loader, conveyor) = conveyor::new(pinned.footprint());
+        encode(loader, &Head::default(), &[lost.clone(), found.clone()], pinned).unwrap();
+        write(&file, conveyor).unwrap();
+        for (given, is_doubtful) in [(vec![&lost, &found], false), (vec![&lost], true)] {
+            let seeds = crate::config::locate(given.into_iter()).await;
+            let state = read(File::open(&file).unwrap(), None, &seeds).unwrap();
+            assert_eq!(state.is_doubtful, is_doubtful);
+        }
     }
 
     #[test]

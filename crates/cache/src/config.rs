@@ -37,16 +37,23 @@ impl Config {
     pub(crate) async fn seeds(&self) -> Vec<NodeAddress> {
         let nodes = self.nodes.iter().filter(|_| self.data.is_some());
         let dialed = nodes.map(|node| self.dialer.route_to(node).unwrap_or(node));
-        join_all(dialed.map(with_addresses)).await.concat()
+        locate(dialed).await
     }
 }
 
-/// `node` as it was given, and at each address of its host. A retired seed's host may have none.
-async fn with_addresses(node: &NodeAddress) -> Vec<NodeAddress> {
+/// Empty if no host has an address, since the names may then lead to any cluster.
+pub(crate) async fn locate<'a>(
+    nodes: impl Iterator<Item = &'a NodeAddress> + Clone,
+) -> Vec<NodeAddress> {
+    let found = join_all(nodes.clone().map(addresses)).await.concat();
+    if found.is_empty() { found } else { nodes.cloned().chain(found).collect() }
+}
+
+/// `node` at each address of its host. A retired seed's host may have none.
+async fn addresses(node: &NodeAddress) -> Vec<NodeAddress> {
     let found = timeout(LOOKUP_TIMEOUT, lookup_host(node.address.as_str())).await;
     let found = found.ok().and_then(Result::ok).into_iter().flatten();
-    let found = found.map(|at| NodeAddress { name: node.name, address: at.to_string() });
-    found.filter(|it| it != node).chain([node.clone()]).collect()
+    found.map(|at| NodeAddress { name: node.name, address: at.to_string() }).collect()
 }
 
 /// Who reads a cache.
