@@ -98,8 +98,8 @@ a cluster, and they already tell a starting node their positions, for `excuse`. 
 
 ## Limits
 
-- The simulation changes voters one at a time. Joint memberships, `init` and `excuse` are tested on
-  real clusters, and otherwise only argued.
+- The simulation changes voters one at a time. Joint memberships and `init` are tested on
+  real clusters, and otherwise only argued. It models the commands `excuse` and `skip` by hand, and only with fixed voters.
 - A lone voter has nobody to ask, and a disk from a time when its node was the lone voter believes
   that it still is unless a peer answers. `roster remove` therefore leaves at least two.
 - A last record that is the right length but only partly written counts as damage, not as a torn

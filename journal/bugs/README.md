@@ -29,10 +29,13 @@ An acknowledged change, or its audit trail, was lost.
 | [`excuse` lost a revocation without `--force`](excuse_trusts_a_longer_log.md) | mended |
 | [An excused member that came back undid later changes](excused_member_returns.md) | mended |
 | [One old disk and the excused member brought the old history back](old_disk_undoes_forced_excuse.md) | mended |
-| [After a forced excuse that was interrupted, a parked node can follow a stale log](interrupted_excuse_leaves_a_stale_founder.md) | **open** |
+| [After a forced excuse that was interrupted, other nodes followed a stale log](interrupted_excuse_leaves_a_stale_founder.md) | mended |
+| [After one wrong clock, an excused member that came back undid later changes](excuse_after_wrong_clock.md) | mended |
+| [Of two histories that were founded from one, the one that was out of use could win](sibling_history_wins.md) | mended |
 | [A rehearsal's disk on one voter replaced the real logs of parked or excused nodes](rehearsal_wins_a_skip_or_excuse.md) | mended |
 | [A server went back to the old nodes after a restore](old_nodes_return_after_restore.md) | mended |
 | [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |
+| [A dead node's wrong clock sided with the next wrong one, and ended grants for good](dead_nodes_clock_votes.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
@@ -55,8 +58,11 @@ A check allowed what had been revoked, had expired, or was never so.
 | [The key of a change of rights was forgotten after 10,000 others, however soon](rights_key_forgotten_early.md) | mended |
 | [A restore from a copy of a sealed backup was not held, and a revoked grant was allowed](copied_seal_skips_hold.md) | mended |
 | [One clock of two that was behind kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md) | mended |
+| [One clock of two that drifted kept expired grants allowing, or ended grants early](drifting_clock_of_two.md) | mended |
+| [After one wrong clock, servers took a restored cluster for an earlier one, and went back to the old nodes](restore_after_wrong_clock.md) | mended |
 | [An agent that was pointed at another cluster went on answering from the old one](moved_agent_serves_old_cluster.md) | mended |
 | [An agent whose seed's host name was moved to another cluster went on answering from the old one](repointed_host_keeps_old_cluster.md) | mended |
+| [An agent that started while its seeds' names did not resolve stayed with the old cluster](unresolved_seeds_keep_old_cluster.md) | mended |
 | [One node of another cluster took a running agent away for good](reused_address_takes_agent.md) | mended |
 | [A batch of checks at an agent allowed both sides of an atomic hand-over](batch_sees_half_a_write.md) | mended |
 | [After a forced excuse, positions of the lost log counted in the new one](lost_token_is_honoured.md) | mended |
@@ -99,6 +105,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An import granted the half row at which an export broke off](broken_export_imports_new_grant.md) | mended |
 | [Half an import of a store lifted a block](half_an_import_lifts_block.md) | mended |
 | [An interrupted migration left a store that allowed a blocked nurse](interrupted_migration_lifts_block.md) | mended |
+| [One clock that was 4 s behind dated changes as in force before they were sent](slow_clock_dates_in_force_early.md) | mended |
 | [A migration wrote a tuple that had been deleted before it began](migration_revives_deleted_tuple.md) | mended |
 | [Somebody in over 10,000 groups had one group's access before another's block](binding_copies_access_before_block.md) | mended |
 | [A lock-out of a user whose type had a slash was verified, and took nothing away](lockout_misses_slashed_type.md) | mended |

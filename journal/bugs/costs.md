@@ -7,13 +7,15 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | cost | fix |
 | --- | --- |
 | A call is refused, as `expiry_overdue`, if one of its answers depends on an expiry that is over 1 s late. Promise 16 gives way to promise 15. | [expiry](expired_grant_outlives_leader.md), [two clocks](slow_clock_of_two_prolongs_grants.md) |
-| While any expiry is overdue, a node makes its own checks, lists and explanations wait, and the breaking of the glass too. After 6 s it refuses them, which lasts as long as the only 2 clocks have never agreed. | [overdue at a node](node_answers_by_overdue_expiry.md), [two clocks](slow_clock_of_two_prolongs_grants.md) |
+| While any expiry is overdue, a node makes its own checks, lists and explanations wait, and the breaking of the glass too. After 6 s it refuses them, which lasts as long as the only 2 clocks have never agreed, or have drifted apart. | [overdue at a node](node_answers_by_overdue_expiry.md), [two clocks](slow_clock_of_two_prolongs_grants.md), [drift](drifting_clock_of_two.md) |
 | A cluster waits for an operator if most of its disks are known to be bad. So does a node with the disk of a later history. | [bad disks](two_bad_disks_elect_a_stale_one.md), [histories](disk_from_before_init.md) |
 | An `excuse` takes 4 s, and needs `--force` more often. A forced one stops the running voters, makes every server load again, and ends all version tokens. | [excuse](excuse_trusts_a_longer_log.md), [its return](excused_member_returns.md), [tokens](lost_token_is_honoured.md) |
+| A forced `excuse` fails if a voter restarts meanwhile. After one that was interrupted, the operator may have to move a log away. | [stale founders](interrupted_excuse_leaves_a_stale_founder.md) |
 | Every restore needs `inforce release`, and servers load the state only after that. Until then, only root may act, besides lock-outs. | [seals](copied_seal_skips_hold.md), [the hold](dismissed_admin_acts_while_held.md) |
 | The removal of a node waits until a majority has the audit trail, which can take hours. | [the trail](replacing_nodes_drops_the_trail.md) |
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
+| An agent that restarts while none of its `--node` names resolves refuses until one does. | [lookups](unresolved_seeds_keep_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
 | An administrator of whom nothing says which user she is, or that she is none, has no rights from the provider's first deactivation on. | [unrelated names](unrelated_sub_escapes_deactivation.md) |
 | Only the root token issues a provider's token, and revoking a token ends those that were issued with it. | [providers](provider_stops_with_its_issuer.md), [tokens](revoked_token_lives_on.md) |

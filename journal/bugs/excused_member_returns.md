@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** An excused repair took its term from the remaining nodes.
 
-**Fix.** A forced excuse founds a new history (D4, D8), which the returning member copies. Any other excuse raises the term to the time in milliseconds.
+**Fix.** A forced excuse founds a new history (D4, D8), which the returning member copies. Any other excuse raises the term to the time in milliseconds, [whatever one clock says](excuse_after_wrong_clock.md).
 
 **Test.** `histories::a_member_that_was_excused_by_force_undoes_nothing_when_it_returns` and `histories::nor_does_one_…` in `inforce-log`.
 

@@ -1,21 +1,23 @@
-# After a forced excuse that was interrupted, a parked node can follow a stale log
+# After a forced excuse that was interrupted, other nodes followed a stale log
 
-State: open.
+State: mended.
 
-**How it showed.** This was found by reading, and then reproduced in a test. A forced excuse is interrupted once one node has founded the new history, and is not repeated. The dead member returns, and it and the third node go on in the old history.
-After a power cut, all three wait for an operator. Another `excuse --force` then chose the founder's log, and lost every change that was acknowledged since the first, although two disks held them. That much is mended.
+**How it showed.** A forced excuse was interrupted once one node had founded the new history. The dead member returned, and it and the third node went on in the old history.
+A later `excuse --force` chose the founder's log, and a node that was parked copied it without any command. Either lost every change that was acknowledged since, although two disks held them. An interrupted skip did the same.
 
-**Cause.** A forced excuse, a skip and a parked node prefer [the later history of one lineage](old_disk_undoes_forced_excuse.md), and did not know that this one never ran.
+**Cause.** A forced excuse, a skip and a parked node preferred [the later history of one lineage](old_disk_undoes_forced_excuse.md). Nothing on any disk said whether the earlier one had gone on since the founding.
 
-**Fix.** A forced excuse and a skip refuse if the latest history has had no leader and a voter holds an earlier one. The refusal says which log to move away.
-A founding's term now always equals its generation, so the end of a log shows whether its history has had a leader.
+**Fix.** Rule D10: a founding is an election. Its voters first make its generation their term, durably, so the old history can go on only in a later term, whatever the clocks say.
+A parked node follows a later history only if that has the highest log, and has either run or had the node's last vote. A node keeps its term across histories, so two foundings are ordered too.
+A node that has restarted since its vote is not made to join, because the old history may have taken changes while the founder worked.
+A forced excuse and a skip refuse beside an earlier history if the latest has had no leader, or has the lower log. The refusal says which log to move away.
 
-**What remains.** A parked node still copies the founder's log without any command, and the same changes are lost. It takes the stale founder, and then either an entry that crashes the nodes, or a second excuse or skip that stops a node and is interrupted, with the founder down until then.
-A skip relies on parked nodes following a history that has not run yet, and no report tells the two cases apart, so no fix was tried for this part. [The guide](../../docs/nodes.md#excusing-a-dead-node) says how to avoid it.
+Two other designs were considered. If the voters left the old history for good, every interrupted command would need an operator. If the founding recorded the end of its source, a member that was left out could veto it with entries that never committed.
 
-**Test.** `a_history_that_never_ran_does_not_replace_one_that_went_on` lost an acknowledged change without the fix. `an_interrupted_excuse_is_repeated_once_the_earlier_log_is_moved_away` holds the way out.
-`known_issue_a_parked_node_follows_a_history_that_never_ran` shows what remains, and is expected to fail.
+**Test.** `a_parked_node_does_not_follow_a_history_that_never_ran` and `a_history_that_never_ran_does_not_replace_one_that_went_on` lost an acknowledged change without the fix.
+`a_node_that_has_restarted_since_its_vote_is_not_made_to_join`, 3 tests in `witnesses.rs` and 1 in `memory.rs` hold the other clauses.
+The repair's simulation now interrupts skips and forced excuses at any step, among nodes that die, return, are cut off and are parked, and disks that go back. Without the fix it finds this bug at seed 3. It also demands a way out of every state, and found [one more bug](sibling_history_wins.md).
 
-**Cost.** A forced excuse that was interrupted after the founding can no longer simply be repeated: the operator must first move the earlier logs away. No format changed.
-
-**Review.** A second reader read the fix, and found nothing. It only adds a refusal, and leaves a founding among logs of one history as it was.
+**Cost.** A founding takes one more round and one sync on each voter. Messages between nodes changed.
+A forced excuse that was interrupted after the founding cannot simply be repeated: the operator must first move the earlier logs away. A stale founder takes no part until it is emptied.
+A voter's disk that is put back after the vote counts as bad.

@@ -12,5 +12,4 @@ State: mended.
 
 **Cost.** If a forced excuse is interrupted and the member then returns to rebooted nodes, they wait for an operator. No format changed.
 
-**Review.** By reading, a second reader found no way for the old history to run again. [One bug remains](interrupted_excuse_leaves_a_stale_founder.md). If a forced excuse is interrupted and not repeated, the member returns, and the two others go on in the old history, the founder keeps its later one.
-Forcing an excuse again is then refused, but a parked node would copy the founder's stale log. [The guide](../../docs/nodes.md#excusing-a-dead-node) says what to do.
+**Review.** By reading, a second reader found no way for the old history to run again. A forced excuse that is interrupted had [a bug of its own](interrupted_excuse_leaves_a_stale_founder.md).

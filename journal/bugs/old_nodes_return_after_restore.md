@@ -10,6 +10,6 @@ State: mended.
 
 **Test.** `recoveries::a_cache_never_goes_back_…` and its two neighbours in `inforce-protocol`, and the cluster test `disks::histories::a_server_stays_with_a_restored_cluster_…`.
 
-**Cost.** Lease replies and heads carry the generation. An agent that was given a rehearsal's node follows it, and then refuses the real cluster until its `--node` list changes or its checkpoint is deleted. So does one whose cluster is founded anew by a clock that is behind the last founding.
+**Cost.** Lease replies and heads carry the generation. An agent that was given a rehearsal's node follows it, and then refuses the real cluster until its `--node` list changes or its checkpoint is deleted. So does one whose cluster is founded anew at a time that is behind the last founding, which [a restore now avoids](restore_after_wrong_clock.md).
 
 **Review.** By reading, a cache believes a later history only from a node that has heard its leader, so an interrupted founding misleads none. An agent that is given a rehearsal's node, and a founding on a clock that is behind, are among [the limits](../../docs/limits.md#failures), with the reasons.

@@ -12,4 +12,4 @@ State: mended.
 
 **Cost.** If 2 nodes start with clocks that disagree, and the earlier is the wrong one, grants and tokens expire late, though [checks are refused meanwhile](slow_clock_of_two_prolongs_grants.md). The other node then raises the alert.
 
-**Review.** By reading, a jump either way, before or after a restart, ends no grant with 2 nodes running. On real processes, a clock that was behind from the start [kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md), which is mended. `there_is_no_time_to_expire_by_until_a_majoritys_clocks_have_been_heard` now holds the last sentence of the fix. What remains is a clock that drifts and never jumps: with only 2 clocks, its own node cannot tell that it is the wrong one.
+**Review.** By reading, a jump either way, before or after a restart, ends no grant with 2 nodes running. On real processes, a clock that was behind from the start [kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md), which is mended. `there_is_no_time_to_expire_by_until_a_majoritys_clocks_have_been_heard` now holds the last sentence of the fix. [A clock that drifts](drifting_clock_of_two.md) and [a dead node's clock](dead_nodes_clock_votes.md) were mended later.

@@ -14,6 +14,13 @@ use rustix::time::{ClockId, clock_gettime};
 /// Far more than a reading is delayed on its way, so nodes with good clocks use their own.
 const MAX_SKEW_MS: u64 = 5_000;
 
+/// A peer that has been silent for this long, while another is heard, has no vote. Its reading would
+/// repeat an error that has since been mended, or drift with this node's clock, by which it runs on.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+
+/// Allowed for a reading's way, where a time must not be too early.
+const DELAY_MS: u64 = 500;
+
 /// This node's wall clock, unless that is far from the median of all the nodes'. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct WallClock(Arc<Mutex<Readings>>);
@@ -21,8 +28,10 @@ pub struct WallClock(Arc<Mutex<Readings>>);
 #[derive(Debug, Default)]
 struct Readings {
     peers: BTreeMap<NodeName, Reading>,
-    /// The last median that was not in dispute. It decides between two halves that disagree.
+    /// The last time that could be believed. It decides between two halves that disagree.
     undisputed: Option<Reading>,
+    /// How far apart the halves were then.
+    gap_ms: u64,
 }
 
 /// What a wall clock read at one moment. It runs on by the monotonic clock.
@@ -42,10 +51,26 @@ impl Readings {
     /// Notes a `peer`'s reading, which came when this node's clock read `own`.
     fn hear(&mut self, peer: NodeName, reading: Reading, own: u64) {
         self.peers.insert(peer, reading);
-        let [early, late] = self.middle(own, reading.at);
-        if late - early <= MAX_SKEW_MS {
-            self.undisputed = Some(Reading { unix_ms: early, at: reading.at });
-        }
+        let at = reading.at;
+        self.peers.retain(|_, it| at.saturating_duration_since(it.at) < MAX_SILENCE);
+        let [early, late] = self.middle(own, at);
+        let believed = if late - early <= MAX_SKEW_MS {
+            Some(early)
+        } else {
+            self.has_jumped(late - early, at).then(|| self.agreed(own, at))
+        };
+        self.undisputed = believed.map(|unix_ms| Reading { unix_ms, at });
+        self.gap_ms = late - early;
+    }
+
+    /// Whether the halves, now `gap_ms` apart, have parted at once. Of two that have drifted apart,
+    /// each would take the other for the wrong one.
+    fn has_jumped(&self, gap_ms: u64, now: Instant) -> bool {
+        self.undisputed.is_some_and(|last| {
+            // Each of two clocks may be 10% off, and a reading may have been delayed.
+            let drift_ms = (last.by(now) - last.unix_ms) / 4 + MAX_SKEW_MS / 2;
+            self.gap_ms > MAX_SKEW_MS || gap_ms > self.gap_ms + drift_ms
+        })
     }
 
     /// The middle two of all the clocks, which are the same one if their number is odd.
@@ -63,20 +88,35 @@ impl Readings {
             return own;
         }
         let [early, late] = self.middle(own, now);
+        // Halves that agreed may have been some way apart, and each would still be where it was.
+        let width = if self.gap_ms <= MAX_SKEW_MS { self.gap_ms } else { 0 };
+        let moved =
+            |time: u64, from: u64| time.abs_diff(time.clamp(from, from.saturating_add(width)));
         let median = match self.undisputed.map(|it| it.by(now)) {
             _ if late - early <= MAX_SKEW_MS => own.clamp(early, late),
-            Some(expected) if late.abs_diff(expected) < early.abs_diff(expected) => late,
+            Some(expected) if moved(late, expected) < moved(early, expected) => late,
             _ => early,
         };
         if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
     }
 
-    /// The same, except that of two halves that have never agreed the later counts.
+    /// The same, except that of two halves with no jump to tell them apart, the later counts.
     fn latest(&self, own: u64, now: Instant) -> u64 {
         match self.undisputed.is_none().then(|| self.middle(own, now)) {
             Some([early, late]) if late - early > MAX_SKEW_MS => late,
             _ => self.agreed(own, now),
         }
+    }
+
+    /// A time that is not too early even if `own` is behind by too little to be outvoted.
+    fn not_early(&self, own: u64, now: Instant) -> u64 {
+        let latest = self.latest(own, now);
+        if self.peers.values().all(|peer| peer.by(now) <= own) {
+            return latest;
+        }
+        let [_, late] = self.middle(own, now);
+        let median = if late.abs_diff(latest) <= MAX_SKEW_MS { late.max(latest) } else { latest };
+        median + median.saturating_sub(own).min(DELAY_MS)
     }
 }
 
@@ -86,7 +126,7 @@ impl WallClock {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
     }
 
-    /// Notes what a peer's own clock has just read. The reading runs on if the peer falls silent.
+    /// Notes what a peer's own clock has just read. The reading runs on if all peers fall silent.
     pub fn hear(&self, peer: NodeName, unix_ms: u64) {
         self.0.lock().hear(peer, Reading { unix_ms, at: Instant::now() }, Self::local_ms());
     }
@@ -109,10 +149,22 @@ impl WallClock {
         self.0.lock().latest(Self::local_ms(), Instant::now())
     }
 
+    /// A time by which all that has happened so far had happened, though one clock be behind.
+    pub fn not_early_ms(&self) -> u64 {
+        self.0.lock().not_early(Self::local_ms(), Instant::now())
+    }
+
     /// The time, in milliseconds since 1970.
     pub fn unix_ms(&self) -> u64 {
         self.0.lock().agreed(Self::local_ms(), Instant::now())
     }
+}
+
+/// The median of `clocks` and this machine's, or the earlier of two. No gossip flows in a repair.
+pub(crate) fn median_ms(clocks: impl Iterator<Item = u64>) -> u64 {
+    let mut clocks: Vec<_> = clocks.chain([WallClock::local_ms()]).collect();
+    clocks.sort_unstable();
+    clocks[(clocks.len() - 1) / 2]
 }
 
 /// A clock that nobody can set, and that no time daemon speeds up.
@@ -135,7 +187,7 @@ mod tests {
         let at = Instant::now();
         let readings = peers.into_iter().map(|unix_ms| Reading { unix_ms, at });
         let peers = (1_u64..).map(NodeName::from).zip(readings).collect();
-        Readings { peers, undisputed: None }.agreed(own, at)
+        Readings { peers, ..Readings::default() }.agreed(own, at)
     }
 
     #[test]
@@ -148,6 +200,16 @@ mod tests {
         assert_eq!(agreed(now, vec![now + MAX_SKEW_MS, future]), now);
         for peers in [vec![], vec![future], vec![past, future], vec![future, future, now]] {
             assert_eq!(agreed(now, peers), now);
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_does_not_date_an_excuse() {
+        let now = WallClock::local_ms();
+        for wrong in [0, 2 * now] {
+            let median = median_ms([wrong, now].into_iter());
+            assert!((now..=WallClock::local_ms()).contains(&median), "{median}");
+            assert_eq!(median_ms([wrong, wrong].into_iter()), wrong, "the operator is outvoted");
         }
     }
 
@@ -172,6 +234,86 @@ mod tests {
                 assert_eq!(readings.agreed(own, at), right, "{own} against {peer}");
                 assert_eq!(readings.latest(own, at), right, "{own} against {peer}");
             }
+        }
+    }
+
+    /// A node whose clocks count `own` ms a second hears one that counts `peer`, for 10 minutes.
+    /// A third node, with a good clock, dies after `third_lives` s. Returns its two times.
+    fn after_a_drift([own, peer]: [u64; 2], third_lives: u64) -> [u64; 2] {
+        let began = Instant::now();
+        let at = |second| began + Duration::from_millis(second * own);
+        let mut readings = Readings::default();
+        for second in 0..=600 {
+            let third = (second < third_lives).then_some((2_u64, 1_000));
+            for (name, speed) in [(1, peer)].into_iter().chain(third) {
+                let reading = Reading { unix_ms: second * speed, at: at(second) };
+                readings.hear(name.into(), reading, second * own);
+            }
+        }
+        [readings.agreed(600 * own, at(600)), readings.latest(600 * own, at(600))]
+    }
+
+    #[test]
+    fn a_clock_of_two_that_drifts_neither_ends_a_grant_nor_prolongs_one() {
+        let right = 600_000;
+        for speeds in [[1_050, 1_000], [1_000, 1_050], [950, 1_000], [1_000, 950]] {
+            for third_lives in [0, 1, 200] {
+                let [agreed, latest] = after_a_drift(speeds, third_lives);
+                assert!(agreed <= right && right <= latest, "{speeds:?}: {agreed} to {latest}");
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_one_that_goes_wrong_in_steps() {
+        let at = Instant::now();
+        let right = 1_000_000_u64;
+        for step in [-4_000, -3_000, -200, 200, 3_000, 4_000] {
+            let mut readings = Readings::default();
+            for steps in 0..60 {
+                let unix_ms = right.saturating_add_signed(steps * step);
+                readings.hear(1.into(), Reading { unix_ms, at }, right);
+                let times = readings.agreed(right, at)..=readings.latest(right, at);
+                assert!(times.contains(&right), "{steps} steps of {step} ms: {times:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_dead_nodes_wrong_clock_does_not_side_with_the_next_wrong_one() {
+        let began = Instant::now();
+        let at = |ms| began + Duration::from_millis(ms);
+        let ahead = 1_000_000;
+        let mut readings = Readings::default();
+        let mut hear = |peer: u64, ms, unix_ms, own| {
+            readings.hear(peer.into(), Reading { unix_ms, at: at(ms) }, own);
+            readings.agreed(own, at(ms))
+        };
+        hear(1, 0, 0, 0);
+        assert_eq!(hear(2, 0, ahead, 0), 0);
+        assert_eq!(hear(1, 5_000, 5_000, 5_000), 5_000);
+        assert_eq!(hear(1, 5_100, 5_100, ahead + 5_100), 5_100);
+    }
+
+    #[test]
+    fn one_clock_that_is_behind_dates_nothing_too_early() {
+        let at = Instant::now();
+        let now = 1_000_000;
+        let not_early = |own, peers: &[u64]| {
+            let mut readings = Readings::default();
+            for (peer, &unix_ms) in (1_u64..).zip(peers) {
+                readings.hear(peer.into(), Reading { unix_ms, at }, own);
+            }
+            readings.not_early(own, at)
+        };
+        let delayed = now - 20;
+        for own in [now - 4_000, now - 60_000] {
+            for peers in [&[delayed][..], &[delayed, delayed]] {
+                assert!((now..=now + DELAY_MS).contains(&not_early(own, peers)), "{own}");
+            }
+        }
+        for other in [delayed, now - 4_000, now + 4_000, now + 60_000] {
+            assert_eq!(not_early(now, &[delayed, other]), now);
         }
     }
 

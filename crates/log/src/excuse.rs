@@ -9,6 +9,8 @@ use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::NodeName;
 use tokio::time::{Instant, sleep};
 
+use crate::ballot::Ballot;
+use crate::clock::median_ms;
 use crate::disk::off_thread;
 use crate::health::Health;
 use crate::history::HistoryId;
@@ -74,12 +76,17 @@ pub(crate) fn check_histories<'a>(
     voters: impl Iterator<Item = (NodeName, &'a Health)>,
 ) -> Result<(), OperateError> {
     let logs: Vec<_> = voters.filter_map(|(name, it)| Some((it.history?, it.last, name))).collect();
-    check_lineage(&logs)?;
-    check_latest_has_run(&logs)
+    check_logs(&logs)
+}
+
+pub(crate) fn check_logs(logs: &[VoterLog]) -> Result<(), OperateError> {
+    check_lineage(logs)?;
+    check_latest_has_run(logs)?;
+    check_no_fork(logs)
 }
 
 /// A voter's history, the end of its log, and its name.
-type VoterLog = (HistoryId, Option<LogId>, NodeName);
+pub(crate) type VoterLog = (HistoryId, Option<LogId>, NodeName);
 
 /// A history that has had a leader was joined by a majority, which ended the earlier ones. One that
 /// has had none may be left over from an interrupted command, while an earlier one went on.
@@ -94,6 +101,19 @@ fn check_latest_has_run(logs: &[VoterLog]) -> Result<(), OperateError> {
              command if the nodes still wait"
         ))),
         _ => Ok(()),
+    }
+}
+
+/// D10: an excuse beside a bad disk can revive a history, or found a second from the same one.
+fn check_no_fork(logs: &[VoterLog]) -> Result<(), OperateError> {
+    let Some(&(latest, last, founder)) = logs.iter().max() else { return Ok(()) };
+    match logs.iter().find(|(it, end, _)| *end > last || latest.may_have_missed(*it, *end)) {
+        Some((.., other)) => Err(OperateError::Failed(format!(
+            "{founder} and {other} hold histories of which each may have acknowledged changes that \
+             the other lacks; stop the one that the cluster has lately worked without, move its \
+             data directory away, start it again, and repeat the command if the nodes still wait"
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -192,6 +212,10 @@ impl<'a> Nodes<'a> {
         }
     }
 
+    fn unix_ms(&self) -> u64 {
+        median_ms(self.healths.values().map(|it| it.unix_ms))
+    }
+
     /// The voter with the highest log of the latest history.
     fn best(&self) -> Option<(NodeName, &Health)> {
         let voters = self.voters().into_iter();
@@ -229,10 +253,13 @@ impl<'a> Nodes<'a> {
         }
         let repairing = self.healths.iter().filter(|(_, it)| it.outlook.is_some());
         let released: Vec<_> = repairing.map(|(name, _)| *name).collect();
+        let unix_ms = self.unix_ms();
         let told = released.iter().flat_map(|name| {
             let joins = joins.filter(|_| voters.contains(name));
             let client = &self.clients[name];
-            members.iter().map(move |&member| command(client, Request::Excuse { member, joins }))
+            members
+                .iter()
+                .map(move |&member| command(client, Request::Excuse { member, joins, unix_ms }))
         });
         join_all(told).await.into_iter().collect::<Result<(), _>>()?;
         Ok(Excused { released, awaited, founder: best.map(|(name, _)| name) })
@@ -270,7 +297,12 @@ impl<'a> Nodes<'a> {
     /// Waits until `founder` has the new history on its disk, which takes as long as a start.
     async fn refound(&self, founder: NodeName, before: &Health) -> Result<HistoryId, OperateError> {
         let client = &self.clients[&founder];
-        let history = HistoryId::replacing(before.history).above(before.last);
+        let voters = self.voters();
+        let history = HistoryId::replacing(before.history, self.unix_ms());
+        let ballot = Ballot { history, source: before.history, last: before.last };
+        let ballot = voters.iter().map(|name| self.healths[name].term).fold(ballot, Ballot::above);
+        ballot.put_to(voters.iter().map(|name| &self.clients[name])).await?;
+        let history = ballot.history;
         command(client, Request::Refound(history)).await?;
         loop {
             let Reply::Health(now) = call(client, Request::Health).await? else {
@@ -278,7 +310,10 @@ impl<'a> Nodes<'a> {
             };
             if now.history == Some(history) {
                 return Ok(history);
-            } else if now.run_id != before.run_id || now.history > before.history {
+            } else if now.run_id != before.run_id
+                || now.history > before.history
+                || now.term != history.generation
+            {
                 return Err(unreachable(founder, "it was interrupted"));
             } else if now.outlook.is_none() {
                 return Err(OperateError::NotAwaited(self.member));
@@ -303,11 +338,23 @@ impl Run {
     }
 
     /// The repair itself sees to it that a majority remains, and that the witnesses are enough.
-    pub(crate) fn excuse(&self, member: NodeName, joins: Option<HistoryId>) {
+    pub(crate) fn excuse(
+        &self,
+        member: NodeName,
+        joins: Option<HistoryId>,
+        unix_ms: u64,
+    ) -> Result<(), OperateError> {
+        // D10: a founding takes long, and a node that has restarted may have taken changes meanwhile.
+        let has_gone_on = self.history.get().is_some_and(|own| Some(*own) != joins);
+        if joins.is_some() && (has_gone_on || *self.voted_for.lock() != joins) {
+            return Err(self.no_vote());
+        }
         tracing::warn!("an operator has excused {member} from the repair of {}", self.name);
         // First, or the repair might end in the old history.
         joins.into_iter().for_each(|history| *self.joins.lock() = Some(history));
+        *self.excused_at_ms.lock() = unix_ms;
         self.excused.lock().insert(member);
+        Ok(())
     }
 
     pub(crate) fn order_founding(&self, history: HistoryId) -> Result<(), OperateError> {

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::WallClock;
 use crate::types::LogId;
 
 /// Names the history that `init`, a restore, a skip or a forced excuse has founded.
@@ -14,35 +13,43 @@ pub(crate) struct HistoryId {
     pub(crate) generation: u64,
     /// Its upper half names the lineage.
     pub(crate) random: u64,
+    /// The `random` of the history from whose log a skip or a forced excuse has founded it.
+    pub(crate) parent: Option<u64>,
 }
 
 /// What a skip and a forced excuse keep of the name. `init` and a restore draw it anew.
 const LINEAGE: u64 = u64::MAX << 32;
 
 impl HistoryId {
-    /// A new history, which is later than `generation` whatever the clock says.
-    pub(crate) fn after(generation: u64) -> Self {
-        let generation = WallClock::local_ms().max(generation.saturating_add(1));
-        Self { generation, random: rand::random() }
+    /// A new history, which is later than `generation` whatever the time.
+    pub(crate) fn after(generation: u64, unix_ms: u64) -> Self {
+        Self {
+            generation: unix_ms.max(generation.saturating_add(1)),
+            random: rand::random(),
+            parent: None,
+        }
     }
 
     /// A new history, which descends from the one that it replaces.
-    pub(crate) fn replacing(old: Option<Self>) -> Self {
-        let Some(old) = old else { return Self::after(0) };
-        let new = Self::after(old.generation);
-        Self { random: (old.random & LINEAGE) | (new.random & !LINEAGE), ..new }
-    }
-
-    /// Raises the generation above the term of `last`, the end of the log that it is founded from.
-    /// The founding's term is then the generation, whatever the clock says.
-    pub(crate) fn above(self, last: Option<LogId>) -> Self {
-        let term = last.map_or(0, |id| id.leader_id.term);
-        Self { generation: self.generation.max(term + 1), ..self }
+    pub(crate) fn replacing(old: Option<Self>, unix_ms: u64) -> Self {
+        let Some(old) = old else { return Self::after(0, unix_ms) };
+        let new = Self::after(old.generation, unix_ms);
+        Self {
+            random: (old.random & LINEAGE) | (new.random & !LINEAGE),
+            parent: Some(old.random),
+            ..new
+        }
     }
 
     /// Whether a log of this history that ends in `last` holds an entry of an elected leader.
     pub(crate) fn has_run(self, last: Option<LogId>) -> bool {
         last.is_some_and(|id| id.leader_id.term > self.generation)
+    }
+
+    /// Whether a log of `other` that ends in `last` may hold changes that the founder of this one
+    /// never saw. Only clocks order two such histories, so the later need not be the one in use.
+    pub(crate) fn may_have_missed(self, other: Self, last: Option<LogId>) -> bool {
+        other != self && other.has_run(last) && self.parent != Some(other.random)
     }
 
     /// Whether this is a later history of the same lineage, which no rehearsed restore is.

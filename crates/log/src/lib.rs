@@ -2,13 +2,14 @@
 //!
 //! Consensus is openraft's and the write-ahead log is raft-log's. This crate adds what they leave
 //! open: links, snapshots, forwarding proposals to the leader, and the repair that every start goes
-//! through before Raft runs (rules D1 to D9 and S1 of docs/rules.md). It knows nothing of
+//! through before Raft runs (rules D1 to D10 and S1 of docs/rules.md). It knows nothing of
 //! permissions or leases: commands are bytes, and a [`Machine`] gives them meaning.
 //!
 //! A [`Log`] has 3 threads, so that none of its callers and none of its slow work can delay a
 //! heartbeat. One runs Raft and the links, one writes to the disk, and one runs the machine.
 
 mod backup;
+mod ballot;
 mod clock;
 mod config;
 mod disk;

@@ -9,13 +9,13 @@ use openraft::EntryPayload;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::OperateError;
 use crate::disk::{Disk, Edit};
 use crate::history::HistoryId;
 use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
 use crate::run::Run;
 use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address};
+use crate::{OperateError, WallClock};
 
 /// How long the members of a new cluster get to find each other and elect a leader.
 pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -130,7 +130,7 @@ impl Run {
     /// D3. Writes the log's first entry here; the others then get it by their ordinary repair.
     pub(crate) async fn found(&self, members: Addresses) -> Result<(), OperateError> {
         let _turn = self.founding.lock().await;
-        let history = HistoryId::replacing(None);
+        let history = HistoryId::after(0, WallClock::local_ms());
         let disk = self.disk_to_found_on(&members, history).await?;
         disk.write(Edit::Join(history));
         let payload = EntryPayload::Membership(Membership::from(members));

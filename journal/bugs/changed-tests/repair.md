@@ -8,3 +8,11 @@
 | `disk::tests::a_log_of_another_version_is_refused_and_left_alone` | It tries format 3 too, and compares every file. | It is stricter. |
 | `repairs::a_member_that_is_gone_can_be_excused_while_a_majority_remains` | It reads the new result. | It is stricter, since it also demands that no history is founded. |
 | The fixtures of `disk::tests`, `repair::tests` and `fallbacks`, and `parking_is_remembered_…` | Logs and watermarks name a history, and parking has a watermark of its own. | These were needed, and are as strict. |
+
+These changed with [rule D10](../interrupted_excuse_leaves_a_stale_founder.md):
+
+| test | change | why |
+| --- | --- | --- |
+| `known_issue_a_parked_node_follows_a_history_that_never_ran` | It is a plain test, under a new name. If the parked node waits, the founder is emptied. All 3 nodes must then hold every change. | The bug is mended. A node that follows the founder still fails it. |
+| `witnesses::a_node_that_is_parked_or_asked_to_join_…` | The parked node's term is the founding's. | A parked node now follows a history that has not run only if it has voted for it. |
+| The repair's simulation | The toy Raft keeps its records for each history, and an excuse lasts for one run of a node. | Two histories can now exist at once. The earlier scenes draw the same events, and still allow only one history. |

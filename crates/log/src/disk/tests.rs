@@ -53,7 +53,7 @@ fn written() -> (TempDir, Vec<Entry>) {
     let dir = TempDir::new().unwrap();
     let disk = open(dir.path());
     let all: Vec<_> = (0..10).map(|index| entry(1, index)).collect();
-    disk.write(Edit::Join(HistoryId::replacing(None)));
+    disk.write(Edit::Join(HistoryId::after(0, 0)));
     disk.write(Edit::Vote(Vote::new(1, 1.into())));
     disk.write(Edit::Append(all.clone()));
     disk.commit(log_id(1, 4));

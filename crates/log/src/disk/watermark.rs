@@ -31,6 +31,11 @@ impl Watermark {
         Self { last: self.last.min(next.last), ..self }
     }
 
+    /// What the disk must hold once it has voted for a founding in `term` (D10).
+    pub(crate) fn raised_to(self, term: u64) -> Self {
+        Self { term: self.term.max(term), ..self }
+    }
+
     fn is_met_by(self, log: &Contents) -> bool {
         log.history() == self.history
             && log.term() >= self.term

@@ -10,6 +10,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::wire::Message;
+use crate::ballot::Ballot;
 use crate::disk::Header;
 use crate::health::Health;
 use crate::history::HistoryId;
@@ -54,6 +55,8 @@ pub(crate) enum Request {
         member: NodeName,
         /// The history that has been founded for the purpose, if the excuse is forced.
         joins: Option<HistoryId>,
+        /// By most of the nodes' and the operator's clocks.
+        unix_ms: u64,
     },
     /// Like `Found`, from a backup with this header, whose state follows on the same connection.
     BeginRestore {
@@ -74,6 +77,8 @@ pub(crate) enum Request {
     StopForExcuse,
     /// D8: the caller's history. It comes first on a connection, and gets no reply.
     Within(HistoryId),
+    /// D10.
+    Ballot(Ballot),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

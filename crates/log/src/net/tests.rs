@@ -60,7 +60,7 @@ impl Follower {
         let (data_dir, disk) = DataDir::open(run.config.data.clone(), run.halt.clone()).unwrap();
         let members = Addresses::from([leader(), name].map(|it| (it, "127.0.0.1:1".into())));
         let payload = EntryPayload::Membership(Membership::from(members));
-        let history = *run.history.get_or_init(|| HistoryId::replacing(None));
+        let history = *run.history.get_or_init(|| HistoryId::after(0, 0));
         disk.write(Edit::Join(history));
         disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
         disk.vote(Vote::new(TERM, leader())).await.unwrap();

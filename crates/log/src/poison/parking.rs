@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
+use super::refound::Plan;
 use super::{Marker, Skip, Skipped};
 use crate::disk::{DataDir, Disk, off_thread};
-use crate::history::HistoryId;
 use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
@@ -71,22 +71,29 @@ impl Run {
         self.enter(Phase::Parked(marker.evidence().crashes.into_keys().collect()));
         let voters = Report::new(self.id, &disk.contents()).electorate.voters;
         let peers: Vec<_> = voters.iter().map(|peer| self.client(node_address(peer))).collect();
+        let failed = |error: io::Error| Stopped::Failed(error.to_string());
         while !self.parking.has_expired() && !has_leader(&peers).await {
+            self.answer_ballots(&disk).await.map_err(failed)?;
             let (skip, operator, reply) = tokio::select! {
                 Some(request) = requests.recv() => request,
                 () = sleep(POLL) => continue,
             };
             self.parking.refounding.store(true, Ordering::Relaxed);
-            let outcome = self.plan_skip(&disk, &peers, &skip, &operator).await;
-            if let Ok(skipped) = &outcome {
-                let own = Report::new(self.id, &disk.contents());
-                let history = HistoryId::replacing(own.history).above(own.last);
-                let refounded = self.refound(dir, &disk, marker, machine, history, skipped.clone());
-                machine = refounded.await.map_err(|e: io::Error| Stopped::Failed(e.to_string()))?;
+            let outcome = match self.plan_skip(&disk, &peers, &skip, &operator).await {
+                Ok(plan) if self.vote(&disk, plan.ballot).await.map_err(failed)? => {
+                    plan.ballot.put_to(plan.voters.iter()).await.map(|()| plan)
+                }
+                Ok(_) => Err(self.no_vote()),
+                Err(refusal) => Err(refusal),
+            };
+            if let Ok(Plan { skipped, ballot, .. }) = &outcome {
+                let refounded =
+                    self.refound(dir, &disk, marker, machine, ballot.history, skipped.clone());
+                machine = refounded.await.map_err(failed)?;
                 self.parking.end_after(Duration::ZERO);
             }
             self.parking.refounding.store(false, Ordering::Relaxed);
-            _ = reply.send(outcome);
+            _ = reply.send(outcome.map(|plan| plan.skipped));
         }
         *self.parking.open.lock() = None;
         let marker = marker.clone();

@@ -12,6 +12,8 @@ use inforce_link::Identity;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::{Marker, Skip, Skipped};
+use crate::ballot::Ballot;
+use crate::clock::median_ms;
 use crate::disk::{DataDir, Disk, Edit, Header, off_thread};
 use crate::history::HistoryId;
 use crate::net::RpcClient;
@@ -21,15 +23,23 @@ use crate::run::Run;
 use crate::types::{Addresses, Vote, committed, position};
 use crate::{Body, Machine, OperateError};
 
+/// A skip that may go ahead.
+pub(super) struct Plan {
+    pub(super) skipped: Vec<Skipped>,
+    pub(super) ballot: Ballot,
+    /// The other voters that take part.
+    pub(super) voters: Vec<RpcClient>,
+}
+
 impl Run {
-    /// The entries to leave out, if every voter is parked and none has a later log than this one.
+    /// The plan of a skip, if every voter is parked and none has a later log than this one.
     pub(super) async fn plan_skip(
         &self,
         disk: &Disk,
         voters: &[RpcClient],
         skip: &Skip,
         operator: &Identity,
-    ) -> Result<Vec<Skipped>, OperateError> {
+    ) -> Result<Plan, OperateError> {
         let own = Report::new(self.id, &disk.contents());
         if !own.electorate.has_majority_without(&skip.without) {
             return Err(OperateError::Failed("no majority remains; restore a backup".into()));
@@ -37,9 +47,12 @@ impl Run {
         let mut evidence = BTreeMap::from([(self.name, self.health().evidence)]);
         // Nothing is known of what a member that is left out has replied to.
         let mut is_complete = true;
-        for (voter, health) in
-            voters.iter().zip(join_all(voters.iter().map(RpcClient::health)).await)
-        {
+        let healths = join_all(voters.iter().map(RpcClient::health)).await;
+        let peers = healths.iter().flatten().filter(|it| it.run_id != self.id);
+        let history = HistoryId::replacing(own.history, median_ms(peers.map(|it| it.unix_ms)));
+        let mut ballot = Ballot { history, source: own.history, last: own.last }.above(own.term);
+        let mut others = Vec::new();
+        for (voter, health) in voters.iter().zip(healths) {
             let name = voter.peer().name;
             match health {
                 _ if name == self.name => {}
@@ -48,6 +61,8 @@ impl Run {
                     if peer.parked && (peer.history, peer.last) <= (own.history, own.last) =>
                 {
                     evidence.insert(name, peer.evidence);
+                    ballot = ballot.above(peer.term);
+                    others.push(voter.clone());
                 }
                 Some(_) => return Err(unreachable(name, "it is not parked; name it as a --peer")),
                 None => return Err(unreachable(name, "start it, or name it in --without")),
@@ -76,7 +91,7 @@ impl Run {
         let skipped: Vec<_> = skipped.collect();
         match skipped.iter().find(|it| it.maybe_acknowledged && !skip.accept_loss) {
             Some(first) => Err(OperateError::MaybeAcknowledged(first.position)),
-            None => Ok(skipped),
+            None => Ok(Plan { skipped, ballot, voters: others }),
         }
     }
 

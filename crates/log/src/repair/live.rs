@@ -11,6 +11,7 @@ use inforce_protocol::NodeName;
 use tokio::time::{sleep, timeout};
 
 use super::{Outcome, Outlook, Piece, Repair, Report, Side, World};
+use crate::Phase;
 use crate::clock::since_boot;
 use crate::disk::{Contents, DataDir, Disk, Edit, Watermark, off_thread};
 use crate::history::HistoryId;
@@ -18,7 +19,6 @@ use crate::leader::LeaderRequest;
 use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
 use crate::run::Run;
 use crate::types::{Addresses, LogId, addresses, node_address};
-use crate::{Phase, WallClock};
 
 /// A peer that freezes delays a round by this much.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -185,12 +185,16 @@ impl World for Live<'_> {
         *self.run.joins.lock()
     }
 
+    async fn answer_ballots(&mut self) -> io::Result<()> {
+        self.run.answer_ballots(&self.own).await
+    }
+
     fn to_found(&self) -> Option<HistoryId> {
         self.run.to_found.lock().take()
     }
 
-    fn unix_ms(&self) -> u64 {
-        WallClock::local_ms()
+    fn excused_at_ms(&self) -> u64 {
+        *self.run.excused_at_ms.lock()
     }
 
     fn foresee(&mut self, outlook: Outlook) {

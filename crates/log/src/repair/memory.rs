@@ -63,6 +63,13 @@ impl Memory {
         inforce_files::write(&self.parked, "")
     }
 
+    /// D10: from now on, a disk that lacks this vote is known bad. Blocks.
+    pub(crate) fn note_vote(&self, term: u64) -> io::Result<()> {
+        let Some(raised) = self.expected().map(|it| it.raised_to(term)) else { return Ok(()) };
+        *self.expected.lock() = Some(raised);
+        self.sink()?(raised)
+    }
+
     /// Blocks.
     pub(super) fn note_repair(&self) -> io::Result<()> {
         if self.parked.try_exists()? {
@@ -97,6 +104,21 @@ mod tests {
     use super::*;
     use crate::disk::Edit;
     use crate::types::log_id;
+
+    #[test]
+    fn a_disk_that_lacks_a_vote_for_a_founding_is_known_bad() {
+        let mut log = Contents::default();
+        log.edit(Edit::Purge(log_id(0, 0)));
+        let dir = tempfile::tempdir().unwrap();
+        let start = || {
+            let memory = Memory::new(Some(dir.path().join("watermark")), dir.path());
+            memory.load(&log).map(|()| memory).unwrap()
+        };
+        start().sink().unwrap()(Watermark::of(&log)).unwrap();
+        assert_eq!(Integrity::of(&log, start().expected()), Integrity::Intact);
+        start().note_vote(7).unwrap();
+        assert_eq!(Integrity::of(&log, start().expected()), Integrity::KnownBad);
+    }
 
     #[test]
     fn parking_is_remembered_through_a_reboot_and_through_a_rollback() {

@@ -29,10 +29,7 @@ impl Round<'_> {
         match self.own.history {
             _ if invited.is_some() => invited,
             None => self.history_to_copy(),
-            Some(own) => {
-                let skipped = self.latest_heir(own).filter(|_| self.own.integrity == Parked);
-                skipped.or_else(|| self.successor_of(own)).or(Some(own))
-            }
+            Some(own) => self.parked_for(self.own).or_else(|| self.successor_of(own)).or(Some(own)),
         }
     }
 
@@ -103,15 +100,13 @@ impl Round<'_> {
     /// What the disk of `name` is worth as a record of its promises in `history`.
     fn integrity_in(&self, history: HistoryId, name: &NodeName) -> Integrity {
         let Some(report) = self.report_of(name) else { return KnownBad };
-        let is_superseded = || self.latest_heir(history).is_some();
-        let is_parked_for_it = report.integrity == Parked
-            && report.history.is_some_and(|old| history.descends_from(old));
+        let is_superseded = || self.heir(history).is_some();
         if report.joins == Some(history) {
             // It was asked to join in this very run, and so has promised nothing yet.
             Intact
         } else if (report.joins.is_some() || report.integrity == Parked) && is_superseded() {
             KnownBad
-        } else if report.history == Some(history) || is_parked_for_it {
+        } else if report.history == Some(history) || self.parked_for(report) == Some(history) {
             report.integrity
         } else {
             KnownBad
@@ -145,11 +140,31 @@ impl Round<'_> {
         later.filter(|_| !self.electorate(own).has_majority(may_remain))
     }
 
-    /// The latest history that a skip or a forced excuse has made of `old`, among its voters.
-    fn latest_heir(&self, old: HistoryId) -> Option<HistoryId> {
-        let voters = self.electorate(old).voters.keys().filter_map(|name| self.report_of(name));
-        let histories = voters.chain([self.own]).filter_map(|it| it.history);
-        histories.filter(|it| it.descends_from(old)).max()
+    /// D10: the history that a parked node gives up its log for. One that has not run may be left
+    /// over from an interrupted command, so the node must have voted for it, and in no later term.
+    fn parked_for(&self, node: &Report) -> Option<HistoryId> {
+        let old = node.history.filter(|_| node.integrity == Parked)?;
+        let Report { history, last, .. } = self.heir(old)?;
+        let is_missed = |heir: &HistoryId, log: &Report| {
+            log.history.is_some_and(|it| heir.may_have_missed(it, log.last))
+        };
+        let history = history.filter(|it| it.has_run(*last) || it.generation == node.term);
+        history.filter(|it| !self.relatives(old).any(|log| is_missed(it, log)))
+    }
+
+    /// The highest log of the lineage among the voters of `old`, if that is of a later history. One
+    /// that has gone on since a founding is above it (D10).
+    fn heir(&self, old: HistoryId) -> Option<&Report> {
+        let highest = self.relatives(old).max_by_key(|it| it.last)?;
+        highest.history?.descends_from(old).then_some(highest)
+    }
+
+    /// The logs of the lineage among the voters of `history`.
+    fn relatives(&self, history: HistoryId) -> impl Iterator<Item = &Report> {
+        let voters = self.electorate(history).voters.keys().filter_map(|name| self.report_of(name));
+        let is_related =
+            move |it: &&Report| it.history.is_some_and(|it| it.shares_lineage(history));
+        voters.chain([self.own]).filter(is_related)
     }
 
     fn latest_among(&self, electorate: &Electorate) -> Option<HistoryId> {

@@ -195,8 +195,7 @@ async fn a_history_that_never_ran_does_not_replace_one_that_went_on() {
 
 /// A second forced excuse is interrupted once it has stopped a node, which then starts as parked.
 #[tokio::test]
-#[should_panic(expected = "is lost")]
-async fn known_issue_a_parked_node_follows_a_history_that_never_ran() {
+async fn a_parked_node_does_not_follow_a_history_that_never_ran() {
     let cluster = Cluster::start(3, None).await;
     let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
     go_on_without(&cluster, founder, other).await;
@@ -214,7 +213,15 @@ async fn known_issue_a_parked_node_follows_a_history_that_never_ran() {
     drop(log);
     cluster.stop(other).await;
     [founder, other].into_iter().for_each(|node| cluster.boot(node));
+    let rival = Phase::OtherHistory(name(founder));
+    cluster.reaches([other], |phase| [&rival, &Phase::Running].contains(&phase)).await;
+    if cluster.log(other).status().phase != Phase::Running {
+        cluster.stop(founder).await;
+        empty(&cluster, founder);
+        cluster.boot(founder);
+    }
     cluster.agree([founder, other]).await;
+    cluster.agree(0..3).await;
 }
 
 /// The command cannot tell this from a cluster that went on, and has lost node 2 again.

@@ -1,5 +1,6 @@
 //! Whole clusters of logs, through the crate's public interface.
 
+mod foundings;
 mod harness;
 mod histories;
 mod members;

@@ -66,7 +66,7 @@ fn an_intact_disk_starts_beside_a_majority_that_has_missed_no_skip() {
     let [intact, unknown, bad] = [Intact, Unknown, KnownBad].map(|it| report(&log, it));
     let verdict = two_rounds(&intact, &[], 0, std::slice::from_ref(&unknown));
     assert!(matches!(verdict, Verdict::Found(target) if target.last == log.last()));
-    for peer in [bad, Report { history: Some(HistoryId::replacing(None)), ..unknown.clone() }] {
+    for peer in [bad, Report { history: Some(HistoryId::after(0, 1_000)), ..unknown.clone() }] {
         assert_eq!(after_a_quiet_time(&intact, &[peer]), waiting_for(&[2]));
     }
     assert_eq!(after_a_quiet_time(&unknown, &[intact]), waiting_for(&[2]), "it counts itself");

@@ -3,6 +3,8 @@
 //! `REPAIR_SEEDS=1000000 cargo test --release -p inforce-log simulation` runs more seeds.
 
 mod disasters;
+mod foundings;
+mod world;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +12,7 @@ use std::io;
 use std::panic::catch_unwind;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use inforce_link::NodeAddress;
@@ -19,10 +21,10 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::toy_raft::{Cluster, Message, Node, Role, membership, name, voters};
+use self::world::{Shared, Simulated};
+use super::toy_raft::{Cluster, Message, Node, membership, name, voters};
 use crate::Phase;
 use crate::disk::{Contents, Edit, Integrity, Watermark};
-use crate::engine::check_quorum::CheckQuorum;
 use crate::history::HistoryId;
 use crate::repair::{Outcome, Outlook, Piece, Repair, Report, Side, World};
 use crate::types::{Addresses, LogId};
@@ -32,196 +34,6 @@ const STORM_STEPS: usize = 600;
 const CALM_ROUNDS: usize = 500;
 const TICK: Duration = Duration::from_millis(100);
 
-/// How many turns a repair waits for the leader's commit.
-const COMMIT_TURNS: usize = 8;
-
-struct Shared {
-    cluster: Cluster,
-    random: StdRng,
-    /// The nodes on one side of a partition.
-    cut_off: BTreeSet<usize>,
-    /// The nodes that never return.
-    dead: BTreeSet<usize>,
-    excused: BTreeSet<NodeName>,
-    /// What a seed that is no member always reports.
-    spare: Option<Report>,
-}
-
-impl Shared {
-    fn are_connected(&self, one: usize, other: usize) -> bool {
-        self.cut_off.contains(&one) == self.cut_off.contains(&other)
-            && self.dead.is_disjoint(&[one, other].into())
-    }
-}
-
-struct Simulated {
-    node: usize,
-    shared: Rc<RefCell<Shared>>,
-    copy: Contents,
-}
-
-/// Lets anything else happen.
-async fn turn() {
-    futures_util::pending!();
-}
-
-impl Simulated {
-    /// A peer is read at one moment, and its answer used at a later one.
-    async fn call<T>(
-        &self,
-        peer: NodeName,
-        serve: impl FnOnce(&mut Shared, usize) -> Option<T>,
-    ) -> Option<T> {
-        turn().await;
-        let shared = &mut *self.shared.borrow_mut();
-        let peer = (0..shared.cluster.nodes.len()).find(|node| name(*node) == peer)?;
-        shared.are_connected(self.node, peer).then(|| serve(shared, peer))?
-    }
-
-    fn change(&mut self, side: Side, change: impl FnOnce(&mut Contents)) {
-        match side {
-            Side::Own => change(&mut self.shared.borrow_mut().cluster.nodes[self.node].memory),
-            Side::Copy => change(&mut self.copy),
-        }
-    }
-}
-
-impl World for Simulated {
-    async fn ask(&mut self, peers: &Addresses) -> BTreeMap<NodeName, Report> {
-        let mut peers: Vec<_> = peers.keys().copied().collect();
-        peers.shuffle(&mut self.shared.borrow_mut().random);
-        let mut heard = BTreeMap::new();
-        for peer in peers {
-            let report = self.call(peer, |Shared { cluster, .. }, peer| {
-                let Node { run_id, memory, watermark, answered, joins, .. } = &cluster.nodes[peer];
-                let leads = cluster.leads(peer);
-                let integrity = Integrity::of(memory, *watermark);
-                Some(Report {
-                    leads,
-                    integrity,
-                    answered: *answered,
-                    joins: *joins,
-                    ..Report::new(*run_id, memory)
-                })
-            });
-            heard.extend(report.await.map(|report| (peer, report)));
-        }
-        turn().await;
-        heard.extend(self.shared.borrow().spare.clone().map(|it| (name(disasters::SPARE), it)));
-        heard
-    }
-
-    async fn commit_elsewhere(
-        &mut self,
-        leader: &NodeAddress,
-        history: HistoryId,
-    ) -> Option<LogId> {
-        assert_eq!(history, self.shared.borrow().cluster.history, "a node follows a stray leader");
-        let id = self.call(leader.name, |shared, peer| shared.cluster.append(peer, None)).await?;
-        for _ in 0..COMMIT_TURNS {
-            turn().await;
-            let committed = &self.shared.borrow().cluster.committed;
-            if committed.get(id.index as usize).is_some_and(|(known, _)| *known == id) {
-                return Some(id);
-            }
-        }
-        None
-    }
-
-    async fn fetch(&mut self, peer: &NodeAddress, after: Option<LogId>) -> Option<Piece> {
-        let cut = |shared: &mut Shared, peer: usize| {
-            let bytes = shared.random.random_range(0..500);
-            Some(Piece::cut(&shared.cluster.nodes[peer].memory, after, bytes))
-        };
-        self.call(peer.name, cut).await
-    }
-
-    async fn begin_copy(
-        &mut self,
-        peer: &NodeAddress,
-        history: HistoryId,
-    ) -> io::Result<Option<u64>> {
-        let read = |shared: &mut Shared, peer: usize| {
-            let log = &shared.cluster.nodes[peer].memory;
-            (log.history() == Some(history)).then(|| (log.snapshot().clone(), log.term()))
-        };
-        let Some((snapshot, term)) = self.call(peer.name, read).await else { return Ok(None) };
-        self.copy = Contents::default();
-        self.copy.edit(Edit::Join(history));
-        snapshot.last.into_iter().for_each(|last| self.copy.edit(Edit::Purge(last)));
-        self.copy.set_snapshot(snapshot);
-        Ok(Some(term))
-    }
-
-    async fn swap_in_copy(&mut self) -> io::Result<()> {
-        let copy = std::mem::take(&mut self.copy);
-        self.change(Side::Own, |own| *own = copy);
-        self.shared.borrow_mut().cluster.sync(self.node);
-        turn().await;
-        Ok(())
-    }
-
-    fn read<T>(&self, side: Side, read: impl FnOnce(&Contents) -> T) -> T {
-        match side {
-            Side::Own => read(&self.shared.borrow().cluster.nodes[self.node].memory),
-            Side::Copy => read(&self.copy),
-        }
-    }
-
-    fn write(&mut self, side: Side, edit: Edit) {
-        self.change(side, |log| log.edit(edit));
-    }
-
-    fn commit(&mut self, side: Side, id: LogId) {
-        self.change(side, |log| _ = log.commit(id));
-    }
-
-    async fn sync(&mut self, side: Side) -> io::Result<()> {
-        turn().await;
-        if side == Side::Own {
-            self.shared.borrow_mut().cluster.sync(self.node);
-        }
-        Ok(())
-    }
-
-    fn watermark(&self) -> Option<Watermark> {
-        self.shared.borrow().cluster.nodes[self.node].watermark
-    }
-
-    async fn keep_watermark(&mut self) -> io::Result<()> {
-        self.shared.borrow_mut().cluster.nodes[self.node].keeps_watermark = true;
-        Ok(())
-    }
-
-    fn now(&self) -> Duration {
-        self.shared.borrow().cluster.now
-    }
-
-    fn excused(&self) -> BTreeSet<NodeName> {
-        self.shared.borrow().excused.clone()
-    }
-
-    fn joins(&self) -> Option<HistoryId> {
-        self.shared.borrow().cluster.nodes[self.node].joins
-    }
-
-    fn to_found(&self) -> Option<HistoryId> {
-        None
-    }
-
-    fn unix_ms(&self) -> u64 {
-        self.now().as_millis() as u64
-    }
-
-    fn foresee(&mut self, _: Outlook) {}
-
-    fn announce(&mut self, _: Phase) {}
-
-    async fn back_off(&mut self) {
-        turn().await;
-    }
-}
-
 type Repairing = Pin<Box<dyn Future<Output = io::Result<Outcome>>>>;
 
 struct Simulation {
@@ -229,6 +41,8 @@ struct Simulation {
     shared: Rc<RefCell<Shared>>,
     random: StdRng,
     repairs: BTreeMap<usize, Repairing>,
+    /// The nodes that are parked, and have not begun their repair.
+    held: BTreeSet<usize>,
     backups: Vec<Vec<Contents>>,
     /// A disk is bad from its loss or rollback until its node finishes a repair.
     bad: BTreeSet<usize>,
@@ -253,11 +67,11 @@ impl Simulation {
                 random,
                 cut_off: Default::default(),
                 dead: Default::default(),
-                excused: Default::default(),
                 spare,
             })),
             random: StdRng::seed_from_u64(seed),
             repairs: BTreeMap::new(),
+            held: BTreeSet::new(),
             backups: vec![vec![Contents::default()]; size],
             bad: BTreeSet::new(),
             disks_repaired: 0,
@@ -272,15 +86,25 @@ impl Simulation {
     }
 
     fn restart(&mut self, node: usize) {
-        let run_id = self.cluster(|cluster| {
+        self.cluster(|cluster| {
             let node = &mut cluster.nodes[node];
-            node.memory = node.disk.clone();
-            node.role = Role::Repairing;
-            node.keeps_watermark = false;
-            node.quorum = CheckQuorum::default();
-            node.run_id += 1;
-            node.run_id
+            let is_bad = Integrity::of(&node.disk, node.watermark) == Integrity::KnownBad;
+            *node = Node {
+                memory: node.disk.clone(),
+                disk: std::mem::take(&mut node.disk),
+                run_id: node.run_id + 1,
+                watermark: node.watermark,
+                answered: node.answered,
+                was_parked: node.was_parked,
+                is_parked: node.was_parked && !is_bad,
+                ..Node::default()
+            };
         });
+        self.begin_repair(node);
+    }
+
+    fn begin_repair(&mut self, node: usize) {
+        let run_id = self.cluster(|cluster| cluster.nodes[node].run_id);
         let spare = self.shared.borrow().spare.as_ref().map(|_| disasters::SPARE);
         let seeds = (0..self.size).chain(spare).map(|node| (name(node), String::new())).collect();
         let world = Simulated { node, shared: self.shared.clone(), copy: Contents::default() };
@@ -329,8 +153,15 @@ impl Simulation {
     }
 
     fn repair(&mut self, node: usize) {
+        if self.held.contains(&node) {
+            return self.cluster(|cluster| cluster.answer_ballot(node));
+        }
         let Some(repair) = self.repairs.get_mut(&node) else { return };
-        if repair.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+        let outcome = repair.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        if let Poll::Ready(Ok(Outcome::Refound(history))) = outcome {
+            self.cluster(|cluster| cluster.refound(node, history));
+            self.begin_repair(node);
+        } else if outcome.is_ready() {
             self.repairs.remove(&node);
             self.disks_repaired += u64::from(self.bad.remove(&node));
             let shared = &mut *self.shared.borrow_mut();
@@ -484,7 +315,7 @@ impl Simulation {
     /// With a perfect network every living node must finish its repair, and a new entry must commit.
     fn calm(&mut self) {
         self.isolate(&[]);
-        let before = self.cluster(|cluster| cluster.committed.len());
+        let before = self.cluster(|cluster| cluster.acknowledged.len());
         let alive: Vec<_> =
             (0..self.size).filter(|it| !self.shared.borrow().dead.contains(it)).collect();
         for &node in alive.iter().cycle().take(CALM_ROUNDS) {
@@ -498,7 +329,7 @@ impl Simulation {
             }
             let delayed = self.cluster(|cluster| std::mem::take(&mut cluster.network));
             self.flood(delayed);
-            let committed = self.cluster(|cluster| cluster.committed.len());
+            let committed = self.cluster(|cluster| cluster.acknowledged.len());
             if self.repairs.is_empty() && committed > before {
                 return;
             }

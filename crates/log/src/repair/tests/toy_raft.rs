@@ -2,6 +2,7 @@
 //!
 //! It panics as soon as one of Raft's own promises breaks: one leader a term, no committed entry
 //! lost or replaced, no log spliced from two, and no follower forgetting what it acknowledged.
+//! Nor may a history commit once another has done so since its founding.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -11,12 +12,13 @@ use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::Stamp;
+use crate::ballot::Ballot;
 use crate::disk::{Contents, Edit, Watermark};
 use crate::engine::check_quorum::{CheckQuorum, Sent};
 use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
 
-pub(super) const HISTORY: HistoryId = HistoryId { generation: 100, random: 0 };
+pub(super) const HISTORY: HistoryId = HistoryId { generation: 100, random: 0, parent: None };
 
 #[derive(Default)]
 pub(super) struct Node {
@@ -29,6 +31,19 @@ pub(super) struct Node {
     pub(super) answered: u64,
     pub(super) joins: Option<HistoryId>,
     pub(super) quorum: CheckQuorum,
+    /// The file in its data directory, and whether this run has believed it (S1).
+    pub(super) was_parked: bool,
+    pub(super) is_parked: bool,
+    pub(super) excused: BTreeSet<NodeName>,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) voted_for: Option<HistoryId>,
+    pub(super) to_found: Option<HistoryId>,
+}
+
+impl Node {
+    pub(super) fn expected(&self) -> Option<Watermark> {
+        if self.is_parked { Some(Watermark::PARKED) } else { self.watermark }
+    }
 }
 
 #[derive(Default)]
@@ -45,6 +60,7 @@ pub(super) enum Role {
 pub(super) struct Message {
     pub(super) from: usize,
     pub(super) to: usize,
+    history: Option<HistoryId>,
     term: u64,
     /// The run of the node that made the request, and when.
     request: (u64, Sent),
@@ -64,9 +80,18 @@ pub(super) struct Cluster {
     pub(super) nodes: Vec<Node>,
     pub(super) network: Vec<Message>,
     pub(super) now: Duration,
+    /// The histories in which nodes may run.
+    pub(super) histories: BTreeMap<HistoryId, History>,
+    /// The commits of all histories, in the order in which they happened.
+    pub(super) acknowledged: Vec<(HistoryId, LogId)>,
+}
+
+#[derive(Default)]
+pub(super) struct History {
     /// Each committed entry, with the term in which it was committed.
     pub(super) committed: Vec<(LogId, u64)>,
-    pub(super) history: HistoryId,
+    /// How many commits came before its founding. It may lack only those.
+    pub(super) founded_after: usize,
     leaders: BTreeSet<u64>,
     /// The entry that each one was written after.
     parents: BTreeMap<LogId, Option<LogId>>,
@@ -91,39 +116,51 @@ impl Cluster {
         let mut disk = Contents::default();
         disk.edit(Edit::Join(HISTORY));
         disk.edit(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
+        let first = History { parents: [(log_id(0, 0), None)].into(), ..History::default() };
         Self {
             nodes: (0..size).map(|_| Node { disk: disk.clone(), ..Node::default() }).collect(),
             network: Vec::new(),
             now: Duration::ZERO,
-            committed: Vec::new(),
-            history: HISTORY,
-            leaders: BTreeSet::new(),
-            parents: BTreeMap::from([(log_id(0, 0), None)]),
+            histories: BTreeMap::from([(HISTORY, first)]),
+            acknowledged: Vec::new(),
         }
     }
 
-    /// Founds a new history from the log of `node`, while no node runs. What it lacks is given up.
-    pub(super) fn refound(&mut self, node: usize) -> HistoryId {
+    fn history_of(&mut self, node: usize) -> &mut History {
+        let history = self.nodes[node].memory.history().and_then(|it| self.histories.get_mut(&it));
+        history.expect("a node runs in another history")
+    }
+
+    /// D10.
+    pub(super) fn answer_ballot(&mut self, node: usize) {
+        let Node { memory, disk, watermark, ballot, voted_for, .. } = &mut self.nodes[node];
+        let Some(ballot) = ballot.take().filter(|it| it.is_granted_by(memory)) else { return };
+        ballot.record(name(node), memory).into_iter().for_each(|edit| memory.edit(edit));
+        *disk = memory.clone();
+        *watermark = watermark.map(|it| it.raised_to(ballot.history.generation));
+        *voted_for = Some(ballot.history);
+    }
+
+    /// Founds `history` from the log of `node`. What that lacks is given up.
+    pub(super) fn refound(&mut self, node: usize, history: HistoryId) {
         let old = &self.nodes[node].disk;
         let mut header = old.snapshot().clone();
         old.entries(header.last.next_index()..u64::MAX).for_each(|entry| header.advance(entry));
-        self.history.generation += 1;
         let voters = voters(old).into_iter().map(|name| (name, String::new())).collect();
-        let header = header.refounded(voters, self.history);
+        let header = header.refounded(voters, history);
         let last = header.last.unwrap();
         let mut new = Contents::default();
         let vote = Vote::new(last.leader_id.term, name(node));
-        for edit in [Edit::Join(self.history), Edit::Vote(vote), Edit::Purge(last)] {
+        for edit in [Edit::Join(history), Edit::Vote(vote), Edit::Purge(last)] {
             new.edit(edit);
         }
         new.set_snapshot(header);
         self.nodes[node].memory = new.clone();
         self.nodes[node].disk = new;
-        self.committed = vec![(last, 0); last.index as usize + 1];
-        self.network.clear();
-        self.leaders.clear();
-        self.parents.clear();
-        self.history
+        self.nodes[node].joins = Some(history);
+        let committed = vec![(last, 0); last.index as usize + 1];
+        let founded_after = self.acknowledged.len();
+        self.histories.insert(history, History { committed, founded_after, ..History::default() });
     }
 
     pub(super) fn leads(&self, node: usize) -> bool {
@@ -144,17 +181,22 @@ impl Cluster {
         self.nodes[node].joins = None;
         self.nodes[node].memory.set_torn(false);
         self.nodes[node].disk.set_torn(false);
+        self.nodes[node].was_parked = false;
+        self.nodes[node].is_parked = false;
         let log = &self.nodes[node].memory;
-        assert_eq!(log.history(), Some(self.history), "a node runs in another history");
+        let history = log.history();
+        let known = history.and_then(|it| self.histories.get(&it));
+        let History { parents, .. } = known.expect("a node runs in another history");
         let mut parent = log.purged();
         for entry in log.entries(0..u64::MAX) {
-            assert_eq!(self.parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");
+            assert_eq!(parents[&entry.log_id], parent.replace(entry.log_id), "a spliced log");
         }
         let term = log.term();
         let last = log.last();
         for other in (0..self.nodes.len()).filter(|other| *other != node) {
             let Node { memory, quorum, role, .. } = &mut self.nodes[other];
             if let Role::Leader(matched) = role
+                && memory.history() == history
                 && memory.term() >= term
             {
                 // D7: a leader whose term has lapsed will never look.
@@ -184,8 +226,10 @@ impl Cluster {
         let barrier =
             Proposal { stamp: Stamp { run_id: 0, unix_ms: 0, steady_ms: 0 }, command: None };
         let payload = members.map_or(EntryPayload::Normal(barrier), EntryPayload::Membership);
-        assert!(self.parents.insert(id, log.last()).is_none(), "two entries are called {id}");
+        let parent = log.last();
         log.edit(Edit::Append(vec![Entry { log_id: id, payload }]));
+        let known = self.history_of(node).parents.insert(id, parent);
+        assert!(known.is_none(), "two entries are called {id}");
         Some(id)
     }
 
@@ -209,8 +253,11 @@ impl Cluster {
     }
 
     pub(super) fn receive(&mut self, message: Message) {
-        let Message { from, to, term, request, body } = message;
+        let Message { from, to, history, term, request, body } = message;
         let node = &mut self.nodes[to];
+        if node.memory.history() != history {
+            return;
+        }
         let is_reply = matches!(body, Body::Vote | Body::Acknowledge(_) | Body::Reject);
         if matches!(node.role, Role::Repairing) || is_reply && request.0 != node.run_id {
             return;
@@ -267,8 +314,9 @@ impl Cluster {
 
     fn lead(&mut self, node: usize) {
         let log = &self.nodes[node].memory;
-        assert!(self.leaders.insert(log.term()), "term {} has two leaders", log.term());
-        for (id, _) in self.committed.iter().filter(|(_, term)| *term < log.term()) {
+        let history = self.histories.get_mut(&log.history().unwrap()).unwrap();
+        assert!(history.leaders.insert(log.term()), "term {} has two leaders", log.term());
+        for (id, _) in history.committed.iter().filter(|(_, term)| *term < log.term()) {
             assert!(Some(*id) <= log.purged() || log.holds(Some(*id)), "a leader lacks {id}");
         }
         self.nodes[node].role = Role::Leader(BTreeMap::new());
@@ -288,10 +336,16 @@ impl Cluster {
         };
         let Some(last) = ids.iter().rposition(commits) else { return };
         memory.commit(ids[last]);
+        let own = memory.history().unwrap();
+        let History { committed, founded_after, .. } = self.histories.get_mut(&own).unwrap();
         for id in &ids[..=last] {
-            match self.committed.get(id.index as usize) {
-                Some((known, _)) => assert_eq!(known, id, "a committed entry was replaced"),
-                None => self.committed.push((*id, memory.term())),
+            if let Some((known, _)) = committed.get(id.index as usize) {
+                assert_eq!(known, id, "a committed entry was replaced");
+            } else {
+                let previous = self.acknowledged[*founded_after..].last();
+                assert!(previous.is_none_or(|(it, _)| *it == own), "a stale history has gone on");
+                committed.push((*id, memory.term()));
+                self.acknowledged.push((own, *id));
             }
         }
     }
@@ -306,7 +360,8 @@ impl Cluster {
 
     fn send(&mut self, from: usize, to: usize, request: (u64, Sent), body: Option<Body>) {
         let term = self.nodes[from].memory.term();
-        self.network.extend(body.map(|body| Message { from, to, term, request, body }));
+        let history = self.nodes[from].memory.history();
+        self.network.extend(body.map(|body| Message { from, to, history, term, request, body }));
     }
 }
 

@@ -8,9 +8,11 @@ use super::{THREE, log, waiting_for};
 use crate::Phase;
 use crate::disk::Integrity::{self, Intact, KnownBad, Parked, Torn, Unknown};
 use crate::disk::{Contents, Edit, Watermark};
+use crate::excuse::check_logs;
 use crate::history::HistoryId;
 use crate::repair::Report;
 use crate::repair::survey::{Survey, Verdict};
+use crate::types::log_id;
 
 const FIVE: &[usize] = &[0, 1, 2, 3, 4];
 const EARLIER: HistoryId = HistoryId { generation: HISTORY.generation - 1, ..HISTORY };
@@ -27,6 +29,15 @@ fn empty() -> Report {
 /// A log that is higher than those of [`disk`], in another history.
 fn foreign(history: HistoryId, voters: &[usize]) -> Report {
     Report { history: Some(history), term: 9, ..Report::new(1, &log(9, &[voters])) }
+}
+
+fn parked_in(term: u64) -> Report {
+    Report { term, ..disk(THREE, Parked) }
+}
+
+/// A log of `history` whose last entry is of `term`.
+fn ending_in(history: HistoryId, term: u64) -> Report {
+    Report { history: Some(history), term, ..Report::new(1, &log(term, &[THREE])) }
 }
 
 fn leading(report: Report) -> Report {
@@ -130,7 +141,7 @@ fn a_node_leaves_its_history_only_for_a_later_leader_that_has_taken_its_majority
 fn a_node_that_is_parked_or_asked_to_join_is_a_witness_of_the_new_history_alone() {
     let founder = Report { joins: Some(LATER), ..foreign(LATER, THREE) };
     let old = disk(THREE, Intact);
-    for joining in [disk(THREE, Parked), Report { joins: Some(LATER), ..old.clone() }] {
+    for joining in [parked_in(LATER.generation), Report { joins: Some(LATER), ..old.clone() }] {
         assert_eq!(
             goes_on(judge(THREE, &joining, std::slice::from_ref(&founder), &[2])),
             Some(LATER)
@@ -140,6 +151,50 @@ fn a_node_that_is_parked_or_asked_to_join_is_a_witness_of_the_new_history_alone(
     let asked = Report { joins: Some(LATER), ..empty() };
     assert_eq!(goes_on(judge(THREE, &founder, &[asked.clone(), asked], &[])), Some(LATER));
     assert_eq!(judge(THREE, &founder, &[empty(), empty()], &[]), lacking(&[1, 2]));
+}
+
+#[test]
+fn a_parked_node_follows_a_history_that_has_not_run_only_if_that_was_its_last_vote() {
+    let founding = LATER.generation;
+    let follows =
+        |term, last| goes_on(judge(THREE, &parked_in(term), &[ending_in(LATER, last)], &[2]));
+    assert_eq!(follows(founding, founding), Some(LATER));
+    assert_eq!(follows(founding - 1, founding), None);
+    assert_eq!(follows(founding + 1, founding), None);
+    assert_eq!(follows(founding - 1, founding + 1), Some(LATER));
+}
+
+/// The parked node's disk has gone back, so only its peer shows that the old history went on.
+#[test]
+fn a_parked_node_follows_no_history_beside_a_higher_log() {
+    for last in [LATER.generation, LATER.generation + 1] {
+        let peers = [ending_in(LATER, last), ending_in(HISTORY, last + 1)];
+        assert_ne!(goes_on(judge(THREE, &parked_in(LATER.generation), &peers, &[])), Some(LATER));
+    }
+}
+
+#[test]
+fn no_founding_chooses_between_two_histories_that_have_both_gone_on() {
+    let logs = |term| {
+        let ends = [(LATER, LATER.generation + 1), (HISTORY, term)].into_iter().zip(0..);
+        ends.map(|((it, term), node)| (it, Some(log_id(term, 1)), name(node))).collect::<Vec<_>>()
+    };
+    assert_eq!(check_logs(&logs(1)), Ok(()));
+    assert!(check_logs(&logs(LATER.generation + 2)).is_err());
+}
+
+/// The earlier one may have been founded last, by clocks that were behind.
+#[test]
+fn of_two_histories_that_were_founded_from_one_neither_replaces_the_other() {
+    let first = HistoryId::replacing(Some(HISTORY), 200);
+    for (source, is_replaced) in [(first, true), (HISTORY, false)] {
+        let second = HistoryId::replacing(Some(source), 300);
+        let own = Report { integrity: Parked, ..ending_in(first, 201) };
+        let peer = ending_in(second, 301);
+        let logs = [(first, own.last, name(0)), (second, peer.last, name(1))];
+        assert_eq!(check_logs(&logs).is_ok(), is_replaced);
+        assert_eq!(goes_on(judge(THREE, &own, &[peer], &[2])), is_replaced.then_some(second));
+    }
 }
 
 #[test]
@@ -156,7 +211,7 @@ fn a_history_that_a_majority_may_have_left_waits_but_not_for_a_rehearsal() {
         let own = disk(THREE, integrity);
         judge(THREE, &own, &[foreign(history, THREE), own.clone()], &[])
     };
-    let heir = HistoryId::replacing(Some(HISTORY));
+    let heir = HistoryId::replacing(Some(HISTORY), 0);
     assert_eq!(beside(heir, Unknown), Verdict::Wait(Phase::OtherHistory(name(1))));
     assert_eq!(goes_on(beside(heir, Intact)), Some(HISTORY));
     let rehearsal = HistoryId { random: !HISTORY.random, ..LATER };

@@ -25,7 +25,7 @@ fn foreign_log(history: HistoryId, nodes: &[usize], term: u64, length: u64) -> C
 }
 
 pub(super) fn rehearsal() -> Report {
-    let history = HistoryId { generation: u64::MAX, random: 0 };
+    let history = HistoryId { generation: u64::MAX, ..HISTORY };
     Report { leads: true, ..Report::new(1, &foreign_log(history, &[SPARE], u64::MAX / 2, 1)) }
 }
 
@@ -72,7 +72,7 @@ impl Simulation {
         let nodes = self.shuffled_voters();
         let term = self.cluster(|cluster| cluster.nodes[nodes[0]].disk.term());
         let term = term + self.random.random_range(0..3);
-        let trial = HistoryId { generation: HISTORY.generation - 1, random: 0 };
+        let trial = HistoryId { generation: HISTORY.generation - 1, ..HISTORY };
         let log = foreign_log(trial, &nodes, term, self.random.random_range(1..60));
         self.replace_disk(nodes[0], log);
         for node in 0..self.size {
@@ -117,23 +117,23 @@ impl Simulation {
     fn force_an_excuse(&mut self) {
         let (gone, good) = self.lose_a_majority().pop_first().unwrap();
         (0..self.size).for_each(|node| self.restart(node));
-        let history = self.cluster(|cluster| {
-            let others = (0..self.size).filter(|it| *it != gone);
-            let founder = others.max_by_key(|it| cluster.nodes[*it].disk.last()).unwrap();
-            cluster.refound(founder)
-        });
-        {
-            let shared = &mut *self.shared.borrow_mut();
-            shared.dead.insert(gone);
-            shared.excused.insert(name(gone));
-            for node in (0..self.size).filter(|it| *it != gone) {
-                shared.cluster.nodes[node].joins = Some(history);
+        let history = HistoryId { generation: HISTORY.generation + 1, ..HISTORY };
+        self.cluster(|cluster| {
+            let others = || (0..self.size).filter(|it| *it != gone);
+            let founder = others().max_by_key(|it| cluster.nodes[*it].disk.last()).unwrap();
+            // From now on no node may run in the old history.
+            cluster.histories.clear();
+            cluster.network.clear();
+            cluster.refound(founder, history);
+            for node in others() {
+                cluster.nodes[node].excused.insert(name(gone));
+                cluster.nodes[node].joins = Some(history);
             }
-        }
+        });
+        self.shared.borrow_mut().dead.insert(gone);
         self.repairs.remove(&gone);
         self.calm();
         self.shared.borrow_mut().dead.clear();
-        self.shared.borrow_mut().excused.clear();
         self.cluster(|cluster| cluster.nodes[gone].disk = good);
         (0..self.size).for_each(|node| self.reboot(node));
     }

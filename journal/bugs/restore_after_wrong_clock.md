@@ -1,0 +1,13 @@
+# After one wrong clock, servers took a restored cluster for an earlier one, and went back to the old nodes
+
+State: mended.
+
+**How it showed.** A forced excuse ran on an operator's machine that was 2 days ahead. A restore from an older backup then got a lower generation. The server ignored the new nodes, and when two old ones returned, it allowed what the new ones had revoked. A restore on a clock that is behind did the same.
+
+**Cause.** One machine's clock dated each founding, and nothing else linked a restore to a history that was founded after its backup.
+
+**Fix.** A restore, a skip and a forced excuse go by the median of several clocks. A restore also goes above the highest term that any server has reported to the new nodes.
+
+**Test.** `a_restore_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow` and `one_wrong_clock_does_not_date_an_excuse`, in `inforce-log`.
+
+**Cost.** A server that lies can date a restored history up to a year ahead. The next restore then needs a server to be up, or the servers' checkpoints to be deleted. [The limits](../../docs/limits.md#failures) say what remains if most clocks are wrong.
