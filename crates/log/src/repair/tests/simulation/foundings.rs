@@ -93,7 +93,8 @@ impl Simulation {
     }
 
     fn move_disk_away(&mut self, node: usize) {
-        self.node(node, |it| (it.disk, it.was_parked) = Default::default());
+        self.node(node, |it| it.disk = Contents::default());
+        self.node(node, |it| it.was_parked = false);
         self.bad.insert(node);
         self.held.remove(&node);
         self.restart(node);
