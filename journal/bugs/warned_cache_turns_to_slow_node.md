@@ -2,12 +2,12 @@
 
 State: mended.
 
-**How it showed.** In seed 27975 of the simulation, at `8ff21fac`, a cache that had just restarted followed a node that was 40 ms late. Every write then waits for that node. No answer was wrong.
+**How it showed.** In seeds 27975 and 194450 of the simulation, at `8ff21fac`, a cache that had just restarted followed a node that was 40 ms late. Every write then waits for that node. No answer was wrong.
 
 **Cause.** One node had just failed the cache, and the nodes warned it that it was late with the second. It left that one for the sake of the first, which was well again. But among avoided nodes it chose the one that it had avoided for longest, which was the slow one.
 
 **Fix.** A cache that heeds a warning forgives the node for whose sake it leaves.
 
-**Test.** The protocol's `nor_does_a_warning_that_comes_just_after_another_node_has_failed`.
+**Test.** The protocol's `nor_does_a_warning_that_comes_just_after_another_node_has_failed`. With only this fix on `8ff21fac`, both seeds run as before up to that choice, and pass.
 
 **Cost.** None.
