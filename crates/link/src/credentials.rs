@@ -2,6 +2,7 @@
 
 mod files;
 mod peers;
+pub(crate) mod proof;
 mod signature;
 
 use std::io;
@@ -11,13 +12,14 @@ use std::time::Instant;
 
 use inforce_protocol::{CertificateId, Version};
 use parking_lot::{Mutex, RwLock};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{ClientConfig, CommonState, ServerConfig};
 use tokio_util::sync::CancellationToken;
 
 use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
 use self::peers::{Peer, Peers};
+use self::proof::{Proven, Spent};
 pub use self::signature::{BadSignature, Signature, Signers};
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
@@ -35,6 +37,7 @@ struct CredentialsDir {
     newest_version: Version,
     cluster_version: RwLock<Version>,
     peers: Mutex<Peers>,
+    spent: Mutex<Spent>,
 }
 
 impl Credentials {
@@ -57,6 +60,7 @@ impl Credentials {
             newest_version: newest,
             cluster_version: RwLock::default(),
             peers: Mutex::default(),
+            spent: Mutex::default(),
         })))
     }
 
@@ -77,7 +81,7 @@ impl Credentials {
 
     /// Signs `hash` with the key that it would use now.
     pub fn sign(&self, hash: &[u8; 32]) -> io::Result<Signature> {
-        Signature::make(&self.current().key, hash)
+        Signature::make(&self.current().key, signature::CONTEXT, hash)
     }
 
     /// Ends every link to the holders of these certificates, and makes no more.
@@ -118,6 +122,19 @@ impl Credentials {
 
     pub(crate) fn server_config(&self) -> Arc<ServerConfig> {
         self.current().server.clone()
+    }
+
+    /// The application protocols that carry a new proof of membership to `listener`.
+    pub(crate) fn prove(&self, listener: &Identity) -> Vec<Vec<u8>> {
+        self.current().prover.prove(listener, UnixTime::now()).unwrap_or_default()
+    }
+
+    /// The member whose proof is among the `protocols` that a dialer has offered. A proof counts once.
+    pub(crate) fn honour<'a>(&self, protocols: impl Iterator<Item = &'a [u8]>) -> Option<Identity> {
+        let Proven { nonce, chain } =
+            self.current().prover.check(protocols, self.identity(), UnixTime::now())?;
+        let (certificate, _) = self.0.peers.lock().judge(&chain).ok()?;
+        self.0.spent.lock().spend(nonce).then_some(certificate.holder)
     }
 
     /// Notes who is at the other end of a finished handshake.

@@ -12,9 +12,9 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
-use crate::credentials::Admission;
+use crate::credentials::{Admission, proof};
 use crate::listener::Arrival;
-use crate::pool::{FIRST_BYTES_GRACE, Pool};
+use crate::pool::{Pool, first_bytes_grace};
 use crate::quota::Quota;
 use crate::{Credentials, Frame, Identity, Limits, Link, LinkError, NodeAddress, Purpose, socket};
 
@@ -117,11 +117,13 @@ impl Dialer {
         address: &str,
         purpose: Purpose,
     ) -> Result<Link, LinkError> {
+        // First, so that the hello follows right behind the connection.
+        let proof = self.credentials.prove(&peer);
         let socket = socket::connect(address).await?;
         socket::tune(&socket)?;
         let name = ServerName::try_from(peer.to_string()).expect("a name is a DNS label");
         let connector = TlsConnector::from(self.credentials.client_config());
-        let protocols = purpose.protocols(self.credentials.newest_version()).collect();
+        let protocols = purpose.protocols(self.credentials.newest_version()).chain(proof).collect();
         let stream = connector.with_alpn(protocols).connect(name, socket).await?;
         let (socket, tls) = stream.into_inner();
         let admission = self.credentials.admit(&tls)?;
@@ -142,7 +144,7 @@ impl Dialer {
     }
 }
 
-/// A dialer's first message. It has cost no cryptography so far, and proves nothing.
+/// A dialer's first message. It has cost no cryptography so far.
 pub(crate) struct Hello {
     start: StartHandshake<TcpStream>,
     deadline: Instant,
@@ -152,7 +154,8 @@ impl Hello {
     /// Whether it asks for nothing but an urgent link. Only a node can end up with one.
     pub(crate) fn is_urgent(&self) -> bool {
         let is_urgent = |protocol| Purpose::offered(protocol).is_some_and(Purpose::is_urgent);
-        self.start.client_hello().alpn().is_some_and(|mut protocols| protocols.all(is_urgent))
+        let protocols = self.start.client_hello().alpn();
+        protocols.is_some_and(|all| all.filter(|it| !proof::is_piece(it)).all(is_urgent))
     }
 }
 
@@ -187,11 +190,17 @@ impl Acceptor {
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         socket::tune(&socket)?;
         socket::keep_alive(&socket)?;
+        let grace = first_bytes_grace(socket::age(&socket));
         let hello = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket);
-        let hello = Box::pin(self.handshakes.unless_evicted(FIRST_BYTES_GRACE, hello));
+        let hello = Box::pin(self.handshakes.unless_evicted(grace, hello));
         let start =
             timeout_at(deadline, hello).await.ok().flatten().ok_or(LinkError::TimedOut)??;
         Ok(Box::new(Hello { start, deadline }))
+    }
+
+    /// The member who has made `hello`, if it proves that. It takes a few signatures to tell.
+    pub(crate) fn member_behind(&self, hello: &Hello) -> Option<Identity> {
+        self.credentials.honour(hello.start.client_hello().alpn()?)
     }
 
     /// The costly part.

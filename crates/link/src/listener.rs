@@ -89,11 +89,8 @@ impl Reception {
     async fn accept(self: Arc<Self>, listener: TcpListener) -> Infallible {
         loop {
             match listener.accept().await {
-                Ok((socket, from)) if self.is_crowding(&socket, from) => {
-                    tracing::debug!(%from, "this address has too many unfinished handshakes");
-                }
                 Ok((socket, from)) => {
-                    let place = self.acceptor.handshakes.place(from.ip()).await;
+                    let place = self.acceptor.handshakes.place().await;
                     tokio::spawn(Arc::clone(&self).sort(socket, from, place));
                 }
                 Err(error) => {
@@ -104,15 +101,16 @@ impl Reception {
         }
     }
 
-    /// Behind a proxy on this machine, every member has the machine's own address. Turning that
-    /// away would leave them to race the strangers for each place, so it waits its turn.
-    fn is_crowding(&self, socket: &TcpStream, from: SocketAddr) -> bool {
-        self.acceptor.handshakes.has_had_its_share(from.ip())
-            && !socket.local_addr().is_ok_and(|own| own.ip() == from.ip())
+    fn may_keep(&self, place: &mut Place, hello: &Hello) -> bool {
+        !self.acceptor.handshakes.is_crowded()
+            || self.acceptor.member_behind(hello).is_some_and(|member| place.claim(member))
     }
 
-    async fn sort(self: Arc<Self>, socket: TcpStream, from: SocketAddr, place: Place) {
+    async fn sort(self: Arc<Self>, socket: TcpStream, from: SocketAddr, mut place: Place) {
         match self.acceptor.hear(socket).await {
+            Ok(hello) if !self.may_keep(&mut place, &hello) => {
+                tracing::debug!(%from, "the remaining places for handshakes are for other members");
+            }
             Ok(hello) if hello.is_urgent() => self.answer(Caller { hello, from, place }).await,
             Ok(hello) => self.queue(Caller { hello, from, place }).await,
             Err(error) => tracing::debug!(%from, %error, "a handshake failed"),

@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -28,6 +28,11 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 
 sockopt_impl!(LeastResendMicros, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
+/// The start of `struct tcp_info`, whose last word is `tcpi_last_data_sent`, in milliseconds.
+type TcpInfoWords = [u32; 12];
+
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoWords);
+
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     let again = async {
         sleep(CONNECT_AGAIN_AFTER).await;
@@ -47,6 +52,11 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
+/// How long ago a connection was made on which this end has sent nothing yet.
+pub(crate) fn age(socket: &TcpStream) -> Duration {
+    Duration::from_millis(getsockopt(socket, TcpInfo).map_or(0, |[.., ms]| ms.into()))
+}
+
 /// The idle links of a machine that has lost its power must not count against its quota for ever.
 pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     setsockopt(socket, sockopt::TcpKeepIdle, &PROBE_AFTER_SECONDS)?;
@@ -57,7 +67,6 @@ pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use nix::sys::socket::getsockopt;
     use tokio::net::{TcpListener, TcpSocket};
     use tokio::time::timeout;
 

@@ -250,12 +250,12 @@ async fn nodes_shake_hands_while_more_caches_wait_than_there_are_places() {
     crowd.shutdown_background();
 }
 
-/// The first message of a cache's handshake with `node`.
-async fn overhear_hello(world: &World, node: &NodeAddress) -> Vec<u8> {
+/// The first message of a `member`'s handshake with `node`.
+async fn overhear_hello(member: &Credentials, node: &NodeAddress) -> Vec<u8> {
     let mut hello = Vec::with_capacity(4_096);
     let spy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let route = format!("a={}", spy.local_addr().unwrap()).parse().unwrap();
-    let overheard = Dialer::new(world.member(CACHE), vec![route]);
+    let overheard = Dialer::new(member.clone(), vec![route]);
     tokio::select! {
         _ = overheard.dial(node, Purpose::Lease) => unreachable!(),
         _ = async { spy.accept().await.unwrap().0.read_buf(&mut hello).await } => {}
@@ -263,46 +263,81 @@ async fn overhear_hello(world: &World, node: &NodeAddress) -> Vec<u8> {
     hello
 }
 
-/// Whether a node's dial succeeds behind 400 strangers from this many `addresses`. If they all wait
-/// for the 24 places, they take 8 s, and a dial is given up after 5 s.
-async fn gets_past_strangers(addresses: u16) -> bool {
+/// Whether a node's dial succeeds behind 400 strangers, the nth of which is at `address(nth)` and
+/// `says` so much. If each keeps one of 24 `places` for 500 ms, or one of 3 for 50 ms, they take
+/// over 6 s, and a dial is given up after 5 s.
+async fn gets_past_strangers(
+    places: usize,
+    address: impl Fn(usize) -> [u8; 4],
+    says: impl AsyncFn(&World, &NodeAddress) -> Vec<Vec<u8>>,
+) -> bool {
     let world = World::new();
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let address = socket.local_addr().unwrap();
-    let node = format!("a={address}").parse().unwrap();
+    let own = socket.local_addr().unwrap();
+    let node = format!("a={own}").parse().unwrap();
     let socket = socket.listen(1_024).unwrap();
-    let hello = overhear_hello(&world, &node).await;
     let mut strangers = Vec::new();
-    for nth in 0..400 {
+    for (nth, said) in says(&world, &node).await.iter().cycle().take(400).enumerate() {
         let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 1, 1 + (nth % addresses) as u8], 0).into()).unwrap();
-        let mut stranger = socket.connect(address).await.unwrap();
-        stranger.write_all(&hello).await.unwrap();
+        socket.bind((address(nth), 0).into()).unwrap();
+        let mut stranger = socket.connect(own).await.unwrap();
+        stranger.write_all(said).await.unwrap();
         strangers.push(stranger);
     }
-    let limits = Limits { handshakes: 24, ..LIMITS };
+    let limits = Limits { handshakes: places, ..LIMITS };
     let _listener = Listener::start(socket, world.member(NODE), limits, Handle::current());
     let peer = Dialer::new(world.member("b.node.inforce"), Vec::new());
     peer.dial(&node, Purpose::Raft).await.is_ok()
 }
 
-#[tokio::test]
-async fn strangers_at_one_address_keep_no_node_out_however_many_they_are() {
-    assert!(gets_past_strangers(1).await);
+async fn one_overheard_hello(world: &World, node: &NodeAddress) -> Vec<Vec<u8>> {
+    vec![overhear_hello(&world.member(CACHE), node).await]
+}
+
+fn many_addresses(nth: usize) -> [u8; 4] {
+    [127, 0, 1, 1 + (nth % 200) as u8]
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node is kept out")]
-async fn known_issue_strangers_at_many_addresses_keep_a_node_out() {
-    assert!(gets_past_strangers(200).await, "the node is kept out");
+async fn strangers_at_one_address_keep_no_node_out_however_many_they_are() {
+    assert!(gets_past_strangers(24, |_| [127, 0, 1, 1], one_overheard_hello).await);
+}
+
+#[tokio::test]
+async fn strangers_at_many_addresses_or_at_its_own_keep_no_node_out() {
+    assert!(gets_past_strangers(24, many_addresses, one_overheard_hello).await);
+    assert!(gets_past_strangers(24, |_| [127, 0, 0, 1], one_overheard_hello).await);
+    let foreign = async |_: &World, node: &NodeAddress| {
+        vec![overhear_hello(&World::new().member("b.node.inforce"), node).await]
+    };
+    assert!(gets_past_strangers(24, many_addresses, foreign).await);
+}
+
+#[tokio::test]
+async fn strangers_that_never_finish_their_hello_keep_no_node_out() {
+    let says = async |_: &World, _: &NodeAddress| vec![Vec::new(), vec![22, 3, 1]];
+    assert!(gets_past_strangers(3, many_addresses, says).await);
+}
+
+#[tokio::test]
+async fn a_server_that_stalls_its_own_handshakes_keeps_no_node_out() {
+    let says = async |world: &World, node: &NodeAddress| {
+        let cache = world.member(CACHE);
+        let mut hellos = Vec::new();
+        for _ in 0..400 {
+            hellos.push(overhear_hello(&cache, node).await);
+        }
+        hellos
+    };
+    assert!(gets_past_strangers(24, many_addresses, says).await);
 }
 
 #[tokio::test]
 async fn strangers_that_stall_make_way_for_a_member_at_the_same_address() {
     let world = World::new();
     let (_listener, node) = listen(world.member(NODE)).await;
-    let hello = overhear_hello(&world, &node).await;
+    let hello = overhear_hello(&world.member(CACHE), &node).await;
     let dialer = Dialer::new(world.member(CACHE), Vec::new());
     let mut strangers = Vec::new();
     for said in [&hello[..0], &hello[..9], &hello] {

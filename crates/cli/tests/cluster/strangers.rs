@@ -1,13 +1,12 @@
 //! Strangers keep every node's places for handshakes taken, so that a new link takes over a second.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inforce_protocol::Version;
-use tokio::io::{AsyncWriteExt, copy, sink};
-use tokio::net::TcpStream;
+use inforce_link::{Credentials, Dialer, NodeAddress, Purpose};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -37,39 +36,52 @@ async fn limit_files(cluster: &Cluster) {
     cluster.wait_for_servers(&cluster.servers()).await.unwrap();
 }
 
-/// The first message of a cache's handshake, which takes no certificate.
-fn client_hello() -> Vec<u8> {
-    #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let mut config = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(rustls::RootCertStore::empty())
-        .with_no_client_auth();
-    config.alpn_protocols = vec![format!("inforce/{}/feed", Version::NEWEST).into_bytes()];
-    let name = "any.node.inforce".try_into().unwrap();
-    let mut hello = Vec::new();
-    rustls::ClientConnection::new(config.into(), name).unwrap().write_tls(&mut hello).unwrap();
-    hello
+/// The first message of a new handshake with `node`, by a `dialer` whose route leads to the `spy`.
+async fn client_hello(dialer: &Dialer, spy: &TcpListener, node: &NodeAddress) -> Vec<u8> {
+    let mut hello = Vec::with_capacity(4_096);
+    let overhear = async {
+        while hello.is_empty() {
+            let (mut stream, _) = spy.accept().await.unwrap();
+            // Or thousands of closed connections would keep the machine's ports for a minute.
+            stream.set_zero_linger().unwrap();
+            stream.read_buf(&mut hello).await.ok();
+        }
+    };
+    let dial = async {
+        loop {
+            dialer.dial(node, Purpose::Feed).await.ok();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = overhear => hello,
+        () = dial => unreachable!(),
+    }
 }
 
-/// Says `hello` and no more, and comes back whenever the node hangs up.
-async fn stall(address: String, hello: Vec<u8>) -> Infallible {
+/// Says hello and no more, and comes back whenever the node hangs up.
+async fn stall(member: Credentials, node: NodeAddress) -> Infallible {
+    let spy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = NodeAddress { name: node.name, address: spy.local_addr().unwrap().to_string() };
+    let dialer = Dialer::new(member, vec![route]);
+    let mut hello = client_hello(&dialer, &spy, &node).await;
     loop {
-        if let Ok(mut stream) = TcpStream::connect(&address).await {
+        if let Ok(mut stream) = TcpStream::connect(&node.address).await {
             stream.write_all(&hello).await.ok();
+            hello = client_hello(&dialer, &spy, &node).await;
             copy(&mut stream, &mut sink()).await.ok();
         }
         sleep(Duration::from_millis(10)).await;
     }
 }
 
-/// The strangers stay until the set is dropped.
+/// The strangers stay until the set is dropped. They have stolen a node's key, since nobody else can
+/// keep so many places.
 fn besiege(cluster: &Cluster) -> JoinSet<Infallible> {
-    let hello = client_hello();
+    let stolen = Credentials::load(&cluster.nodes()[0].tls).unwrap();
     let nodes = cluster.node_addresses();
     let targets = nodes.iter().flat_map(|node| [node; STRANGERS]);
-    targets.map(|node| stall(node.address.clone(), hello.clone())).collect()
+    targets.map(|node| stall(stolen.clone(), node.clone())).collect()
 }
 
 #[tokio::test]

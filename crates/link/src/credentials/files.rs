@@ -9,11 +9,13 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
+use super::proof::Prover;
 use crate::certificate::certificate_id;
 use crate::{Identity, Purpose};
 
@@ -47,6 +49,7 @@ pub(super) struct Loaded {
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
     pub(super) revoked: Vec<CertificateId>,
+    pub(super) prover: Prover,
 }
 
 impl Loaded {
@@ -58,13 +61,19 @@ impl Loaded {
         let lists = read_lists(&crl_path)?;
         let revoked = revoked_by(&lists).map_err(blame(&crl_path))?;
         let certificate = key.cert[0].clone();
+        let dialers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(lists.clone())
+            .allow_unknown_revocation_status();
+        let dialers = dialers.build().map_err(blame(dir))?;
         let (client, mut server) =
-            configure(provider, roots, lists, key.clone()).map_err(blame(dir))?;
+            configure(provider, roots, lists, dialers.clone(), key.clone()).map_err(blame(dir))?;
+        let key = Arc::new(key);
         server.alpn_protocols = Purpose::ALL.iter().flat_map(|it| it.protocols(newest)).collect();
         Ok(Self {
             identity,
             certificate,
-            key: Arc::new(key),
+            prover: Prover::new(key.clone(), dialers, &read_all(&dir.join(CA_FILE))?),
+            key,
             client: Arc::new(client),
             server: Arc::new(server),
             revoked,
@@ -136,11 +145,12 @@ fn configure(
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
     lists: Vec<CertificateRevocationListDer<'static>>,
+    dialers: Arc<dyn ClientCertVerifier>,
     key: CertifiedKey,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let key = Arc::new(SingleCertAndKey::from(key));
-    let nodes = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-        .with_crls(lists.clone())
+    let nodes = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+        .with_crls(lists)
         .allow_unknown_revocation_status();
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -148,12 +158,9 @@ fn configure(
         .with_client_cert_resolver(key.clone());
     client.resumption = Resumption::disabled();
 
-    let dialers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
-        .with_crls(lists)
-        .allow_unknown_revocation_status();
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(dialers.build()?)
+        .with_client_cert_verifier(dialers)
         .with_cert_resolver(key);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;

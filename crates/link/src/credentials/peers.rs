@@ -42,6 +42,22 @@ impl Peers {
         chain: &[CertificateDer<'_>],
         version: Version,
     ) -> Result<Arc<Peer>, LinkError> {
+        let (certificate, grounds) = self.judge(chain)?;
+        if self.linked.len() == self.linked.capacity() {
+            self.linked.retain(|peer| peer.strong_count() > 0);
+            // Or a nearly full list would be swept at every link.
+            self.linked.reserve(self.linked.len());
+        }
+        let peer = Arc::new(Peer { certificate, version, revoked: Arc::default(), grounds });
+        self.linked.push(Arc::downgrade(&peer));
+        Ok(peer)
+    }
+
+    /// The holder of a verified `chain`, unless it is revoked, and the ids that could revoke it.
+    pub(super) fn judge(
+        &self,
+        chain: &[CertificateDer<'_>],
+    ) -> Result<(Certificate, Vec<CertificateId>), LinkError> {
         let certificate = chain.first().and_then(Certificate::of).ok_or(LinkError::NoIdentity)?;
         let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
         let mut grounds = Vec::from_iter(parsed.map(|it| certificate_id(it.issuer(), it.serial())));
@@ -55,14 +71,7 @@ impl Peers {
         if self.any_is_revoked(&grounds) {
             return Err(LinkError::Revoked);
         }
-        if self.linked.len() == self.linked.capacity() {
-            self.linked.retain(|peer| peer.strong_count() > 0);
-            // Or a nearly full list would be swept at every link.
-            self.linked.reserve(self.linked.len());
-        }
-        let peer = Arc::new(Peer { certificate, version, revoked: Arc::default(), grounds });
-        self.linked.push(Arc::downgrade(&peer));
-        Ok(peer)
+        Ok((certificate, grounds))
     }
 
     pub(super) fn linked(&self) -> impl Iterator<Item = Arc<Peer>> {

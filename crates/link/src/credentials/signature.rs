@@ -16,7 +16,7 @@ use crate::Identity;
 use crate::certificate::certificate_id;
 
 /// The key also signs TLS handshakes, whose messages begin with spaces.
-const CONTEXT: &[u8] = b"inforce signature 1\0";
+pub(super) const CONTEXT: &[u8] = b"inforce signature 1\0";
 
 /// Enough tries to find a time at which each certificate of a chain was valid.
 const TIMES_TRIED: usize = 4;
@@ -31,11 +31,18 @@ pub struct Signature {
 }
 
 impl Signature {
-    pub(super) fn make(key: &CertifiedKey, hash: &[u8; 32]) -> io::Result<Self> {
+    pub(super) fn make(key: &CertifiedKey, context: &[u8], hash: &[u8; 32]) -> io::Result<Self> {
         let schemes = provider().signature_verification_algorithms.supported_schemes();
         let signer = key.key.choose_scheme(&schemes).ok_or(io::ErrorKind::Unsupported)?;
-        let bytes = signer.sign(&[CONTEXT, hash].concat()).map_err(io::Error::other)?;
+        let bytes = signer.sign(&[context, hash].concat()).map_err(io::Error::other)?;
         Ok(Self { chain: key.cert.iter().map(|it| it.to_vec()).collect(), bytes })
+    }
+
+    /// Whether the key in `leaf` has made it.
+    pub(super) fn fits(&self, leaf: &EndEntityCert<'_>, context: &[u8], hash: &[u8; 32]) -> bool {
+        let message = [context, hash].concat();
+        let mut algorithms = provider().signature_verification_algorithms.all.iter();
+        algorithms.any(|it| leaf.verify_signature(*it, &message, &self.bytes).is_ok())
     }
 }
 
@@ -85,11 +92,7 @@ impl Signers {
             self.admit(&leaf, &chain)?;
             self.known = Some(signature.chain.clone());
         }
-        let message = [CONTEXT, hash].concat();
-        let mut algorithms = provider().signature_verification_algorithms.all.iter();
-        let fits =
-            algorithms.any(|it| leaf.verify_signature(*it, &message, &signature.bytes).is_ok());
-        fits.then_some(()).ok_or(BadSignature::Altered)
+        signature.fits(&leaf, CONTEXT, hash).then_some(()).ok_or(BadSignature::Altered)
     }
 
     fn admit(
