@@ -1,6 +1,8 @@
 //! Each kind of caller attacks every route that the routers have. Memory stays within the bounds of
 //! SECURITY.md, and others still get through.
 
+mod stateful;
+
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -121,6 +123,55 @@ impl<'a> Target<'a> {
         }
     }
 
+    /// The routes that read a body.
+    async fn readers(&self, token: &str) -> Vec<&Route> {
+        let mut readers = Vec::new();
+        for route @ Route { method, path } in &self.routes {
+            let mut hoarder = Hoarder::connect(self.url, token).await.unwrap();
+            if hoarder.begin(method, path, Bytes::from_static(&BODY)).await.unwrap() {
+                readers.push(route);
+            }
+        }
+        assert!(!readers.is_empty());
+        readers
+    }
+
+    /// The paths of the `readers` that begin to parse a body of more `objects` than the caller has
+    /// room for. It is no JSON, so they answer with a 400.
+    async fn parse_unpaid(&self, token: &str, readers: &[&Route], objects: usize) -> Vec<String> {
+        let mut paths = Vec::new();
+        for Route { method, path } in readers {
+            let mut hoarder = Hoarder::connect(self.url, token).await.unwrap();
+            let reply = hoarder.upload(method, path, vec![b'{'; objects].into()).await.unwrap();
+            paths.extend((reply.status != 429).then(|| path.clone()));
+        }
+        paths
+    }
+
+    /// Leaves about 1 MB of the caller's budget for large replies, while the result lasts.
+    async fn use_up_budget(&self, token: &str) -> Hoarder {
+        let mut hoarder = Hoarder::connect(self.url, token).await.unwrap();
+        let mut ask = async || hoarder.ask(&Method::GET, "/v1/openapi.json", 16).await.unwrap();
+        while ask().await.iter().all(|it| it.status == 200) {}
+        hoarder
+    }
+
+    /// The paths that answer a GET with a reply of no stated length, which goes on taking memory.
+    async fn streams(&self, token: &str) -> BTreeSet<&str> {
+        let mut paths = BTreeSet::new();
+        for Route { path, .. } in self.routes.iter().filter(|it| it.method == Method::GET) {
+            let reply = self.get(token, path).send().await.unwrap();
+            if reply.status() == 200 && reply.content_length().is_none() {
+                paths.insert(path.as_str());
+            }
+        }
+        paths
+    }
+
+    fn get(&self, token: &str, path: &str) -> reqwest::RequestBuilder {
+        http(Method::GET, format!("{}{path}", self.url)).bearer_auth(token)
+    }
+
     /// Goes round the routes that read a body, until a whole body is refused. Bodies time out, so on
     /// a slow machine that may never be.
     async fn leave_bodies_unfinished(&self, hoarder: &mut Hoarder, budget: usize) {
@@ -223,6 +274,8 @@ async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route()
         })
         .await;
     }
+
+    stateful::attack(&cluster, &target).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -246,6 +299,9 @@ async fn nobody_fills_an_agent_or_keeps_a_check_out_by_any_route() {
     };
     target.leave_headers_unread(STRANGERS_BYTES / 2).await;
     target.attack("wrong", STRANGERS_BYTES / 2, check).await;
+    let readers = target.readers("the workers' token").await;
+    let unpaid = target.parse_unpaid("the workers' token", &readers, 350_000).await;
+    assert!(unpaid.is_empty(), "{unpaid:?}");
     target.attack("the workers' token", WORKER_BYTES, check).await;
 }
 
