@@ -7,6 +7,7 @@ mod break_glass;
 mod capacity;
 mod certificates;
 pub(crate) mod command;
+mod cost;
 pub(crate) mod enrolments;
 mod execute;
 pub(crate) mod mode;

@@ -8,20 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_api::{Administration, Rights, Ulid, WriteRequest};
+use inforce_api::{Administration, Name, Rights, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_http::{Charge, Payer};
 use inforce_ledger::{Outcome, Request};
 use inforce_link::Credentials;
-use inforce_log::{Log, ProposeError};
+use inforce_log::{Cost, Log, ProposeError, SHORT_COMMAND_BYTES};
 use inforce_protocol::node::InForce;
 use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-use self::admission::{Admission, Cost, Demand, Permit, Purpose};
+use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
@@ -116,6 +117,24 @@ impl Proposal {
     pub(crate) fn renames_nobody(&mut self) {
         self.demand.cost = Cost::Usual;
     }
+
+    /// Whether many such are let into the log at once, so that each must turn out to be cheap.
+    fn is_held_to_its_cost(&self) -> bool {
+        self.demand.cost <= Cost::Brief && self.command.len() <= SHORT_COMMAND_BYTES
+    }
+
+    /// It has turned out to cost more than it was taken to.
+    fn raise_cost(&mut self) {
+        let sender = self.sender().map(|it| Payer::Caller(it.as_str().into()));
+        let Demand { cost, limited, .. } = &mut self.demand;
+        *cost = if *cost == Cost::Usual { Cost::Brief } else { Cost::OpenEnded };
+        *limited = limited.take().or(sender);
+    }
+
+    /// The administrator who is charged for it.
+    fn sender(&self) -> Option<Name> {
+        Command::decode(&self.command).ok().and_then(|(it, rest)| it.sender(rest))
+    }
 }
 
 fn payer(actor: &Actor) -> Payer {
@@ -143,6 +162,14 @@ pub(crate) enum WriteError {
     /// It is applied, but some servers may still answer from before it.
     #[error("position {0} is committed, but a majority of the nodes has not vouched for it")]
     NotInForce(Position),
+}
+
+/// A proposal that the log has applied.
+struct Proposed {
+    position: Position,
+    reply: Bytes,
+    /// To hold until it is in force.
+    _capacity: Vec<OwnedSemaphorePermit>,
 }
 
 /// Takes a request through admission control and the log, and waits until it is in force.
@@ -213,24 +240,45 @@ impl Writer {
     /// says whether it is worth the wait.
     pub(crate) async fn commit<Reply: DeserializeOwned>(
         &self,
-        proposal: Proposal,
+        mut proposal: Proposal,
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
-        let Permit { capacity, quota } = self.admit(&proposal).await?;
-        // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
-        let log = self.log.clone();
-        let charge = Charge::current();
-        let proposing = tokio::spawn(async move {
-            let _held = (quota, charge);
-            (log.propose(proposal.command).await, capacity)
-        });
-        let (decided, _capacity) = proposing.await.map_err(|_| ProposeError::Unknown)?;
-        let (position, reply) = decode(decided?)?;
+        let mut proposed = self.propose(&proposal).await?;
+        while proposed.reply.is_empty() && proposal.is_held_to_its_cost() {
+            drop(proposed);
+            proposal.raise_cost();
+            proposed = self.propose(&proposal).await?;
+        }
+        let (position, reply) = decode((proposed.position, proposed.reply))?;
         if !committed(&reply, position) {
             return Ok((reply, position, Census::default()));
         }
         let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
+    }
+
+    /// Takes a proposal through admission control and the log. One that is taken for cheap gets an
+    /// empty reply if it is not.
+    async fn propose(&self, proposal: &Proposal) -> Result<Proposed, WriteError> {
+        let Permit { capacity, quota } = self.admit(proposal).await?;
+        let claim = proposal.demand.claim();
+        let command = if proposal.is_held_to_its_cost() {
+            command::within(proposal.demand.cost, &proposal.command)
+        } else {
+            proposal.command.clone()
+        };
+        // The entry stays in the log's queue if the client hangs up, so a task keeps its permit.
+        let log = self.log.clone();
+        let charge = Charge::current();
+        let proposing = tokio::spawn(async move {
+            let _held = (quota, charge);
+            let (position, reply) = match claim {
+                Some(claim) => log.propose_costly(command, claim).await?,
+                None => log.propose(command).await?,
+            };
+            Ok(Proposed { position, reply, _capacity: capacity })
+        });
+        proposing.await.map_err(|_| ProposeError::Unknown)?
     }
 
     async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
@@ -255,8 +303,7 @@ impl Writer {
 
     /// Keeps an entry out of the log if its sender has used their allowance.
     fn check_account(&self, proposal: &Proposal) -> Result<(), WriteError> {
-        let decoded = Command::decode(&proposal.command).ok();
-        let Some(sender) = decoded.and_then(|(it, rest)| it.sender(rest)) else { return Ok(()) };
+        let Some(sender) = proposal.sender() else { return Ok(()) };
         let now_ms = self.leases.wall_clock.unix_ms();
         let is_protective = proposal.demand.purpose != Purpose::Ordinary;
         let may_log = self.rights.get().may_log(&sender, is_protective, now_ms);

@@ -82,6 +82,12 @@ impl<'a> Access<'a> {
         self.pin().is_some_and(|pin| pin.tuples_on(name).next().is_some())
     }
 
+    /// Whether taking away the tuples on `name` may take more than a millisecond.
+    pub(crate) fn is_object_of_many(&self, name: &Name) -> bool {
+        const MANY: usize = 250;
+        self.pin().is_some_and(|pin| pin.tuples_on(name).nth(MANY).is_some())
+    }
+
     /// Whether `name` has a grant, a tuple, or a group other than the deactivated.
     pub(crate) fn holds_anything(&self, name: &Name) -> bool {
         self.ledger.groups_of(name).any(|it| it.as_str() != DEACTIVATED)

@@ -130,6 +130,30 @@ async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
 }
 
 #[tokio::test]
+async fn a_request_that_costs_more_than_it_seemed_to_is_proposed_again_and_applies() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let dean = cluster.appoint("dean", "--change").await;
+    let join = |n: usize| Change::Join {
+        subject: "dean".parse().unwrap(),
+        group: format!("team-{n}").parse().unwrap(),
+    };
+    let mut before = cluster.write((0..3_000).map(join)).await.position.0;
+    for change in [
+        json!({"op": "suspend", "subject": "team"}),
+        json!({"op": "revoke_all", "subject": "dean"}),
+    ] {
+        let url = format!("{}/v1/changes", cluster.nodes()[0].url);
+        let request = crate::harness::http(Method::POST, url).bearer_auth(&dean);
+        let (status, done) =
+            reply(request.json(&json!({"id": change["op"], "changes": [change]}))).await;
+        assert_eq!(status, 200, "{done}");
+        let position = done["position"].as_u64().unwrap();
+        assert!(position >= before + 2, "{change} was taken for cheap");
+        before = position;
+    }
+}
+
+#[tokio::test]
 async fn a_new_holder_of_an_administrators_name_does_not_revive_their_token() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let fred = cluster.appoint("fred", "--read --change --operate --provision").await;

@@ -384,3 +384,42 @@ async fn deactivations_by_put_do_not_wait_for_each_other() {
     let times = Vec::from_iter(newest[..users.len()].iter().map(|entry| entry.time));
     assert!(times.windows(2).any(|it| it[0] < it[1] + DELAY), "one at a time: {times:?}");
 }
+
+/// A lock-out waits for all that is in the log before it. Each entry takes a round trip to commit,
+/// so two that are closer than that were in the log together.
+#[tokio::test]
+async fn costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node() {
+    const DELAY: Duration = Duration::from_millis(50);
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 0;
+        config.proxied_nodes = true;
+    })
+    .await;
+    let mut requests = Vec::new();
+    let appoint = async |caller| (caller, cluster.appoint(caller, "--provision").await);
+    for (caller, token) in [appoint("okta").await, appoint("entra").await] {
+        for node in 0..3 {
+            let user = json!({"userName": format!("{caller}-{node}")});
+            let (path, _) = cluster.provider().create("Users", user).await;
+            requests.push((format!("{}/scim/v2/{path}", cluster.nodes()[node].url), token.clone()));
+        }
+    }
+
+    cluster.network.set_where(|_, _| true, Flow::Delayed(DELAY));
+    let rename = async |(url, token): &(String, String)| {
+        eventually("the user is renamed", async || {
+            let name = inforce_api::RequestId::random().to_string();
+            let patch =
+                json!({"Operations": [{"op": "replace", "path": "userName", "value": name}]});
+            let request = crate::harness::http(Method::PATCH, url.clone()).bearer_auth(token);
+            request.json(&patch).send().await.unwrap().status() == 200
+        })
+        .await;
+    };
+    futures_util::future::join_all(requests.iter().map(rename)).await;
+    cluster.network.heal();
+
+    let newest = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+    let times = Vec::from_iter(newest[..requests.len()].iter().map(|entry| entry.time));
+    assert!(times.windows(2).all(|it| it[0] >= it[1] + DELAY), "together: {times:?}");
+}

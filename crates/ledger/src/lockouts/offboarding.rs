@@ -5,11 +5,68 @@
 use std::borrow::Cow;
 
 use foldhash::HashSet;
-use inforce_index::{Id, Relation, View};
+use inforce_index::{Id, Relation, Space, View};
 
 use super::Draft;
-use crate::Op;
 use crate::reads::spend;
+use crate::suspensions::covered;
+use crate::{Ledger, Op};
+
+/// The facts that a brief offboarding may remove or walk through: about a millisecond of work.
+const FEW_FACTS: usize = 2_000;
+
+impl Ledger {
+    /// Whether the `revoke_all`s among `ops` have few facts to remove, and few groups to walk above.
+    /// Any other change can make that walk begin again, so a longer request is allowed fewer.
+    pub fn offboards_briefly(&self, ops: &[Op<'_>]) -> bool {
+        if !ops.iter().any(|op| matches!(op, Op::RevokeAll { .. })) {
+            return true;
+        }
+        let view = self.index.view();
+        let reverse = self.reverse.pin();
+        let ids = |name| covered(name).filter_map(|it| view.id(Space::Subject, &it));
+        let mut left = FEW_FACTS / ops.len();
+        let mut unvisited = Vec::new();
+        for op in ops {
+            match *op {
+                Op::Join { group, .. } => unvisited.extend(ids(group)),
+                Op::RevokeAll { subject } => {
+                    for id in ids(subject) {
+                        let held = view.edges(Relation::Grants, id);
+                        let held = held.chain(view.edges(Relation::Objects, id));
+                        let held = held.chain(reverse.view().edges(Relation::Shares, id));
+                        let count = held.take(left + 1).count();
+                        if !spend(&mut left, count) {
+                            return false;
+                        }
+                        unvisited.push(id);
+                    }
+                }
+                _ => {}
+            }
+        }
+        walks_above(view, unvisited, &mut left)
+    }
+
+    /// Whether there are `steps` enough to walk through all the groups above `subject`.
+    pub fn has_groups_within(&self, subject: &str, steps: &mut usize) -> bool {
+        let view = self.index.view();
+        walks_above(view, Vec::from_iter(view.id(Space::Subject, subject)), steps)
+    }
+}
+
+fn walks_above(view: View<'_>, mut unvisited: Vec<Id>, steps: &mut usize) -> bool {
+    let mut seen = HashSet::default();
+    while let Some(member) = unvisited.pop() {
+        for membership in view.edges(Relation::Groups, member) {
+            if !spend(steps, 1) {
+                return false;
+            }
+            unvisited.extend(seen.insert(membership.to).then_some(membership.to));
+        }
+    }
+    true
+}
 
 /// A name that a `revoke_all` suspends.
 pub(crate) struct Kept<'a> {

@@ -23,6 +23,7 @@ pub(crate) struct ReplayCost(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
+    in_all: Duration,
     since_snapshot: Duration,
     last_snapshot: Duration,
 }
@@ -33,10 +34,17 @@ impl ReplayCost {
         times.since_snapshot >= times.last_snapshot.clamp(LEAST_ALLOWED, MOST_ALLOWED)
     }
 
+    /// The time that the heavy batches of this run have taken.
+    pub(crate) fn in_all(&self) -> Duration {
+        self.0.lock().in_all
+    }
+
     pub(super) fn time_batch<T>(&self, apply: impl FnOnce() -> T) -> T {
         let (result, took) = timed(apply);
         if took >= HEAVY_BATCH {
-            self.0.lock().since_snapshot += took;
+            let mut times = self.0.lock();
+            times.in_all += took;
+            times.since_snapshot += took;
         }
         result
     }

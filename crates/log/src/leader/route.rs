@@ -29,7 +29,16 @@ impl Run {
         if request.weight() > MAX_COMMAND_BYTES {
             return Err(ChangeError::Refused("the command is too long".into()));
         }
-        let slots = self.router.slots.acquire_many(1 + (request.weight() / SLOT_BYTES) as u32);
+        let count = 1 + (request.weight() / SLOT_BYTES) as u32;
+        let is_costly = request.claim().is_some() && !request.is_long();
+        let slots = async {
+            let costly = if is_costly {
+                Some(self.router.costly_slots.acquire_many(count).await)
+            } else {
+                None
+            };
+            (costly, self.router.slots.acquire_many(count).await)
+        };
         let _slots = timeout(BUSY_TIMEOUT, slots).await.map_err(|_| NotApplied)?;
         let deadline = Instant::now() + LEADER_TIMEOUT;
         let mut retries = 0;

@@ -1,7 +1,7 @@
 //! Proposals through any node, in bulk, and across the loss of a leader.
 
 use bytes::Bytes;
-use inforce_log::{Config, Log, ProposeError, Stopped};
+use inforce_log::{Claim, Config, Cost, Log, ProposeError, Stopped};
 use inforce_protocol::{MAX_LEASE, Position};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -129,6 +129,35 @@ async fn a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over
     assert!(early.is_err(), "it was appended before the first was in force");
     vouch.send_replace(first);
     assert!(second.await > first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slow_to_apply() {
+    let cluster = Cluster::start(1, None).await;
+    let (vouch, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let costly = async |sender: &str, command: &'static str| {
+        let claim = Claim { cost: Cost::OpenEnded, sender: sender.into(), is_lock_out: false };
+        log.propose_costly(command.into(), claim).await.unwrap().0
+    };
+    costly("ana", "quick").await;
+    let slow = tokio::time::timeout(MAX_LEASE * 3, costly("bo", HEAVY)).await;
+    let slow = slow.expect("it waited for a quick one to be in force");
+
+    let mut next = std::pin::pin!(costly("cy", "quick"));
+    let mut long = std::pin::pin!(log.propose(vec![0; 40 << 10].into()));
+    tokio::select! {
+        biased;
+        _ = &mut next => panic!("a costly command was appended before the last was in force"),
+        _ = &mut long => panic!("a long command was appended before the last was in force"),
+        () = cluster.write(0, 10) => {}
+    }
+    vouch.send_replace(slow);
+    assert!(next.await > Position(slow.0 + 10));
+    long.await.unwrap();
 }
 
 /// The two queue behind the heavy one, and the machine panics if it is given them together.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Request};
+use inforce_log::Cost;
 use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
@@ -42,6 +43,9 @@ pub(crate) enum Command {
     Upgrade(Version),
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
     Sweep(InForceStamp),
+    /// The command that follows this, unless that would cost more. Then nothing is applied, and the
+    /// reply is empty. Only the state at an entry's own position tells what it costs.
+    Within(Cost),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -103,7 +107,8 @@ impl Command {
             | Self::Settle(_)
             | Self::Stamp(_)
             | Self::Upgrade(_)
-            | Self::Sweep(_) => None,
+            | Self::Sweep(_)
+            | Self::Within(_) => None,
         }
     }
 
@@ -138,6 +143,11 @@ pub(crate) fn write_sent(
 ) -> Bytes {
     let command = Command::Write { credential: actor.credential, in_force, first_sent };
     command.encode_with(&Write::new(actor, request))
+}
+
+/// The entry that has `command` applied only if it costs no more than `cost`.
+pub(crate) fn within(cost: Cost, command: &[u8]) -> Bytes {
+    [&Command::Within(cost).encode(), command].concat().into()
 }
 
 /// The entry for an identity provider's request, which `arrived` when the log was at that position.

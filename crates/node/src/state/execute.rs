@@ -77,6 +77,7 @@ impl State {
                     Operation::decode(&rest).map_err(|error| unreadable(position, error))?;
                 return self.provision(at, &provision, &operation, consequences);
             }
+            Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
             Command::Settle(change) => {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
@@ -264,7 +265,7 @@ fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
     }
 }
 
-fn unreadable(position: Position, error: impl std::fmt::Display) -> io::Error {
+pub(super) fn unreadable(position: Position, error: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!(
         "cannot read the entry at {position}, perhaps a newer release's: {error}"
     ))

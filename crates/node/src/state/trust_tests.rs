@@ -6,7 +6,7 @@ use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
 use inforce_link::Identity;
-use inforce_log::{Body, Committed, Stamp};
+use inforce_log::{Body, Committed, Cost, Stamp};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Id, Kind, Operation, Revision};
 use serde::de::DeserializeOwned;
@@ -39,6 +39,16 @@ impl Node {
         let reply =
             self.state.apply(&Committed { position, term: 1, body }, &mut Consequences::default());
         postcard::from_bytes(&reply.unwrap()).unwrap()
+    }
+
+    fn applies_within(&mut self, cost: Cost, entry: &[u8]) -> bool {
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
+        let body = Body::Proposed { stamp, command: Some(command::within(cost, entry)) };
+        let entry = Committed { position: self.state.ledger.position().next(), term: 1, body };
+        let mut consequences = Consequences::default();
+        let reply = self.state.apply(&entry, &mut consequences).unwrap();
+        assert_eq!(reply.is_empty(), consequences.news.is_empty());
+        !reply.is_empty()
     }
 
     fn act(&mut self, actor: &Actor, id: &str, action: Administration) -> Reply {
@@ -317,4 +327,51 @@ fn during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in() {
         node.write(&ana_as_administrator, "after", json!([])),
         Err(Refusal::LockedOut("ana".into()))
     );
+}
+
+#[test]
+fn an_offboarding_that_is_taken_for_brief_applies_only_if_it_is() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let joins = (0..3_000).map(|n| json!({"op": "join", "subject": "hub", "group": n.to_string()}));
+    let grant = |n: usize| json!({"op": "grant", "subject": "rich", "action": "read", "resource": n.to_string()});
+    let join_hub = |subject| json!({"op": "join", "subject": subject, "group": "hub"});
+    let id = Id::random(Kind::User);
+    let user = Revision::of_document(Kind::User, json!({"userName": "ana"}).as_object().unwrap());
+    assert!(node.provision(&Operation::Create(id, user.unwrap())));
+    let facts = joins.chain((0..3_000).map(grant)).chain([join_hub("ana")]);
+    assert_eq!(node.write(&root, "facts", facts.collect()), APPLIED);
+
+    let offboard = |subject| json!({"op": "revoke_all", "subject": subject});
+    let write = |changes: Value| {
+        let request = json!({"id": inforce_api::RequestId::random(), "changes": changes});
+        command::write(&root, &serde_json::from_value(request).unwrap(), InForceStamp::default())
+    };
+    let arrived = node.state.ledger.position();
+    let delete =
+        command::provision(&root, &Operation::Delete(id), arrived, InForceStamp::default());
+    let mut applies = |entry: &[u8]| node.applies_within(Cost::Brief, entry);
+    assert!(!applies(&write(json!([offboard("rich")]))));
+    assert!(!applies(&write(json!([offboard("ana")]))));
+    assert!(!applies(&write(json!([join_hub("bo"), offboard("bo")]))));
+    assert!(!applies(&delete));
+    assert!(applies(&write(json!([offboard("bo")]))));
+    assert!(applies(&write(json!([{"op": "leave", "subject": "ana", "group": "hub"}]))));
+    assert!(applies(&delete));
+}
+
+#[test]
+fn a_request_whose_sender_has_a_great_many_groups_does_not_pass_for_a_usual_one() {
+    let mut node = Node::new();
+    let mallory = node.appoint("mallory", json!({"change": true}));
+    let grant = |id: &str| {
+        let grant = json!({"op": "grant", "subject": "a", "action": "read", "resource": "b"});
+        let request = serde_json::from_value(json!({"id": id, "changes": [grant]})).unwrap();
+        command::write(&mallory, &request, InForceStamp::default())
+    };
+    assert!(node.applies_within(Cost::Usual, &grant("1")));
+    let join = |n: usize| json!({"op": "join", "subject": "mallory", "group": n.to_string()});
+    assert_eq!(node.write(&mallory, "groups", (0..1_000).map(join).collect()), APPLIED);
+    assert!(!node.applies_within(Cost::Usual, &grant("2")));
+    assert!(node.applies_within(Cost::Brief, &grant("2")));
 }

@@ -4,8 +4,8 @@
 //! (back-pressure). That matters beyond memory: caches that fall 2 s behind have to refuse (N2).
 //!
 //! The log applies entries in order, so every revocation waits for all that is queued before it. The
-//! leader paces long commands. Short ones are bounded here: by their changes in all, and by a quota
-//! for a caller who has limited rights, or whose requests may cost far more than their size says.
+//! leader paces long commands, and those that this module calls costly. The other short ones are
+//! bounded here, by their changes in all. A quota bounds what one caller has waiting for either.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use inforce_api::{Change, MAX_CHANGES, MAX_REQUEST_BYTES, Safeguard, WriteRequest};
 use inforce_http::{Payer, Quotas};
 use inforce_ledger::may_move_many;
-use inforce_log::SHORT_COMMAND_BYTES;
+use inforce_log::{Claim, Cost, SHORT_COMMAND_BYTES};
 use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -47,17 +47,6 @@ const SEARCHES_AT_ONCE: usize = 8;
 
 /// The changes in short commands of one kind that may be in flight: about 50 ms of the log's time.
 const BACKLOG: usize = 10_000;
-
-/// What applying a request may cost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Cost {
-    /// As much as its size says, or a few milliseconds.
-    Usual,
-    /// A search of the state, of up to some tens of milliseconds, however short the request is.
-    Search,
-    /// As much as a request at the limits, however short it is. It takes the whole quota.
-    OpenEnded,
-}
 
 /// What a request is for. Each purpose has a lane, and none waits behind another's backlog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,14 +96,34 @@ impl Demand {
             Change::WriteTuple { user, .. } if !may_change_all && may_move_many(user.as_str()) => {
                 Some(Cost::OpenEnded)
             }
+            Change::WriteTuple { .. } if !may_change_all => Some(Cost::Brief),
             // The safeguard visits every group above whoever leaves one, or is offboarded beside a `resume`.
             Change::Leave { .. } | Change::Resume { .. } if is_guarded => Some(Cost::Search),
-            Change::RevokeAll { .. } => Some(Cost::Usual),
-            _ => None,
+            Change::RevokeAll { .. } => Some(Cost::Brief),
+            // A role loses the actions that it had, and a store's models are compiled or compared.
+            Change::DefineRole { .. }
+            | Change::WriteModel { .. }
+            | Change::RetireModel { .. }
+            | Change::BindGroups { .. }
+            | Change::DeleteStore { .. } => Some(Cost::OpenEnded),
+            Change::Grant { .. }
+            | Change::Revoke { .. }
+            | Change::Suspend { .. }
+            | Change::Resume { .. }
+            | Change::Join { .. }
+            | Change::Leave { .. }
+            | Change::UnsetParent { .. }
+            | Change::CreateStore { .. }
+            | Change::WriteTuple { .. }
+            | Change::DeleteTuple { .. } => None,
         };
         let cost = changes().filter_map(cost_beyond_size).max();
         let limited = (!may_change_all || cost.is_some()).then(|| payer(actor));
-        let cost = cost.unwrap_or(Cost::Usual);
+        let cost = match cost.unwrap_or(Cost::Usual) {
+            // A long command is paced anyway, and is not to be logged twice.
+            Cost::Brief if bytes > SHORT_COMMAND_BYTES => Cost::Search,
+            cost => cost,
+        };
         Self { purpose, changes: request.weight(), bytes, limited, cost }
     }
 
@@ -127,8 +136,20 @@ impl Demand {
         };
         // A rename moves all that the name holds, and emptying a group visits every member.
         let is_open_ended = operation.kind() == Kind::Group || operation.may_rename_user();
-        let cost = if is_open_ended { Cost::OpenEnded } else { Cost::Usual };
+        let cost = match operation {
+            _ if is_open_ended => Cost::OpenEnded,
+            Operation::Delete(_) => Cost::Brief,
+            Operation::Create(..) | Operation::Revise(..) => Cost::Usual,
+        };
         Self { purpose, changes: operation.members(), bytes, limited: Some(payer(actor)), cost }
+    }
+
+    /// What to tell the leader, if the request is costly.
+    pub(super) fn claim(&self) -> Option<Claim> {
+        let Payer::Caller(sender) = self.limited.as_ref()? else { return None };
+        let is_lock_out = self.purpose == Purpose::Emergency;
+        let claim = || Claim { cost: self.cost, sender: sender.to_string(), is_lock_out };
+        (self.cost != Cost::Usual).then(claim)
     }
 }
 
@@ -143,12 +164,20 @@ pub(crate) struct Permit {
 /// Bounds the changes that are in flight.
 #[derive(Default)]
 pub(crate) struct Admission {
+    usual: Lanes,
+    /// What waits at one of the leader's gates must hold nothing that the rest needs.
+    brief: Lanes,
+    heavy: Lanes,
+    /// For each purpose: that of its small requests, and that of its other short commands.
+    backlogs: [[Backlog; 2]; 3],
+}
+
+#[derive(Default)]
+struct Lanes {
     emergencies: Lane,
     revocations: Lane,
     small: Lane,
     large: Lane,
-    /// For each purpose: that of its small requests, and that of its other short commands.
-    backlogs: [[Backlog; 2]; 3],
 }
 
 struct Backlog(Arc<Semaphore>);
@@ -176,14 +205,20 @@ impl Admission {
     /// fit at all goes alone.
     pub(crate) async fn acquire(&self, demand: &Demand, caches: usize) -> Option<Permit> {
         let size = demand.changes.max(demand.bytes / BYTES_PER_CHANGE);
+        let is_short = demand.bytes <= SHORT_COMMAND_BYTES;
+        let lanes = match demand.cost {
+            Cost::Brief => &self.brief,
+            Cost::Search | Cost::OpenEnded if is_short => &self.heavy,
+            _ => &self.usual,
+        };
         let lane = match demand.purpose {
-            _ if size > SMALL_REQUEST => &self.large,
-            Purpose::Emergency => &self.emergencies,
-            Purpose::Revocation => &self.revocations,
-            Purpose::Ordinary => &self.small,
+            _ if size > SMALL_REQUEST => &lanes.large,
+            Purpose::Emergency => &lanes.emergencies,
+            Purpose::Revocation => &lanes.revocations,
+            Purpose::Ordinary => &lanes.small,
         };
         let share = size.max(match demand.cost {
-            Cost::Usual => LEAST_WEIGHT,
+            Cost::Usual | Cost::Brief => LEAST_WEIGHT,
             Cost::Search => QUOTA / SEARCHES_AT_ONCE,
             Cost::OpenEnded => QUOTA,
         });
@@ -197,7 +232,7 @@ impl Admission {
                 None => None,
             };
             let mut capacity = Vec::with_capacity(2);
-            if demand.bytes <= SHORT_COMMAND_BYTES {
+            if is_short && demand.cost == Cost::Usual {
                 let changes = size.clamp(1, BACKLOG) as u32;
                 capacity.push(backlog.clone().acquire_many_owned(changes).await.ok()?);
             }
@@ -261,11 +296,14 @@ mod tests {
             admission.acquire(&demand, 0).await
         };
         let moving = acquire("maria", Cost::OpenEnded).await.unwrap();
-        assert!(acquire("maria", Cost::Usual).await.is_none());
+        assert!(acquire("maria", Cost::Search).await.is_none());
         assert!(acquire("otto", Cost::OpenEnded).await.is_some());
         drop(moving);
         assert!(
-            acquire("maria", Cost::Usual).await.zip(acquire("maria", Cost::Usual).await).is_some()
+            acquire("maria", Cost::Search)
+                .await
+                .zip(acquire("maria", Cost::Search).await)
+                .is_some()
         );
     }
 
@@ -323,21 +361,54 @@ mod tests {
         }
     }
 
-    /// A rename may hold the log for as long as the largest request, which is 1 s, and a lock-out
-    /// is allowed 2 s.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "renames wait ahead of a lock-out")]
-    async fn known_issue_costly_requests_of_several_callers_add_up() {
-        let patch = json!({"Operations": [{"op": "replace", "path": "userName", "value": "x"}]});
-        let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
-        let rename = Operation::Revise(Id::random(Kind::User), revision);
-        let rename = Demand::of_provision(&Actor::root(), &rename, 100);
-        let admission = Admission::default();
-        let mut ahead = Vec::new();
-        for caller in 0..20 {
-            let limited = Some(Payer::Caller(format!("provider-{caller}").as_str().into()));
-            ahead.extend(fill(&admission, &Demand { limited, ..rename.clone() }, 2).await);
+    #[test]
+    fn the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says() {
+        let actor = Actor::root();
+        let write = |may_change_all, change| {
+            let request = json!({"id": "1", "changes": [change], "refuse": ["lifts_lockout"]});
+            Demand::of_write(&actor, may_change_all, &serde_json::from_value(request).unwrap(), 100)
+        };
+        let user = Id::random(Kind::User);
+        let patch = |value| {
+            let patch = json!({"Operations": [{"op": "replace", "value": value}]});
+            let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+            Demand::of_provision(&actor, &Operation::Revise(user, revision), 100)
+        };
+        let tuple = json!({"op": "write_tuple", "store": "s", "user": "user:a", "relation": "r", "object": "unit:0"});
+        let role = json!({"op": "define_role", "role": "r", "actions": ["a"]});
+        let leave = json!({"op": "leave", "subject": "x", "group": "g"});
+        for (demand, claim) in [
+            (patch(json!({"userName": "x"})), Some((Cost::OpenEnded, false))),
+            (patch(json!({"userName": "x", "active": false})), Some((Cost::OpenEnded, true))),
+            (patch(json!({"active": false})), None),
+            (
+                Demand::of_provision(&actor, &Operation::Delete(user), 100),
+                Some((Cost::Brief, true)),
+            ),
+            (write(true, json!({"op": "revoke_all", "subject": "x"})), Some((Cost::Brief, true))),
+            (write(true, json!({"op": "suspend", "subject": "x"})), None),
+            (write(true, leave), Some((Cost::Search, false))),
+            (write(true, role), Some((Cost::OpenEnded, false))),
+            (write(false, tuple.clone()), Some((Cost::Brief, false))),
+            (write(true, tuple), None),
+        ] {
+            assert_eq!(demand.claim().map(|it| (it.cost, it.is_lock_out)), claim, "{demand:?}");
         }
-        assert!(ahead.len() <= 2, "{} renames wait ahead of a lock-out", ahead.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn costly_requests_that_wait_for_the_leader_keep_no_cheaper_lock_out_waiting() {
+        let admission = Admission::default();
+        let lock_out = |caller: usize, cost| {
+            let limited = Some(Payer::Caller(caller.to_string().into()));
+            Demand { limited, cost, ..demand(Purpose::Emergency, SMALL_REQUEST) }
+        };
+        let mut waiting = Vec::new();
+        for (cost, cheaper) in [(Cost::Search, Cost::Brief), (Cost::Brief, Cost::Usual)] {
+            for caller in 0..1_000 {
+                waiting.extend(fill(&admission, &lock_out(caller, cost), 2).await);
+            }
+            assert!(admission.acquire(&lock_out(0, cheaper), 2).await.is_some(), "{cost:?}");
+        }
     }
 }

@@ -1,0 +1,72 @@
+//! Holds a command to the cost at which it was let into the log.
+//!
+//! What a request costs depends on the state, which its sender may change while it waits. So one that
+//! was taken for cheap, and is not, applies nothing. Its node proposes it again as a costlier one.
+
+use std::cell::Cell;
+use std::io;
+
+use bytes::Bytes;
+use inforce_log::Cost;
+use inforce_scim::Operation;
+
+use super::command::{Command, Write};
+use super::execute::unreadable;
+use super::{At, Consequences, State};
+
+/// The memberships above a sender that judging their rights may read: about 25 µs, and 1 ms.
+const USUAL_STEPS: usize = 500;
+const BRIEF_STEPS: usize = 20_000;
+
+impl State {
+    /// Carries out `command` if it costs no more than `cost`. Otherwise the reply is empty.
+    pub(super) fn execute_within(
+        &mut self,
+        cost: Cost,
+        at: At,
+        command: &Bytes,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let (decoded, rest) =
+            Command::decode(command).map_err(|error| unreadable(at.position, error))?;
+        let sender = decoded.sender(rest);
+        let is_judged_in = |steps| sender.as_ref().is_none_or(|it| self.judges_within(it, steps));
+        let is_within = match cost {
+            Cost::Usual => is_judged_in(USUAL_STEPS),
+            Cost::Brief => is_judged_in(BRIEF_STEPS) && self.offboards_briefly(&decoded, rest),
+            Cost::Search | Cost::OpenEnded => true,
+        };
+        if is_within {
+            return self.execute(at, command, consequences);
+        }
+        if let Some(sender) = sender {
+            self.charge(&sender, command.len(), self.usage(), at.unix_ms);
+        }
+        Ok(Bytes::new())
+    }
+
+    /// Whether this many `steps` tell if `sender` is locked out, under all of their names.
+    fn judges_within(&self, sender: &str, steps: usize) -> bool {
+        let left = Cell::new(steps);
+        let is_enough = Cell::new(true);
+        self.directory.locks_out(sender, |name| {
+            let mut steps = left.get();
+            is_enough.set(self.ledger.has_groups_within(name, &mut steps));
+            left.set(steps);
+            !is_enough.get()
+        });
+        is_enough.get()
+    }
+
+    fn offboards_briefly(&self, command: &Command, rest: &[u8]) -> bool {
+        match command {
+            Command::Write { .. } => postcard::from_bytes::<Write>(rest)
+                .is_ok_and(|it| self.ledger.offboards_briefly(&it.request.changes)),
+            Command::Provision(_) => match Operation::decode(rest) {
+                Ok(Operation::Delete(id)) => self.directory.is_brief_to_delete(id, &self.ledger),
+                _ => true,
+            },
+            _ => true,
+        }
+    }
+}
