@@ -19,6 +19,8 @@ every machine.
 | Always evict the oldest | Accepting is far quicker than a handshake, so a wave of honest dialers would evict each other. |
 | **Evict after a grace period, and only when the place is needed** | Chosen: 50 ms for a whole ClientHello, then 500 ms for the rest. |
 
+Strangers could still fill the queue ahead of a member, so the last quarter of the places now [takes a proof of membership](bugs/handshake_flood_keeps_a_node_out.md).
+
 Measured: 5,000 dials at once on loopback, a listener on 2 threads, a debug build, and a load average near 90 on 32 cores. 2 runs each.
 
 | places for handshakes | silent connections | all connected after | dials repeated |

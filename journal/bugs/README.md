@@ -152,7 +152,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A leader whose snapshot had gone bad served it for ever](leader_serves_damaged_snapshot.md) | mended |
 | [With two members dead, forced excuses could fail to found a history](forced_excuses_never_end.md) | mended |
 | [A node whose disk hung could not be removed, even by force, while an audit segment was missing](forced_removal_never_ends.md) | mended |
-| [Unfinished handshakes kept a restarted node out of the cluster](handshake_flood_keeps_a_node_out.md) | **open** |
+| [Unfinished handshakes kept a restarted node out of the cluster](handshake_flood_keeps_a_node_out.md) | mended |
 | [Unread replies that repeated a long header filled a node's memory](echoed_header_fills_memory.md) | mended |
 | [60 watches of one large entry took a node past 3,000 MB](watchers_fill_memory.md) | mended |
 | [One list of SCIM groups took a node past 3,000 MB](scim_list_fills_memory.md) | mended |
@@ -198,7 +198,7 @@ A promise about time or recovery was broken.
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
 | [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | **open** |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
-| [The costly requests of several callers can still delay a lock-out](costly_requests_add_up.md) | **open** |
+| [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refuse for over 5 s](power_cut_amid_large_requests.md) | **open** |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
@@ -227,6 +227,7 @@ A promise about time or recovery was broken.
 Some fixes changed or replaced an existing test. These pages list the changes, with the verdict of a second reader where there has been one.
 
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
+- [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)
 - [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
 - [The fixes to backups, the trail and the clocks](changed-tests/log.md)

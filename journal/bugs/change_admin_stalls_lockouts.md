@@ -12,6 +12,6 @@ A rename takes the whole quota because one that succeeds can cost as much as the
 
 **Test.** Admission's `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights`.
 
-**Cost.** Bursts of such requests from one caller are slower. Several callers, or one who uses every node and lane, [still add up](costly_requests_add_up.md).
+**Cost.** Bursts of such requests from one caller are slower. Several callers, or one who uses every node and lane, added up until [the leader bounded their sum](costly_requests_add_up.md).
 
 **Review.** On 3 nodes and 200 connections, 2,000 single `revoke_all`s took 2.1 s, against 1.8 s for as many grants, and none waited for over 0.2 s. [Deactivations by PUT committed one at a time](put_deactivations_commit_singly.md), which is mended.

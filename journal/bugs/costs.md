@@ -28,7 +28,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | cost | measured | fix |
 | --- | --- | --- |
 | Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window | [pacing](large_requests_queue_up.md) |
-| One caller's costly short requests commit a few at a time. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md) |
+| Costly short requests commit a few at a time in the whole cluster, and most take turns with large ones. SCIM's changes to groups and a scope's moves commit one at a time. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md) |
+| Each dial takes one more signature, and a crowded listener checks 2 or 3 more. | no | [handshakes](handshake_flood_keeps_a_node_out.md) |
 | A check that reads an expiring edge reads the clock again. | no | [expiry](expired_grant_outlives_leader.md) |
 | A request's fingerprint is BLAKE3, on the log's thread. | no | [keys](key_swallows_lockout.md) |
 | A batch of checks that meets a write does its work twice. | no | [batches](batch_sees_half_a_write.md) |

@@ -1,18 +1,20 @@
 # Unfinished handshakes kept a restarted node out of the cluster
 
-State: open.
+State: mended.
 
-**How it showed.** With under about 12,000 files, strangers who said hello on the link port and no more kept a restarted node from dialing its peers.
+**How it showed.** 3,800 strangers at each node's link port said hello and no more, and came back whenever they were dropped. With 4,096 files, a node that restarted was not back after 25 s, and a new agent did not start.
+That was so for strangers at 500 addresses, and at the node's own. With 1,024 files, strangers who said nothing at all kept the node out too.
 
-**Cause.** Each stranger keeps a place for 500 ms, and up to 4,096 more wait in the kernel's queue, in order. An honest dial timed out behind them. There was no limit for each address.
+**Cause.** Each stranger kept a place for 500 ms, or for 50 ms if silent, and up to 4,096 more waited in the kernel's queue, in order. An honest dial timed out behind them.
+TLS tells a member from a stranger only after a round trip. A first fix limited the places of each address, which did not help against many addresses, or behind a proxy.
 
-**Fix.** While all places are taken, a connection from an address that holds 16 is closed at once, so the queue moves as fast as it is accepted.
+**Fix.** A dialer's ClientHello carries a proof of membership: its certificates, and its signature on the listener's name, the time and a nonce. While over 3/4 of the places are taken, a hello without a good proof is hung up on at once.
+A proof counts once, and a name other than a node's gets 16 places. The 50 ms for saying hello now count from the connection's start, so time in the kernel's queue uses them up. The queue therefore moves as fast as it is accepted, and the limit for each address is gone.
 
-That mends it for strangers at a few addresses. **It is still open** for strangers with one address for every 16 places, and for those at the node's own address, which members share behind a local proxy.
-A shorter grace would make a fleet's honest handshakes evict each other. A full fix needs a port for nodes alone, or a proof of membership in the first message.
+A proof buys only a place: TLS still authenticates both ends as before. In all three scenes the node is now back after 2.1 s, of which 2 s are the silence of every start, and the agent after 0.2 s.
 
-**Test.** `strangers_at_one_address_keep_no_node_out_however_many_they_are`. `known_issue_strangers_at_many_addresses_keep_a_node_out` shows what is open.
+**Test.** In the link's tests: `strangers_at_many_addresses_or_at_its_own_keep_no_node_out`, `strangers_that_never_finish_their_hello_keep_no_node_out` and `a_server_that_stalls_its_own_handshakes_keeps_no_node_out`. Those in `credentials/proof.rs` try forged and replayed proofs.
 
-**Cost.** Members who share an address with strangers, or who are over 16 behind one address, may have to dial again while all places are taken.
-
-**Review.** By reading, servers at the node's own address wait as before, and others are turned away only while the pool is full: with 65,536 files it has 5,461 places. A slow machine only makes the expected failure surer.
+**Cost.** A ClientHello is about 1 KB longer, and takes one more signature to make. A crowded listener checks 2 or 3 signatures for each hello, on the thread that accepts.
+The proof is masked with a key from the root's certificate, so only an eavesdropper who has `ca.pem` learns the dialer's name, which TLS alone would hide.
+At a crowded listener, a member must dial again if its name has 16 handshakes there already. One whose certificate is bad is not told why, and one whose clock is over 1 hour wrong stays out.

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A host that is longer than a name in the DNS is ignored, like a malformed one. Each document is charged to its caller before it is built.
 
-**Test.** `no_reply_repeats_a_host_that_is_longer_than_a_name_can_be`, and the cluster test `a_page_of_groups_is_paid_for_before_it_is_built`.
+**Test.** `no_reply_repeats_a_host_that_is_longer_than_a_name_can_be`, and the cluster test `a_page_of_groups_is_paid_for_before_it_is_built`. The test that attacks every route, in the cluster's `budgets.rs`, tries each list and search too.
 
 **Cost.** A page with over about 300,000 members always gets a 429, which says to ask with a lower `count` or without the members.
 

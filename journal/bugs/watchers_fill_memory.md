@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** Pages are built 2 at a time, in a queue of their own in which callers take turns. A large page is charged in full until all of it has been sent.
 
-**Test.** The cluster test `audit::watchers_pay_for_the_large_pages_that_they_have_not_read`.
+**Test.** The cluster test `audit::watchers_pay_for_the_large_pages_that_they_have_not_read`. The test that attacks every route, in the cluster's `budgets.rs`, tries a watch and its large page too.
 
 **Cost.** Watchers that reconnect together wait their turn, and can get a 429.
 

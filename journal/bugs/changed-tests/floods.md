@@ -1,0 +1,9 @@
+# Existing tests that changed with the fixes to floods of costly requests and of handshakes
+
+| test | change |
+| --- | --- |
+| `known_issue_costly_requests_of_several_callers_add_up` | It counted what one node's admission lets in, but the bound is now at the leader. `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` allows 1 in the log where it allowed 2, and the gate's own test counts 100 senders. |
+| Admission's `a_client_that_has_used_its_quota_holds_up_only_itself` | The caller's second request is now a costly one too, since her cheap ones no longer wait behind those. |
+| `known_issue_strangers_at_many_addresses_keep_a_node_out` | It is the first case of `strangers_at_many_addresses_or_at_its_own_keep_no_node_out`, with the same numbers. Its helper takes them as arguments. |
+| Both tests in the cluster's `strangers.rs` | Their strangers now have a node's key. Without one they would no longer make handshakes slow, which is what these tests need. |
+| Both tests in `budgets.rs` that attack every route | They have gained bodies of many values. The node's has also gained watches, SCIM's lists, an export's view and the directory's users, after its earlier attacks. |
