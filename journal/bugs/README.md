@@ -178,6 +178,9 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A burst of single revocations overwhelmed the client that sent it](node_client_loses_burst.md) | mended |
 | [On a busy machine, a new JVM brought none of a burst of 1,500 writes into force](java_burst_brings_nothing_into_force.md) | mended |
 | [The Java client left a node as silent before it had sent it any write](java_leaves_node_before_writing.md) | mended |
+| [A client stayed at a silent node if the other nodes took over 150 ms to answer a probe](slow_witness_hides_a_silent_node.md) | mended |
+| [Python's client did not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | mended |
+| [A burst of writes from C ran out of files](c_burst_runs_out_of_files.md) | mended |
 | [The Java client reported applied writes as unknown while the JVM's common pool was busy](java_client_needs_common_pool.md) | mended |
 | [No client could bring a large batch into force over a slow link](slow_link_never_lands_batch.md) | mended |
 | [The Node client hung past its timeout when a reply stalled half-way](node_client_outwaits_its_timeout.md) | mended earlier |
@@ -204,7 +207,6 @@ A promise about time or recovery was broken.
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
-| [Python's client does not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | **open** |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |

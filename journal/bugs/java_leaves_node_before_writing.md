@@ -13,4 +13,6 @@ The test did not fail in that way again in about 200 runs on busy cores, though 
 
 **Cost.** A new client may need one more round of probes, about 270 ms, to leave a silent node. While the lookup of a node's name hangs, its threads are not idle, so writes leave it only at the attempt's timeout of 3 s.
 
-**What remains.** With 16 such JVMs and other work on 10 cores, the first write took up to 12 s to arrive, and the move to the next node sometimes took over the test's 2.9 s: in 4 of 62 runs before the fix, and in 3 of 62 after it.
+**Review.** A second reader found no wrong outcome, since a verdict only moves a write, and `not_applied` rests on no connection having taken the body. Under a steady stream of 300 writes, the client left a node that accepts no connection and one whose TLS handshake hangs, and all came into force.
+On starved cores the test's scene still took over its 2.9 s now and then, for two reasons. One was [a bug](slow_witness_hides_a_silent_node.md), which is mended. The other is not in the client: the stand-ins share one thread, which needs about 0.15 s of CPU for the 1,000 connections.
+With 7 JVMs and other work on 4 cores, 12 of 35 runs failed, and in each that thread had waited for a core for 1.1 to 4.2 s of the time measured. The rest of that time was never over 2.1 s. The test is unchanged, so it can still fail where its process gets under a tenth of a core.

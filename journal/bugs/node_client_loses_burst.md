@@ -9,8 +9,8 @@ Those two were mended earlier, by the window. But on a busy machine Python still
 
 **Fix.** Every client has a window of 1,024 writes, one probe for each node, and [a budget of retries](../retry-budgets.md). Python's window now gives its places in order, as the others do.
 
-**Test.** `test_a_burst_waits_in_the_client_for_a_place_in_its_window` in `sdks/conformance/test_retries.py`, and `test_python_gives_the_places_in_its_window_in_order` in `sdks/conformance/test_hosts.py`.
+**Test.** `test_a_burst_waits_in_the_client_for_a_place_in_its_window` in `sdks/conformance/test_retries.py`, and `test_python_gives_the_places_in_its_window_in_order` in `sdks/conformance/test_python_client.py`.
 
-**Cost.** A write's timeout includes its time in the queue. So a client that is given more at once than it can send in 30 s fails the rest. Python takes about 1.7 ms of CPU for a write, so 20,000 threads at once are too many for it.
+**Cost.** A write's timeout includes its time in the queue. So a client that is given more at once than it can send in 30 s fails the rest.
 
-**Review.** Python was measured through `write_async`, and [remains open](python_burst_outlasts_its_timeout.md). The other clients' bursts were not run again.
+**Review.** [Python](python_burst_outlasts_its_timeout.md) and [C](c_burst_runs_out_of_files.md) still failed the burst, and are mended. On 3 real nodes at a load of about 100, all 20,000 came into force from Go in 4.7 s, from Rust in 4.9 s, and from Node in 18 s. So did all from Java, whose driver took 121 s to start its 20,000 threads and have each write.

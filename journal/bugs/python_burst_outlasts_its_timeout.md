@@ -1,11 +1,16 @@
-# Python's client does not land 20,000 single writes within its timeout
+# Python's client did not land 20,000 single writes within its timeout
 
-State: open.
+State: mended.
 
 **How it showed.** 20,000 revocations through `write_async`, with a timeout of 30 s, all came into force after 96 s. The machine had 32 cores and a load of 87, and the client used 38 s of CPU. From threads, the client made about 280 writes a second there, so most of 20,000 would fail as `overloaded`.
 
-**Cause.** Each attempt has a thread and a connection of its own, and takes 1.9 ms of CPU under one interpreter lock. `write_async` also waits, outside its timeout, for one of at most 32 threads of the default executor.
+**Cause.** Each attempt had a thread and a connection of its own, and took 1.9 ms of CPU under one interpreter lock. `write_async` also waited, outside its timeout, for one of at most 32 threads of the default executor.
 
-**Fix.** None was made. The CPU time alone exceeds the timeout, so more threads cannot help. Counting the wait would keep the timeout, but would fail revocations that now come into force. It needs connections that are reused, and attempts without a thread each.
+**Fix.** One thread in each process carries all writes, on an event loop, and connections are used again. A write in the queue has no task and no timer, and its time there counts. A first version gave each write both, and still took 1 ms of CPU. This one takes 0.25 ms.
+A connection is looked at before it is used again, and a write that fails once a byte may have gone out is in doubt. A forked child has a loop and connections of its own. The window is at most half of the process's limit on files, since Python keeps the usual limit of 1,024.
 
-**Test.** `test_known_issue_python_lands_a_burst_within_its_timeout` in `sdks/conformance/test_hosts.py` is expected to fail. It shows the case of `write_async` at a tenth of the size. No test starts 20,000 threads.
+On 3 real nodes, at a load of 105, all 20,000 came into force through `write_async` in 12 s, and the longest took 8 s. So did all from 20,000 threads that were released together. Those took 41 s in all, mostly in the interpreter's waking them one by one, and no call took over 0.7 s.
+
+**Test.** `test_python_lands_a_burst_within_its_timeout` and `test_python_counts_an_asynchronous_writes_time_in_the_queue`, in `sdks/conformance/test_python_client.py`, fail on the old client. The other tests there hold the rules about reused connections, forks, files, order and cancelling. No test starts 20,000 threads.
+
+**Cost.** A process that has written keeps one thread, and its connections stay open for 5 s. If a node closes a connection just as a write is sent on it, that write is in doubt, so a refusal of its next attempt is *unknown*. An application's thread that holds the interpreter's lock for long now slows all writes alike.

@@ -42,6 +42,7 @@ class StandIn:
     trickles: bool = False
     bytes_per_second: float = math.inf
 
+    connections: int = 0
     writes: int = 0
     probes: int = 0
     in_flight: int = 0
@@ -85,6 +86,7 @@ class StandIn:
             send(bytes([byte]))
 
     async def serve(self, reader, writer):
+        self.connections += 1
         ends = asyncio.IncompleteReadError, asyncio.CancelledError, ConnectionError
         with closing(writer), suppress(*ends):
             while not (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"PRI"):

@@ -3,19 +3,23 @@
 A test of one language has that language's driver in its name, by which its stage selects it.
 """
 
+import re
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
-from cluster import ROOT, TIMEOUT, grant
+from cluster import ROOT, TIMEOUT, eventually, grant, started
 from drivers import DRIVERS, JAVA, STRICT_AND_QUICK_TO_START, driving
 from relay import in_background
 from stand_ins import FOREVER, StandIn, serving
 from test_writes import NOBODY
 
 MODEL = ROOT / "sdks/conformance/hospital.json"
+FALSE_CLOCK = ROOT / "crates/cli/tests/cluster/expiry/clock.c"
 FORBIDDEN = b'{"type": "forbidden", "detail": "", "outcome": "not_applied"}'
 
 # With 1 or 2 processors a JVM would not use its common pool.
@@ -38,22 +42,37 @@ _ctypes.dlclose(library._handle)
 print("libinforce_c" in open("/proc/self/maps").read())
 """
 
-# It fills the window, lets one thread queue, and then leaves and tries to enter again at once.
-OVERTAKING_HOST = """
-import sys, threading, time
-from inforce._budget import WINDOW, Window
+# Its 200 threads write at once, and then a child that it forks amid more writes. It has 64 files.
+BURSTING_HOST = """
+import ctypes, os, resource, sys, time
+from concurrent.futures import ThreadPoolExecutor
+from ctypes import POINTER, Structure, byref, c_char_p, c_size_t, c_uint32
 
-window = Window()
-print(all(window.enter(0) for _ in range(WINDOW)))
-waiter = threading.Thread(target=window.enter, args=[60])
-waiter.start()
-while sys._current_frames()[waiter.ident].f_code.co_name != "wait":
-    time.sleep(0.01)
-window.leave()
-print(window.enter(0))
-waiter.join()
-window.leave()
-print(window.enter(0))
+class Admin(Structure):
+    _fields_ = [("urls", POINTER(c_char_p)), ("count", c_size_t), ("token", c_char_p),
+                ("pem", c_char_p), ("timeout_ms", c_uint32)]
+
+class Text(Structure):
+    _fields_ = [("bytes", c_char_p), ("length", c_size_t)]
+
+library = ctypes.CDLL(sys.argv[1])
+admin = Admin((c_char_p * 1)(sys.argv[2].encode()), 1, b"token")
+
+def write(nth):
+    request = b'{"id": "%d", "changes": []}' % nth
+    return library.inforce_write(byref(admin), Text(request, len(request)), None, None)
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+success = write(0)
+with ThreadPoolExecutor(200) as pool:
+    print(list(pool.map(write, range(200))).count(success), flush=True)
+    parents = pool.submit(write, 200)
+    time.sleep(0.2)
+    if not (child := os.fork()):
+        print(write(201) == success, flush=True)
+        os._exit(0)
+    os.waitpid(child, 0)
+    print(parents.result() == success)
 """
 
 # In these two, the wall clock moves on by 2 hours while the client connects, as if it had slept.
@@ -78,20 +97,6 @@ sys.addaudithook(sleep_on_connecting)
 inforce.Admin([sys.argv[1]], "token").write([])
 """
 
-# A tenth of the burst that a client must land, in a tenth of the usual timeout.
-ASYNC_BURST = """
-import asyncio, inforce, os, sys
-
-async def burst():
-    admin = inforce.Admin([sys.argv[1]], "token", timeout=3)
-    writes = [asyncio.create_task(admin.write_async([])) for _ in range(2000)]
-    done, _ = await asyncio.wait(writes, timeout=3)
-    print(sum(it.exception() is None for it in done), flush=True)
-    os._exit(0)
-
-asyncio.run(burst())
-"""
-
 
 def printed_by(*argv):
     ran = subprocess.run(argv, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT, check=True)
@@ -113,6 +118,15 @@ def test_java_does_not_judge_a_node_by_writes_that_are_still_in_the_client():
     with serving(silent, other := StandIn()) as urls:
         assert host("late_threads", *urls) == ["OK"]
     assert silent.writes > 0 and other.writes == 20
+
+
+@pytest.mark.parametrize("language", ["java", "python"])
+def test_a_node_that_is_slow_to_answer_probes_still_shows_that_another_is_silent(language):
+    silent = StandIn(write_seconds=FOREVER, probe_seconds=FOREVER)
+    other = StandIn(probe_seconds=0.3)
+    with serving(silent, other) as urls, driving(DRIVERS[language], "fake") as client:
+        assert client.burst(urls, "token", "ana", 1).in_force == 1
+    assert other.first_write_at - silent.first_write_at < 2.9, "it waited for the attempt's timeout"
 
 
 def test_java_writes_while_the_common_pool_is_blocked():
@@ -159,20 +173,6 @@ def test_golang_keeps_a_handle_and_a_fake_open_for_their_copies():
         assert driver.ask("copies") == "allow"
 
 
-def test_python_gives_the_places_in_its_window_in_order():
-    assert printed_by(sys.executable, "-c", OVERTAKING_HOST) == ["True", "False", "True"]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=(AssertionError, subprocess.TimeoutExpired),
-    reason="write_async has at most 32 writes under way, so these take over 6 s on any machine",
-)
-def test_known_issue_python_lands_a_burst_within_its_timeout():
-    with serving(StandIn(write_seconds=0.1)) as urls:
-        assert printed_by(sys.executable, "-c", ASYNC_BURST, *urls) == ["2000"]
-
-
 @pytest.mark.parametrize(
     "program",
     [
@@ -187,9 +187,45 @@ def test_an_attempts_age_counts_a_sleep_of_the_machine(program):
     assert node.ages[0] >= 7200
 
 
+def test_java_withholds_a_write_if_the_machine_slept_while_it_connected(tmp_path):
+    """Its headers, and so its age, are fixed before there is a connection."""
+    subprocess.run(["cc", "-shared", "-fPIC", FALSE_CLOCK, "-o", tmp_path / "clock.so"], check=True)
+    clock = ["env", f"LD_PRELOAD={tmp_path}/clock.so", f"AHEAD={tmp_path}/ahead"]
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as node:
+        port = node.getsockname()[1]
+        node.settimeout(TIMEOUT)
+        argv = [*clock, *JAVA, "Hosts", "write", f"http://127.0.0.1:{port}"]
+        # While this one fills the backlog, the client's connection is left in the state SYN_SENT.
+        with socket.create_connection(node.getsockname()) as first, started(argv):
+            tables = list(Path("/proc/net").glob("tcp*"))
+            eventually(lambda: any(f":{port:04X} 02 " in it.read_text() for it in tables))
+            (tmp_path / "ahead").write_text("7200")
+            first.close()
+            while not (request := whole_request(node)):
+                pass
+    assert int(re.search(rb"(?i)inforce-age: (\d+)", request)[1]) >= 7200
+
+
+def whole_request(listener):
+    """What the next connection brings, unless it ends before its body does."""
+    request = b""
+    with listener.accept()[0] as connection, suppress(ConnectionError):
+        connection.settimeout(TIMEOUT)
+        while more := connection.recv(4096):
+            if (request := request + more).endswith(b"}"):
+                return request
+
+
 def test_c99_library_stays_in_memory_when_its_host_unloads_it():
     library = ROOT / "target/debug/libinforce_c.so"
     assert printed_by(sys.executable, "-c", UNLOADING_HOST, library) == ["True"]
+
+
+def test_c99_calls_share_a_client_among_threads_but_not_with_a_fork():
+    library = ROOT / "target/debug/libinforce_c.so"
+    with serving(node := StandIn(write_seconds=0.5)) as urls:
+        printed = printed_by(sys.executable, "-c", BURSTING_HOST, library, *urls)
+    assert printed == ["200", "True", "True"] and node.writes >= 203
 
 
 def test_a_write_returns_though_every_connection_is_closed_under_it(argv):

@@ -5,3 +5,11 @@
 | `test_what_cannot_have_been_applied_says_so` | The SDK makes up the id. C cannot, so it expects `unknown` for a wrong token and for no node. | It was needed: under a caller's id, `not_applied` was untrue. It is as strict for the others, and a new test covers a given id. |
 | the stand-ins | They record ages and can pace their reading, and their receipt has a verdict. | No limit or timing of an existing test changed. Pacing is off by default. |
 | the drivers | An empty id leaves it to the SDK. | It was needed for the first row. |
+
+These changed with [Python's new client](../python_burst_outlasts_its_timeout.md), and have had no second reader yet.
+
+| test | change |
+| --- | --- |
+| `test_known_issue_python_lands_a_burst_within_its_timeout` | It is now a plain test of the whole burst: 20,000 writes in 30 s, where it was 2,000 in 3 s. It also bounds the threads and the connections. |
+| `test_python_gives_the_places_in_its_window_in_order` | The class that it called is gone. It now demands the same order of real writes, through a window of 1. |
+| the stand-ins | They count connections. |

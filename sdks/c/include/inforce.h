@@ -204,8 +204,9 @@ typedef struct {
 } inforce_admin;
 
 /* Sends `request`, the JSON body of POST /v1/changes, to node after node under one id, and
- * blocks until it is in force. With "dry_run": true it applies nothing. Each call makes its own
- * connections. `findings` may be NULL, and is set only on success. An earlier call may have sent
+ * blocks until it is in force. With "dry_run": true it applies nothing. Calls that overlap share
+ * one client, with its queue and its connections, if their `admin` has the same settings.
+ * `findings` may be NULL, and is set only on success. An earlier call may have sent
  * the same id, so a failure is INFORCE_UNKNOWN unless it shows that no attempt was applied. */
 INFORCE_MUST_USE inforce_status inforce_write_with_findings(const inforce_admin *admin,
                                                             inforce_text request,

@@ -6,6 +6,8 @@
 mod admin;
 mod fake;
 mod receipt;
+#[cfg(feature = "admin")]
+mod shared;
 #[cfg(all(feature = "admin", target_os = "linux"))]
 mod sigpipe;
 

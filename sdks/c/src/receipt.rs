@@ -9,7 +9,7 @@ use inforce_edge::catch_panic;
 use crate::{Error, OK, put, terminated};
 
 pub(crate) const NOT_APPLIED: c_int = 5;
-const UNKNOWN: c_int = 6;
+pub(crate) const UNKNOWN: c_int = 6;
 
 /// Zero, so that findings which were never filled in verify nothing.
 const UNVERIFIED: c_int = 0;

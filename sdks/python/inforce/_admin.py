@@ -1,106 +1,60 @@
-"""An administrator's client. Fails over between nodes, and retries under one idempotency key."""
+"""An administrator's client, for threads and for event loops."""
 
 import asyncio
-import itertools
 import json
-import os
-import random
 import re
 import ssl
 import time
 import uuid
-from collections.abc import Iterable
-from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import closing
-from dataclasses import dataclass, field
-from functools import partial
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from ipaddress import ip_address
-from typing import Any, Literal
+from queue import SimpleQueue
+from typing import Literal
 from urllib.parse import SplitResult, urlsplit
 
-from inforce._budget import RetryBudget, Window
+from inforce._delivery import Delivery, Result, Write
 from inforce._errors import BadArgument, WriteError
-from inforce._liveness import PATIENCE, PROBE_AFTER, Liveness, Probe, Upload, in_background
-from inforce._receipt import Receipt, read_receipt
+from inforce._loop import carrier
+from inforce._receipt import Receipt
 from inforce.change import Change
-
-# One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
-# nodes adds as much again, so that a huge batch gets through in the end.
-ATTEMPT_TIMEOUT = 3.0
-MIN_ATTEMPT = 0.25
-MAX_BACKOFF = 0.25
-
-# Shorter than an attempt, so that a node which cannot be reached is known to have got nothing.
-CONNECT_TIMEOUT = 2.5
-
-# A larger request costs too much to send again on a suspicion.
-MAX_HEDGED_BYTES = 64 << 10
-
-# A node that knows itself to be much slower than the others says so in every reply.
-SLOW_HEADER = "inforce-slow"
-
-# The seconds since a write's first attempt. A node refuses one whose id it may have forgotten.
-AGE_HEADER = "inforce-age"
-
-RETRYABLE = {"no_reply", "too_slow", "overloaded", "unavailable"}
-
-# Every attempt under one id gets the same of these refusals, so only they settle a doubt.
-SETTLING = {
-    "id_reused",
-    "unknown_subject",
-    "lifts_lockout",
-    "not_a_group",
-    "conflict",
-    "invalid_tuple",
-    "invalid_model",
-}
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
 Safeguard = Literal["unknown_subject", "lifts_lockout"]
 
 
-@dataclass
-class _Write:
-    body: bytes
-    deadline: float
-    in_doubt: bool = False
-    # Whether a token has been taken for the next attempt already.
-    has_token: bool = False
-    waited_for_token: bool = False
-    first_sent: float = field(default_factory=time.monotonic)
-    first_sent_by_wall: float = field(default_factory=time.time)
+class _Request:
+    def __init__(
+        self,
+        changes: Iterable[Change],
+        id: str | None,
+        reason: str | None,
+        refuse: Iterable[Safeguard],
+        dry_run: bool,
+    ) -> None:
+        self._may_be_repeat = id is not None and not dry_run
+        self._id = id = uuid.uuid4().hex if id is None else id
+        fields = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
+        # Escaped, two lone surrogates in a row would arrive as one character of another name.
+        text = json.dumps(fields | {"dry_run": True} if dry_run else fields, ensure_ascii=False)
+        try:
+            self.body = text.encode()
+        except UnicodeEncodeError as error:
+            raise WriteError("a string is not Unicode", "bad_request", "not_applied", id) from error
 
-    def age(self) -> int:
-        # The monotonic clock stops while the machine sleeps, and the wall clock can be set back.
-        return int(max(time.monotonic() - self.first_sent, time.time() - self.first_sent_by_wall))
+    def write(self, timeout: float, on_end: Callable[[Result], None]) -> Write:
+        return Write(self.body, time.monotonic() + timeout, self._may_be_repeat, on_end)
 
-    def time_left(self) -> float:
-        return self.deadline - time.monotonic()
-
-    def back_off(self) -> bool:
-        """Pauses, unless that leaves too little time: an attempt cut short ends in doubt."""
-        delay = random.uniform(0, MAX_BACKOFF)
-        if self.time_left() < delay + MIN_ATTEMPT:
-            return False
-        time.sleep(delay)
-        return True
-
-
-class _Shared:
-    """What the writes of one process share. A fork starts afresh, since it has none in flight."""
-
-    def __init__(self, probes: list[Probe]) -> None:
-        self.pid = os.getpid()
-        self.window = Window()
-        self.budget = RetryBudget()
-        self.liveness = [
-            Liveness(it, probes[at + 1 :] + probes[:at]) for at, it in enumerate(probes)
-        ]
+    def receipt(self, result: Result) -> Receipt:
+        if isinstance(result, WriteError):
+            result.id = self._id
+        if isinstance(result, Exception):
+            raise result
+        return result
 
 
 class Admin:
-    """A client of the nodes at `urls`. It keeps no connection, so threads and forks can share it.
+    """A client of the nodes at `urls`. Threads, event loops and forks can share it.
 
     `timeout` is the longest that a write takes, retries included, in seconds.
     """
@@ -121,10 +75,7 @@ class Admin:
         self._bearer = f"Bearer {token.strip()}"
         self._timeout = timeout
         self._tls = tls or ssl.create_default_context()
-        # Modulo the number of nodes, this is the node to write to.
-        self._turn = 0
-        self._probes: list[Probe] = [partial(self._answers, node) for node in self._nodes]
-        self._shared = _Shared(self._probes)
+        self._delivery: Delivery | None = None
 
     def write(
         self,
@@ -142,15 +93,8 @@ class Admin:
         `refuse` names the mistakes for which the whole write fails, with that `reason`.
         `dry_run` gives the same receipt or error, applies nothing and uses up no id.
         """
-        may_be_repeat = id is not None and not dry_run
-        id = uuid.uuid4().hex if id is None else id
-        request = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
-        try:
-            body = _encode(request | {"dry_run": True} if dry_run else request)
-            return self._deliver(body, may_be_repeat)
-        except WriteError as error:
-            error.id = id
-            raise
+        request = _Request(changes, id, reason, refuse, dry_run)
+        return request.receipt(self._deliver(request))
 
     async def write_async(
         self,
@@ -161,138 +105,49 @@ class Admin:
         refuse: Iterable[Safeguard] = (),
         dry_run: bool = False,
     ) -> Receipt:
-        """`write`, on another thread. Cancelling it does not stop the write."""
-        return await asyncio.to_thread(
-            self.write, changes, id=id, reason=reason, refuse=refuse, dry_run=dry_run
-        )
+        """`write`, for an event loop. Cancelling it does not stop the write."""
+        request = _Request(changes, id, reason, refuse, dry_run)
+        return request.receipt(await self._deliver_async(request))
 
-    def _deliver(self, body: bytes, may_be_repeat: bool) -> Receipt:
-        deadline = time.monotonic() + self._timeout
-        if self._shared.pid != os.getpid():
-            self._shared = _Shared(self._probes)
-        window = self._shared.window
-        if not window.enter(self._timeout):
-            unsent = WriteError("it was not sent in time", "overloaded", "not_applied")
-            raise _settle(unsent, may_be_repeat)
+    def _deliver(self, request: _Request) -> Result:
+        results: SimpleQueue[Result] = SimpleQueue()
+        write = request.write(self._timeout, results.put)
         try:
-            return self._retry(_Write(body, deadline, in_doubt=may_be_repeat))
+            carrier().call_soon(self._accept, write)
+            return results.get()
         finally:
-            window.leave()
+            # The caller may have been interrupted.
+            write.withdraw()
 
-    def _retry(self, write: _Write) -> Receipt:
-        attempts = itertools.count()
-        while True:
-            attempt = next(attempts)
-            turn = self._turn
-            timeout = ATTEMPT_TIMEOUT * (attempt // len(self._nodes) + 1)
-            try:
-                with closing(Upload(len(write.body))) as upload:
-                    receipt = self._hedge(turn, write, upload, timeout)
-                self._shared.budget.deposit(write.waited_for_token)
-                return receipt
-            except WriteError as error:
-                write.in_doubt |= error.outcome == "unknown"
-                if error.reason in RETRYABLE:
-                    self._pass_over(turn)
-                    is_first_round = attempt + 1 < len(self._nodes)
-                    has_time = write.time_left() > 0 and (is_first_round or write.back_off())
-                    if has_time and (write.has_token or self._wait_for_token(write)):
-                        continue
-                _settle(error, write.in_doubt)
-                raise
+    async def _deliver_async(self, request: _Request) -> Result:
+        own = carrier()
+        ended: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
 
-    def _wait_for_token(self, write: _Write) -> bool:
-        while not self._shared.budget.withdraw():
-            write.waited_for_token = True
-            if not write.back_off():
-                return False
-        return True
+        def on_end(result: Result) -> None:
+            own.owed.discard(ended)
+            # The caller's loop may have been closed.
+            with suppress(RuntimeError):
+                ended.get_loop().call_soon_threadsafe(_set_unless_cancelled, ended, result)
 
-    def _pass_over(self, turn: int) -> None:
-        """Moves the client to the next node, once for all the writes that failed in this turn."""
-        self._turn = max(self._turn, turn + 1)
-
-    def _hedge(self, turn: int, write: _Write, upload: Upload, timeout: float) -> Receipt:
-        """One attempt, which is abandoned if the node falls silent and there is a token."""
-        node = self._nodes[turn % len(self._nodes)]
-        liveness = self._shared.liveness[turn % len(self._nodes)]
-        hedges = len(self._nodes) > 1 and len(write.body) <= MAX_HEDGED_BYTES
-        write.has_token = False
-        sent_at = time.monotonic()
-        reply = in_background(partial(self._send, turn, write, upload, PATIENCE * timeout))
-        liveness.follow(upload)
-        wait([reply], min(PROBE_AFTER, write.time_left()))
-        while not reply.done():
-            if hedges and liveness.is_silent(sent_at):
-                self._pass_over(turn)
-                write.has_token = self._shared.budget.withdraw()
-            for_upload = upload.answered_at + timeout - time.monotonic()
-            for_reply = max(liveness.time_left(sent_at, timeout), for_upload)
-            time_left = min(for_reply, write.time_left())
-            if write.has_token or time_left <= 0:
-                raise WriteError(f"{node.netloc} is silent")
-            events: list[Future[Any]] = [reply, liveness.check()] if hedges else [reply]
-            wait(events, time_left, FIRST_COMPLETED)
-        return reply.result()
-
-    def _answers(self, node: SplitResult) -> bool:
+        write = request.write(self._timeout, on_end)
+        own.owed.add(ended)
         try:
-            with closing(self._connect(node, ATTEMPT_TIMEOUT)) as connection:
-                connection.request("HEAD", "/healthz")
-                connection.getresponse().close()
-        except (OSError, HTTPException, WriteError):
-            return False
-        return True
+            own.call_soon(self._accept, write)
+        except BaseException:
+            own.owed.discard(ended)
+            raise
+        return await ended
 
-    def _send(self, turn: int, write: _Write, upload: Upload, timeout: float) -> Receipt:
-        index = turn % len(self._nodes)
-        node = self._nodes[index]
-        headers = {"Authorization": self._bearer, "Content-Type": "application/json"}
-        with closing(self._connect(node, timeout + upload.seconds)) as connection:
-            try:
-                headers[AGE_HEADER] = str(write.age())
-                connection.request("POST", "/v1/changes", write.body, headers)
-                response = connection.getresponse()
-                upload.close()
-                self._shared.liveness[index].heard()
-                if response.getheader(SLOW_HEADER):
-                    self._pass_over(turn)
-                reply = json.load(response)
-                if response.status == 200:
-                    return read_receipt(reply)
-                raise WriteError(reply["detail"], reply["type"], reply["outcome"])
-            except (OSError, HTTPException, ValueError, KeyError, TypeError) as error:
-                # A reply in any other shape comes from a proxy, which cannot know the outcome.
-                raise WriteError(f"{node.netloc} did not answer: {error}") from error
-
-    def _connect(self, node: SplitResult, timeout: float) -> HTTPConnection:
-        connection = (
-            HTTPSConnection(node.netloc, timeout=CONNECT_TIMEOUT, context=self._tls)
-            if node.scheme == "https"
-            else HTTPConnection(node.netloc, timeout=CONNECT_TIMEOUT)
-        )
-        try:
-            connection.connect()
-        except OSError as error:
-            message = f"{node.netloc} cannot be reached: {error}"
-            raise WriteError(message, outcome="not_applied") from error
-        connection.sock.settimeout(timeout)
-        return connection
+    def _accept(self, write: Write) -> None:
+        # A fork has a loop of its own. It starts afresh, and so uses no connection of its parent's.
+        if not self._delivery or self._delivery.loop is not asyncio.get_running_loop():
+            self._delivery = Delivery(self._nodes, self._bearer, self._tls)
+        self._delivery.accept(write)
 
 
-def _settle(error: WriteError, in_doubt: bool) -> WriteError:
-    """Gives the last failure the outcome of the whole write."""
-    if in_doubt and error.reason not in SETTLING:
-        error.outcome = "unknown"
-    return error
-
-
-def _encode(request: object) -> bytes:
-    try:
-        # Escaped, two lone surrogates in a row would arrive as one character of another name.
-        return json.dumps(request, ensure_ascii=False).encode()
-    except UnicodeEncodeError as error:
-        raise WriteError("a string is not Unicode", "bad_request", "not_applied") from error
+def _set_unless_cancelled(ended: asyncio.Future[Result], result: Result) -> None:
+    if not ended.cancelled():
+        ended.set_result(result)
 
 
 def _secure(url: str) -> SplitResult:
@@ -303,6 +158,10 @@ def _secure(url: str) -> SplitResult:
     # Behind a gateway, the URL without them could be another cluster's.
     if node.path not in ("", "/") or node.query:
         raise BadArgument(f"{url!r} must have no path and no query", "bad_config")
+    try:
+        node.port
+    except ValueError as error:
+        raise BadArgument(f"{url!r} has a bad port", "bad_config") from error
     return node
 
 

@@ -4,8 +4,9 @@ import json
 from datetime import timedelta
 
 from inforce import change
-from inforce._admin import Admin
+from inforce._admin import Admin, _Request
 from inforce._cache import Cache
+from inforce._delivery import Result
 from inforce._errors import WriteError
 from inforce._native import FakeHandle
 from inforce._receipt import Receipt, read_receipt
@@ -47,8 +48,11 @@ class _FakeAdmin(Admin):
     def __init__(self, handle: FakeHandle) -> None:
         self._handle = handle
 
-    def _deliver(self, body: bytes, may_be_repeat: bool) -> Receipt:
-        reply = json.loads(self._handle.post(body))
+    def _deliver(self, request: _Request) -> Result:
+        reply = json.loads(self._handle.post(request.body))
         if "outcome" in reply:
-            raise WriteError(reply["detail"], reply["type"], reply["outcome"])
+            return WriteError(reply["detail"], reply["type"], reply["outcome"])
         return read_receipt(reply)
+
+    async def _deliver_async(self, request: _Request) -> Result:
+        return self._deliver(request)

@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -32,6 +33,9 @@ final class Liveness {
    * which holds up the probe too, uses only one.
    */
   private static final int PROBE_TICKS = 10;
+
+  /** Another node's probe gets about 1.4 s, since that node may be distant, or the client slow. */
+  private static final int WITNESS_TICKS = 100;
 
   private static final int EXTRA_TICKS = 2;
   private static final long TICK_MS = 14;
@@ -143,23 +147,43 @@ final class Liveness {
    */
   private boolean keepsWritesWaiting() {
     long wroteBefore = wroteAt;
-    boolean hadWrite = wroteBefore > heardAt;
-    boolean wasIdle = node.isIdle();
-    return onlyOthersAnswer() && (hadWrite || (wasIdle && node.isIdle() && wroteAt == wroteBefore));
+    if (wroteBefore > heardAt) {
+      return onlyOthersAnswer();
+    }
+    return node.isIdle() && onlyOthersAnswer() && node.isIdle() && wroteAt == wroteBefore;
   }
 
   /**
-   * The node's probe stays open until a little after another has answered. A JVM's first request
-   * loads classes, so it can be late where its second is not, or end together with the second.
+   * The node's probe stays open until a little after another has answered, and longer if that was
+   * slow. A JVM's first request loads classes, so it can be late where its second is not.
    */
   private boolean onlyOthersAnswer() {
+    long since = heardAt;
     var reply = probe(node.url());
-    boolean isSilent =
-        !arrives(reply, PROBE_TICKS)
-            && others.stream().anyMatch(it -> answers(it, PROBE_TICKS))
-            && !arrives(reply, EXTRA_TICKS);
+    var witnesses = new ArrayList<Future<?>>();
+    int lastTick = PROBE_TICKS * others.size() + WITNESS_TICKS;
+    boolean isWitnessed = false;
+    for (int tick = 1; tick <= lastTick && !hasArrived(reply) && heardAt == since; tick++) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(TICK_MS));
+      for (int at = 0; at < witnesses.size() && !isWitnessed; at++) {
+        if (hasArrived(witnesses.get(at))) {
+          isWitnessed = true;
+          int late = Math.max(0, tick - PROBE_TICKS * (at + 2));
+          lastTick = tick + Math.min(late, PROBE_TICKS) + EXTRA_TICKS;
+        }
+      }
+      if (!isWitnessed && tick % PROBE_TICKS == 0 && witnesses.size() < others.size()) {
+        witnesses.add(probe(others.get(witnesses.size())));
+      }
+    }
+    boolean isSilent = isWitnessed && !hasArrived(reply);
     reply.cancel(true);
+    witnesses.forEach(it -> it.cancel(true));
     return isSilent;
+  }
+
+  private static boolean hasArrived(Future<?> reply) {
+    return reply.isDone() && arrives(reply, 1);
   }
 
   private boolean answers(URI url, long ticks) {
