@@ -282,3 +282,17 @@ tests:
       - expr: *filling
         eval_time: 12m
         exp_samples: [{value: 1}]
+
+  - name: the directory grows past three quarters of the ceiling, beside a small state
+    interval: 1m
+    input_series:
+      - {series: inforce_state_bytes, values: 1x20}
+      - {series: inforce_directory_bytes, values: 74x9 75x10}
+      - {series: inforce_state_ceiling_bytes, values: 100x20}
+    promql_expr_test:
+      - expr: *filling
+        eval_time: 9m
+        exp_samples: []
+      - expr: *filling
+        eval_time: 12m
+        exp_samples: [{value: 1}]

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** A thread of its own writes standard error, from a queue of 4,096 lines. Lines that find it full are dropped and counted. A member's last error and its panics take the same way, and it waits up to 2 s for them before it ends.
 
 **Test.** `a_stalled_standard_error_holds_up_no_line_no_error_and_no_abort` and `each_line_is_either_written_or_counted`, in `cli/src/startup.rs`.
+Without the count of dropped lines, the second waits for ever.
 
 **Cost.** Lines are lost while the reader is stalled, and a process that is killed can lose its very last ones. The audit trail does not depend on them.
 

@@ -11,6 +11,7 @@ State: mended.
 The log no longer waits at the end of a replay. It asks after each batch whether the replay's receipts are finished, and until they are, a crash still counts against the replay. It waits for them only while it traces a crash, and only if the previous run also crashed during its replay.
 
 **Test.** In `lab/fuzz/src/receipts.rs`: `closing_a_ward_passes_over_its_charts_once`, `ending_a_role_passes_over_its_actions_once`, and a generator of such requests. In the ledger: `closing_a_ward_in_one_request_is_verified` and `a_receipt_lists_only_so_much_of_what_an_offboarding_takes`. In the log: `a_start_waits_for_no_other_thread_even_after_a_kill_in_the_middle_of_an_entry`.
+In the node: `no_receipt_is_begun_for_a_repeat`.
 
 **Cost.** A request whose `revoke_all` changes take over 250,000 memberships and tuples, plus 16 for each change, is `unverified`. A write's preconditions are evaluated twice.
 

@@ -9,5 +9,6 @@ State: mended.
 **Fix.** Every reply is charged for its headers too, on nodes and agents. The id is copied, so that it keeps no larger buffer alive, and the header compressor does not keep it. The same attacks now reach 146 MB and 756 MB.
 
 **Test.** Both cluster tests that attack every route, in `budgets.rs`, now have a stranger leave long headers unread.
+The copy of the id has a test of its own, in `http/src/authzen.rs`.
 
 **Review.** By reading, a write's small reply is still sent when its caller's budget is full. Nothing was found.

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** The parent keeps the latest region's descriptor in a socket that every child has inherited. After a refusal a handle peeks at it, as a handle on an agent's cache looks at the path. That also serves a child that was forked before the first load, or that has become another user.
 
 **Test.** `every_child_follows_its_parent_from_region_to_region`, in `worker/src/mailbox.rs`.
+`a_region_that_the_parent_gets_is_posted_for_its_children`, in `worker/src/private.rs`, covers the parent.
 
 **Cost.** A private cache has two more descriptors, and a refused check makes two more system calls.
 

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** The directory has a size of its own, which may reach the ceiling. From there on a request that would add to it is refused, but deletions and deactivations apply. `status`, a metric and the alert show it.
 
 **Test.** `the_directory_stops_at_the_ceiling_and_still_takes_what_removes_or_protects`. The test that attacks every route, in the cluster's `budgets.rs`, tries each write to the directory too.
+`a_directory_that_fills_up_is_reported_beside_an_empty_state` covers `status`, and `deploy/tests/alerts.yml` the alert.
 
 **Cost.** A lower ceiling now limits the directory too: 3 million users need about 2,200 MB, and each membership 96 bytes more. The status has a new field, `directory_bytes`.
 

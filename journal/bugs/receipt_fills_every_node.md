@@ -9,6 +9,7 @@ State: mended.
 **Fix.** Each search stops at the first change after its budget is spent. Going through remembered edges has a budget of its own, of 16 for each step. Charging whole steps for them would have left ordinary bursts `unverified`.
 
 **Test.** `revocations_of_many_actions_do_not_each_meet_every_grant_of_the_subjects_teams`, and the generator beside it in `lab/fuzz/src/receipts.rs`.
+Those fail if a search does not stop, but not without the second budget, which the ledger's `going_through_remembered_grants_has_a_budget_too` covers.
 
 **Cost.** A large burst of revocations of a role, or on a parent, can be `unverified` if each subject's small groups have over about 500 grants in all.
 

@@ -36,4 +36,43 @@ impl State {
         writer.give_readers_time(TIME_FOR_A_CALL);
         Ok(Self { incarnation, head, writer, is_doubtful: false })
     }
+
+    #[cfg(test)]
+    pub(crate) fn empty() -> Self {
+        let head = Head { history: Default::default(), membership: Default::default() };
+        let source = Writer::create(None, head.history.origin(), Incarnation([0; 16])).unwrap();
+        let mut snapshot = Vec::new();
+        source.pin().write_snapshot(&mut snapshot).unwrap();
+        Self::load(None, head, &snapshot[..]).unwrap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use inforce_index::{Delta, Id, Space};
+
+    use super::*;
+
+    /// The region's size once a state of 1 MB has been replaced 8 times, unless that took too long.
+    fn bytes_after_quick_batches() -> Option<u64> {
+        let mut writer = State::empty().writer;
+        let began = Instant::now();
+        for round in 0..8 {
+            let mut delta = Delta::default();
+            for id in 0..1_000 {
+                let name = format!("{round}-{id}") + &"x".repeat(1_000);
+                delta.set_name(Space::Subject, Id(id), Some(&name));
+            }
+            writer.apply(&delta.encode(), writer.position().next()).unwrap();
+        }
+        (began.elapsed() < TIME_FOR_A_CALL).then(|| writer.bytes())
+    }
+
+    #[test]
+    fn a_loaded_state_keeps_what_a_heavy_call_may_still_be_reading() {
+        let bytes = (0..60).find_map(|_| bytes_after_quick_batches()).unwrap();
+        assert!(bytes > 6 << 20, "{bytes} bytes");
+    }
 }

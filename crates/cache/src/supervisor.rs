@@ -231,4 +231,12 @@ mod tests {
         assert_eq!(seconds_waited(0, 9).await, 60);
         assert_eq!(seconds_waited(10, 10).await, 60);
     }
+
+    #[test]
+    fn room_is_that_of_the_file_system_on_which_the_region_is_to_be() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(free_bytes(&dir.path().join("cache")).is_some_and(|it| it > 1 << 20));
+        assert!(free_bytes(Path::new("cache")).is_some());
+        assert_eq!(free_bytes(Path::new("/proc/cache")), Some(0));
+    }
 }

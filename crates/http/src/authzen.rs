@@ -33,3 +33,25 @@ pub fn expect_json(headers: &HeaderMap) -> Result<(), Problem> {
     }
     Err(Problem::bad_request("send `Content-Type: application/json`"))
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::body::Body;
+    use axum::middleware::from_fn;
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_echoed_id_keeps_no_buffer_of_its_request_alive_and_is_not_kept_for_compression() {
+        let sent = HeaderValue::from_static("an id");
+        let request = Request::builder().header(REQUEST_ID, sent.clone()).body(Body::empty());
+        let router = Router::new().fallback(async || ()).layer(from_fn(echo_request_id));
+        let reply = TowerToHyperService::new(router).call(request.unwrap()).await.unwrap();
+        let echoed = &reply.headers()[REQUEST_ID];
+        assert_eq!(echoed, sent);
+        assert!(echoed.is_sensitive() && echoed.as_bytes().as_ptr() != sent.as_bytes().as_ptr());
+    }
+}

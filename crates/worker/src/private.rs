@@ -55,17 +55,11 @@ impl PrivateCache {
     pub fn serve(cache: Cache, config: PrivateConfig) -> Result<Self, PrivateError> {
         let mailbox = Arc::new(Mailbox::new().map_err(CacheError::Start)?);
         let cache = Arc::new(cache.following(Arc::clone(&mailbox)));
-        let served = Arc::clone(&cache);
-        let attach = move |region| {
-            // If this fails, forked children refuse, and this process need not.
-            mailbox.post(&region).ok();
-            served.attach(region);
-        };
         let running = RunningCache::start(Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
             nodes: config.nodes,
             lease: config.lease,
-            layout: Layout::Private(Box::new(attach)),
+            layout: layout(mailbox, Arc::clone(&cache)),
             data: None,
             share: None,
         })?;
@@ -78,10 +72,38 @@ impl PrivateCache {
     }
 }
 
+/// Hands each region to this process's `cache`, and through `mailbox` to its forked children.
+fn layout(mailbox: Arc<Mailbox>, cache: Arc<Cache>) -> Layout {
+    Layout::Private(Box::new(move |region| {
+        // If this fails, forked children refuse, and this process need not.
+        mailbox.post(&region).ok();
+        cache.attach(region);
+    }))
+}
+
 impl Deref for PrivateCache {
     type Target = Cache;
 
     fn deref(&self) -> &Cache {
         &self.cache
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_index::Writer;
+    use inforce_protocol::{Incarnation, Moment, Origin};
+
+    use super::*;
+
+    #[test]
+    fn a_region_that_the_parent_gets_is_posted_for_its_children() {
+        let mailbox = Arc::new(Mailbox::new().unwrap());
+        let child = Cache::detached().following(Arc::clone(&mailbox));
+        let Layout::Private(attach) = layout(mailbox, Cache::detached().into()) else { panic!() };
+        let writer = Writer::create(None, Origin(7), Incarnation([1; 16])).unwrap();
+        writer.gate().set_deadline(Moment(u64::MAX));
+        attach(writer.reader());
+        assert_eq!(child.status().unwrap().origin, Origin(7));
     }
 }

@@ -187,3 +187,26 @@ fn delays(status: &Status) -> String {
     });
     table(["DELAYING WRITES", "APPLIED", "FOR AT MOST"], rows)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_fills_up_is_reported_beside_an_empty_state() {
+        let at = |megabytes: u64| {
+            let directory_bytes = megabytes * MEGABYTE;
+            let ceiling_bytes = 100 * MEGABYTE;
+            fullness(StateSize {
+                bytes: 0,
+                ceiling_bytes,
+                directory_bytes,
+                expiry_bytes: 0,
+                reserved_bytes: 0,
+            })
+        };
+        assert_eq!(at(74), "The state takes 0 of 100 MB. The directory takes 74 MB.");
+        assert!(at(75).starts_with("WARNING") && at(75).contains("new users are refused"));
+        assert!(at(100).starts_with("FULL") && at(100).contains("provider can add nothing"));
+    }
+}

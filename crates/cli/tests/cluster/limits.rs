@@ -19,6 +19,28 @@ fn bulky(row: usize) -> Grant {
 }
 
 #[tokio::test]
+async fn an_export_that_is_not_read_is_cut_off_once_it_keeps_too_much_alive() {
+    /// 12 MB, which is more than the sockets hold.
+    fn wordy(round: usize) -> impl Iterator<Item = Grant> {
+        let name = move |row| format!("{round}-{row}{}", "x".repeat(1_000));
+        (0..4_000).map(move |row| Grant::new(&name(row), &name(row), &name(row)).unwrap())
+    }
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
+    cluster.write(wordy(0).map(Grant::grant)).await;
+    let export = cluster.http(0, Method::GET, "/v1/export").send().await.unwrap();
+    for round in 0..6 {
+        cluster
+            .write(wordy(round).map(Grant::revoke).chain(wordy(round + 1).map(Grant::grant)))
+            .await;
+    }
+    assert!(export.bytes().await.is_err(), "it has kept 72 MB alive, and arrived whole");
+}
+
+#[tokio::test]
 async fn the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole() {
     let cluster = Cluster::start(2).await;
     let request = WriteRequest::new((0..MAX_CHANGES).map(|row| bulky(row).grant()).collect());

@@ -229,6 +229,24 @@ fn closing_a_ward_in_one_request_is_verified() {
 }
 
 #[test]
+fn going_through_remembered_grants_has_a_budget_too() {
+    let unchecked = |grants_a_team: usize| {
+        let mut ledger = Ledger::new().unwrap();
+        let on = |subject: &str, ward: String| Grant::new(subject, "read", &ward).unwrap();
+        let teams = || (0..140).map(|it| format!("team-{it}"));
+        write(&mut ledger, teams().map(|team| join("ana", &team)));
+        for nth in 0..grants_a_team {
+            write(&mut ledger, teams().map(|team| on(&team, format!("other/{nth}")).grant()));
+        }
+        let own = || (0..1_500).map(|it| on("ana", format!("ward/{it}")));
+        write(&mut ledger, own().map(Grant::grant));
+        write(&mut ledger, own().map(Grant::revoke)).unchecked.len()
+    };
+    assert_eq!(unchecked(1), 0);
+    assert!(unchecked(32) > 0, "6 million grants were looked at for nothing");
+}
+
+#[test]
 fn a_receipt_lists_only_so_much_of_what_an_offboarding_takes() {
     let mut ledger = Ledger::new().unwrap();
     for first in [0, 130_000] {

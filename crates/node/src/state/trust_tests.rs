@@ -2,6 +2,8 @@
 
 mod departures;
 
+use std::sync::Arc;
+
 use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
@@ -15,6 +17,7 @@ use serde_json::{Value, json};
 use super::command::{self, Command, FirstSent};
 use super::provision::Answer;
 use super::{Consequences, State};
+use crate::receipts::Receipts;
 
 type Reply = Result<Outcome, Refusal>;
 
@@ -25,19 +28,26 @@ struct Node {
     now_ms: u64,
     /// What the next entries say of their first attempts.
     first_sent: Option<FirstSent>,
+    receipts: Option<Arc<Receipts>>,
 }
 
 impl Node {
     fn new() -> Self {
-        Self { state: State::empty().unwrap(), now_ms: 1_800_000_000_000, first_sent: None }
+        Self {
+            state: State::empty().unwrap(),
+            now_ms: 1_800_000_000_000,
+            first_sent: None,
+            receipts: None,
+        }
     }
 
     fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
         let position = self.state.ledger.position().next();
         let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(entry.to_vec().into()) };
-        let reply =
-            self.state.apply(&Committed { position, term: 1, body }, &mut Consequences::default());
+        let mut consequences =
+            Consequences { receipts: self.receipts.clone(), ..Default::default() };
+        let reply = self.state.apply(&Committed { position, term: 1, body }, &mut consequences);
         postcard::from_bytes(&reply.unwrap()).unwrap()
     }
 
@@ -186,6 +196,28 @@ fn an_emergency_access_is_remembered_when_the_review_list_has_dropped_it() {
     std::sync::Arc::make_mut(&mut node.state.administrators).review_list = Default::default();
     assert!(matches!(node.act(&ana, "open", open), Ok(Outcome::Repeated { .. })));
     assert!(!node.allows("ana"));
+}
+
+#[test]
+fn an_act_without_a_key_is_dropped_too_if_it_was_held_up_for_an_hour() {
+    let mut node = Node::new();
+    let first_sent = Some(FirstSent(node.state.ledger.log_seconds()));
+    node.run_for(KEPT_SECONDS + 10);
+    node.first_sent = first_sent;
+    let act = node.act(&Actor::root(), "", appointment("ana", json!({"change": true})));
+    assert_eq!(act, Err(Refusal::HeldUp));
+    assert!(!node.state.administrators.contains("ana"));
+}
+
+#[tokio::test]
+async fn no_receipt_is_begun_for_a_repeat() {
+    let mut node = Node::new();
+    let receipts = Receipts::start().unwrap();
+    node.receipts = Some(receipts.clone());
+    for has_receipt in [true, false] {
+        node.write(&Actor::root(), "same", json!([on_ward("revoke", "ana")])).unwrap();
+        assert_eq!(receipts.get(node.state.ledger.position()).await.is_some(), has_receipt);
+    }
 }
 
 #[test]
