@@ -9,7 +9,7 @@ State: mended.
 **Fix.** One thread in each process carries all writes, on an event loop, and connections are used again. A write in the queue has no task and no timer, and its time there counts. A first version gave each write both, and still took 1 ms of CPU. This one takes 0.25 ms.
 A connection is looked at before it is used again, and a write that fails once a byte may have gone out is in doubt. A forked child has a loop and connections of its own. The window is at most half of the process's limit on files, since Python keeps the usual limit of 1,024.
 
-On 3 real nodes, at a load of 105, all 20,000 came into force through `write_async` in 12 s, and the longest took 8 s. So did all from 20,000 threads that were released together. Those took 41 s in all, mostly in the interpreter's waking them one by one, and no call took over 0.7 s.
+On 3 real nodes, at a load of 105, all 20,000 came into force through `write_async` in 12 s, and the longest took 8 s. So did all from 20,000 threads, in two runs. Those took 41 and 63 s in all, since the interpreter woke the threads one by one, and no call took over 1.2 s.
 
 **Test.** `test_python_lands_a_burst_within_its_timeout` and `test_python_counts_an_asynchronous_writes_time_in_the_queue`, in `sdks/conformance/test_python_client.py`, fail on the old client. The other tests there hold the rules about reused connections, forks, files, order and cancelling. No test starts 20,000 threads.
 
