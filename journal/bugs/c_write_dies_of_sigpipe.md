@@ -9,3 +9,5 @@ State: mended.
 **Fix.** On Linux the call blocks the signal on its own thread, discards one that it raised, and restores the mask. On macOS the sockets have `SO_NOSIGPIPE`, which was read but not run.
 
 **Test.** `test_a_write_returns_though_every_connection_is_closed_under_it` in `sdks/conformance/test_hosts.py`.
+
+**Review.** By reading, the call's runtime sends only on the caller's thread, and ends before the signal is unblocked. Nothing was found.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Both hold a pointer to an inner struct, and the clean-up is tied to that.
 
 **Test.** `test_golang_keeps_a_handle_and_a_fake_open_for_their_copies` in `sdks/conformance/test_hosts.py`.
+
+**Review.** By reading, each call into the library keeps the inner struct alive until it has returned. Nothing was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `test_java_throws_when_a_check_in_a_store_finds_the_stack_full` in `sdks/conformance/test_hosts.py`.
 
 **Cost.** A check on a thread with less than 256 KiB of stack left maps a stack for the call, which takes some microseconds.
+
+**Review.** By reading, each native method that checks, opens or writes goes through the guard. Nothing was found.

@@ -83,6 +83,14 @@ pub(super) struct Room {
     share: usize,
 }
 
+impl Room {
+    /// Lets nothing more in until this is dropped.
+    pub(super) fn close_gate(&mut self) {
+        self.gate.0.lock().taken += WINDOW - self.share;
+        self.share = WINDOW;
+    }
+}
+
 impl Drop for Room {
     fn drop(&mut self) {
         self.gate.0.lock().taken -= self.share;

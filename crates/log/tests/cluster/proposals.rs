@@ -160,6 +160,26 @@ async fn a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slo
     long.await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_search_follows_a_slow_one_until_that_is_in_force() {
+    let cluster = Cluster::start(1, None).await;
+    let (vouch, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let search = async |command: &'static str| {
+        let claim = Claim { cost: Cost::Search, sender: "ana".into(), is_lock_out: false };
+        log.propose_costly(command.into(), claim).await.unwrap().0
+    };
+    let slow = search(HEAVY).await;
+    let (next, ()) = tokio::join!(biased; search("quick"), async {
+        cluster.write(0, 10).await;
+        vouch.send_replace(slow);
+    });
+    assert!(next > Position(slow.0 + 10));
+}
+
 /// The two queue behind the heavy one, and the machine panics if it is given them together.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {
