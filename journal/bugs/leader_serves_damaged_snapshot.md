@@ -11,7 +11,7 @@ State: mended.
 **Test.** `a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_needs_it`, in `inforce-log`.
 
 That test once failed a full run. It flipped its bit by writing the whole file anew, and the leader opened the file while it was empty. It now flips the bit in place, and a second reader found that it still fails without the fix, and passes 360 runs of 360 with it.
-The failure also showed that a running leader stops with an error if its snapshot is too short to open. That is [still open](truncated_snapshot_stops_leader.md).
+The failure also showed that a running leader stopped with an error if its snapshot was too short to open. That is [mended too](truncated_snapshot_stops_leader.md).
 
 **Cost.** The sender reads its snapshot once more before each transfer.
 

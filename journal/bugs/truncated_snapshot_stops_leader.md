@@ -1,11 +1,18 @@
-# A running leader stops if its snapshot has become too short to open
+# A running leader stopped if its snapshot had become too short to open
 
-State: open.
+State: mended.
 
-**How it showed.** [A test](leader_serves_damaged_snapshot.md) emptied the leader's snapshot for a moment by mistake, while a follower needed it. The leader's Raft stopped with "failed to fill whole buffer". Holding the file empty for 1 s repeated that in 8 runs of 8.
+**How it showed.** [A test](leader_serves_damaged_snapshot.md) emptied the leader's snapshot for a moment by mistake, while a follower needed it. The leader's Raft stopped with "failed to fill whole buffer", and the test then seemed to hang.
 
-**Cause.** `get_current_snapshot` in `crates/log/src/engine/applier.rs` passes the error on, and Raft takes every error of the state machine as fatal. Only a snapshot that can be opened is verified and taken anew.
+**Cause.** Raft asks for the current snapshot for as long as a follower is behind the log, and takes every error, or a missing file, as fatal. Three more faults lay near it.
+A node served a missing snapshot as "none yet", and an older file as the current one, so the node that needed it never came back. And a new snapshot replaced only an older one, so a node that could not commit an entry never mended its own.
 
-**Fix.** None was tried.
+The log had in fact stopped, 40 ms after Raft. Nothing restarts a log in that test, so it waited 60 s for a cluster with one stopped and one empty node. A real node exits then, [unless its decision log hangs](stopped_node_hangs_on.md).
 
-**Test.** No test shows this yet. In 7 of those 8 runs the test hung after the error, so it cannot serve as it is.
+**Fix.** Raft gets the snapshot's position from memory, and never opens the file: followers fetch it themselves. Before the file is used for a transfer or a backup, it must exist, stand at that position and pass its checksum.
+Otherwise the node takes a new one, at the same position if need be, which needs no leader. A log that has stopped answers its callers at once.
+
+**Test.** The log's `snapshots::` tests empty the file, delete it, replace it by an older one, and empty it where there is no majority.
+`a_founding_snapshot_that_is_taken_anew_founds_nothing_a_second_time` covers a new snapshot at the first position of a restored history.
+
+**Cost.** A backup reads its snapshot once more. A node that is still loading or repairing has no state to take a snapshot from, so for it a damaged file is still a damaged disk.

@@ -14,7 +14,7 @@ use inforce_link::{Credentials, Dialer, NodeAddress, Signature, Signers};
 use inforce_protocol::Position;
 use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use crate::clock::median_ms;
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
@@ -173,9 +173,12 @@ pub(crate) async fn take(run: &Run, wanted: Position) -> Result<Backup, Stopped>
         if run.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
             return Err(run.halt.stopped().await);
         }
-        sleep(SNAPSHOT_POLL).await;
+        if let Ok(why) = timeout(SNAPSHOT_POLL, run.halt.stopped()).await {
+            return Err(why);
+        }
     }
-    let opened = off_thread(move || disk.snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
+    let opened =
+        off_thread(move || disk.verified_snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
     let snapshot = opened.await.map_err(|cause| Stopped::disk(&run.config.data, cause))?;
     Ok(Backup(Arc::new(snapshot)))
 }

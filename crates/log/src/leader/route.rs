@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use inforce_link::NodeAddress;
 use inforce_protocol::Backoff;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::router::LEADER_TIMEOUT;
 use super::{Done, LeaderRequest};
@@ -43,8 +43,12 @@ impl Run {
         let deadline = Instant::now() + LEADER_TIMEOUT;
         let mut retries = 0;
         while Instant::now() < deadline {
-            let leader = timeout_at(deadline, self.router.find(|_| true));
-            let leader = leader.await.map_err(|_| NotApplied)?;
+            let leader = tokio::select! {
+                biased;
+                _ = self.halt.stopped() => break,
+                leader = self.router.find(|_| true) => leader,
+                () = sleep_until(deadline) => break,
+            };
             // The caller would wait for this node's disk to apply the entry. Another node is quicker.
             if leader.node.name != self.name && self.watchdog.stalled().is_some() {
                 return Err(NotApplied.into());

@@ -11,7 +11,6 @@ use super::{BATCH_BYTES, Reply, Request, RpcClient};
 use crate::disk::{Disk, Draft, Snapshot, off_thread};
 use crate::engine::applier::Raft;
 use crate::history::HistoryId;
-use crate::leader::LeaderRequest;
 use crate::run::Run;
 use crate::types::Vote;
 
@@ -23,24 +22,14 @@ const READ_AHEAD: usize = 4;
 pub(super) struct SnapshotSource(Mutex<Option<Arc<Snapshot>>>);
 
 impl SnapshotSource {
-    /// The file was last verified at the start, and only this node can replace it if it has gone bad.
     pub(super) async fn open(&self, run: &Run) -> Option<Reply> {
         let disk = run.disk()?;
         let history = disk.contents().history();
         let opening = off_thread(move || {
-            let snapshot = disk.snapshot()?;
-            let term = disk.contents().term();
-            snapshot.as_ref().map(Snapshot::verify).transpose()?;
-            io::Result::Ok((snapshot.map(Arc::new), term))
+            let snapshot = disk.verified_snapshot()?;
+            io::Result::Ok((snapshot.map(Arc::new), disk.contents().term()))
         });
-        let (snapshot, term) = match opening.await {
-            Ok(opened) => opened,
-            Err(error) => {
-                tracing::error!(%error, "this node's snapshot is unusable: taking a new one");
-                retake(run).await;
-                return None;
-            }
-        };
+        let (snapshot, term) = opening.await.ok()?;
         let exists = snapshot.is_some();
         *self.0.lock() = snapshot;
         Some(Reply::SnapshotOpened { exists, history, term })
@@ -50,14 +39,6 @@ impl SnapshotSource {
         let snapshot = self.0.lock().clone()?;
         let bytes = off_thread(move || snapshot.bytes(offset, BATCH_BYTES as u64)).await;
         Some(Reply::SnapshotBytes(bytes.ok()?.into()))
-    }
-}
-
-/// A snapshot replaces only an older one, so a barrier comes first.
-async fn retake(run: &Run) {
-    if let Some(raft) = run.raft.get() {
-        _ = run.execute(LeaderRequest::Append(None)).await;
-        _ = raft.trigger().snapshot().await;
     }
 }
 

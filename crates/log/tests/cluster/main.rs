@@ -7,3 +7,4 @@ mod members;
 mod poison;
 mod proposals;
 mod repairs;
+mod snapshots;
