@@ -7,6 +7,7 @@ use inforce_api::{Outcome, ProblemKind, client};
 use serde_json::json;
 
 use crate::output::{Output, warn};
+use crate::stderr;
 
 /// Bad usage or bad input. Trying again will not help.
 pub(crate) const USAGE: u8 = 2;
@@ -32,6 +33,7 @@ pub(crate) fn report(error: &anyhow::Error, output: Output) -> ExitCode {
         // Whoever was reading, such as `head`, has seen enough.
         return ExitCode::FAILURE;
     }
+    stderr::make_room();
     let call = error.downcast_ref::<client::Error>();
     let is_unfinished = error.is::<Unfinished>();
     let advice = call.filter(|e| !is_unfinished || e.is_retryable()).and_then(advice);

@@ -13,14 +13,14 @@ pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     outcome
 }
 
-/// Resolves at the first SIGINT or SIGTERM after this call.
-pub(crate) fn interrupted() -> io::Result<impl Future<Output = ()> + Send + 'static> {
+/// Resolves at the first SIGINT or SIGTERM after this call, to its name.
+pub(crate) fn interrupted() -> io::Result<impl Future<Output = &'static str> + Send + 'static> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            _ = interrupt.recv() => "SIGINT",
+            _ = terminate.recv() => "SIGTERM",
         }
     })
 }

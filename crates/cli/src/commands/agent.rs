@@ -13,8 +13,7 @@ use super::cert::enrolment::Nodes;
 use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
-use crate::runtime::interrupted;
-use crate::startup::{become_member, wait_for_port};
+use crate::startup::{become_member, told_to_stop, wait_for_port};
 use crate::times::lease_length;
 
 /// Run one server's cache, which all its workers share
@@ -71,7 +70,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let nodes = server.nodes.clone();
     let routes = server.routes.clone();
     tokio::spawn(async move { inforce_enrol::keep_renewed(&server).await });
-    let stop = interrupted()?;
+    let stop = told_to_stop()?;
     let dialer = Dialer::new(member.credentials()?, routes);
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
     if let Some(endpoint) = &http {

@@ -70,7 +70,7 @@ pub(crate) async fn run(Args { dir, connection }: Args, output: Output) -> Resul
     let writer = Writer::open(&archive).with_context(|| archive.display().to_string())?;
     let archiver = Archiver { client, dir, output, writer, node: 0, query: LogQuery::default() };
     tokio::select! {
-        () = interrupted => Ok(()),
+        _ = interrupted => Ok(()),
         failed = archiver.run() => failed.map(drop),
     }
 }

@@ -13,15 +13,14 @@ use inforce_node::http::{self, Access, Provider, ProviderConfig};
 use inforce_node::{Config, Node};
 use inforce_protocol::LeaseLength;
 use rustix::fs::Mode;
-use rustix::process::Signal;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
-use crate::runtime::interrupted;
-use crate::startup::{become_member, purge_in_the_background, reserve_open_files, wait_for_port};
+use crate::startup::{
+    become_member, purge_in_the_background, reserve_open_files, told_to_stop, wait_for_port,
+};
 use crate::times::lease_length;
 use crate::watermarks;
 
@@ -155,7 +154,8 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let ended = runtime.block_on(serve(args));
-    inforce_worker::flush_decision_logs();
+    let flushing = runtime.spawn_blocking(inforce_worker::flush_decision_logs);
+    _ = runtime.block_on(async { timeout(FLUSH_TIMEOUT, flushing).await });
     // Whatever is still running is cut short as a crash would, which the log is built for.
     std::mem::forget(runtime);
     ended
@@ -174,13 +174,14 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The log notes that this stop is no crash (S1), unless its disk hangs.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The decision log's disk may hang too, and a node whose log has stopped must end to be restarted.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
 async fn serve(args: Args) -> Result<()> {
     let Args {
         member, data, listen, peers, routes, snapshot_every, http, https, admission, ..
     } = args;
-    // Unless it is caught, this signal turns a limit on the size of files into a silent death.
-    let _caught = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
-    let stop = interrupted()?;
+    let stop = told_to_stop()?;
     let credentials = member.credentials()?;
     let console = inforce_console::router(admission.console())?;
     let access = admission.load()?;

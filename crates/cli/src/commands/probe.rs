@@ -81,7 +81,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     for _ in 0..args.rounds.unwrap_or(u64::MAX) {
         tokio::select! {
             biased;
-            () = &mut interrupted => return Ok(()),
+            _ = &mut interrupted => return Ok(()),
             _ = rounds.tick() => {}
         }
         match probe.round().await {

@@ -72,7 +72,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut interrupted = pin!(interrupted()?);
     let fleet = tokio::select! {
         fleet = start(&args, source) => fleet?,
-        () = &mut interrupted => return Err(anyhow!("interrupted before the cluster was ready")),
+        _ = &mut interrupted => return Err(anyhow!("interrupted before the cluster was ready")),
     };
     welcome::write_shell_file(&fleet)?;
     let cluster = fleet.write_cluster_file()?;
@@ -83,7 +83,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     tokio::select! {
         Err(error) = demo::run(&fleet), if args.demo => return Err(error),
         result = mourn(&fleet) => result?,
-        () = interrupted => {}
+        _ = interrupted => {}
     }
     fleet.stop().await;
     Ok(())

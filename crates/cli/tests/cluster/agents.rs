@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use inforce_faults::{Flow, Wipe};
+use inforce_local::Process;
 use inforce_protocol::MAX_LEASE;
 use rustix::process::Signal;
 use tokio::time::sleep;
@@ -257,4 +258,18 @@ async fn an_agent_logs_once_when_it_starts_refusing_and_once_when_it_stops() {
     let (_, length) = lapse[1].split_once("refused_ms=").unwrap();
     let refused_ms: u128 = length.split(' ').next().unwrap().parse().unwrap();
     assert!(refused_ms >= OUTAGE.as_millis(), "{lapse:#?}");
+}
+
+#[tokio::test]
+async fn no_signal_that_operators_send_ends_a_member_without_a_word() {
+    let cluster = Cluster::start(1).await;
+    let members: [&Process; 2] = [&cluster.server(0), &cluster.nodes()[0]];
+    for member in members {
+        for (signal, name) in [(Signal::HUP, "HUP"), (Signal::USR1, "USR1"), (Signal::USR2, "USR2")]
+        {
+            member.signal(signal);
+            logged(member, &format!("ignoring SIG{name}")).await;
+        }
+        assert!(final_log(member).await.contains("stopping on SIGTERM"));
+    }
 }

@@ -7,7 +7,7 @@ use inforce_api::{NodeState, WriteRequest};
 use reqwest::Method;
 
 use super::syncs;
-use crate::harness::{Cluster, TIMEOUT, eventually, reader, reply};
+use crate::harness::{Cluster, TIMEOUT, eventually, logged, reader, reply};
 
 #[tokio::test]
 async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
@@ -141,4 +141,22 @@ async fn a_follower_whose_disk_hangs_ends_its_watches_and_does_not_hold_the_lead
 
     syncs::set_hanging(hung, None);
     cluster.wait_for_node(index).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_whose_log_has_stopped_ends_and_says_why_although_its_decision_log_hangs() {
+    let other_disk = tempfile::tempdir().unwrap();
+    let decisions = other_disk.path().join("decisions");
+    let cluster = Cluster::start(0).await;
+    let node = &cluster.nodes()[0];
+    node.edit_argv(|argv| argv.push(format!("--decision-log={}", decisions.display())));
+    syncs::watch(&cluster).await;
+    syncs::set_hanging(node, Some(other_disk.path()));
+    cluster.http(0, Method::GET, "/v1/export").send().await.unwrap();
+    eventually("the decision log syncs its new directory", async || decisions.exists()).await;
+
+    syncs::set_failing(node, true);
+    cluster.client.only(1).write(&WriteRequest::new(Vec::new())).await.ok();
+    eventually("the node ends", async || node.exit_status().is_some()).await;
+    logged(node, "Input/output error").await;
 }
