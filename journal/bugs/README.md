@@ -188,7 +188,9 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A check in a store on a nearly full stack ended the JVM](java_deep_stack_ends_process.md) | mended |
 | [A copy of a Go handle was freed while it was still in use](go_handle_copy_is_freed.md) | mended |
 | [A host that unloaded the C library died of `SIGSEGV` at its exit](c_library_crashes_after_unload.md) | mended |
-| [A running leader stops if its snapshot has become too short to open](truncated_snapshot_stops_leader.md) | **open** |
+| [A running leader stopped if its snapshot had become too short to open](truncated_snapshot_stops_leader.md) | mended |
+| [A node whose log had stopped did not exit while its decision log's disk hung](stopped_node_hangs_on.md) | mended |
+| [A node or an agent could end without logging why](member_ends_without_a_word.md) | mended |
 
 ## Time and recovery
 
@@ -199,7 +201,7 @@ A promise about time or recovery was broken.
 | [Lock-outs and expiries waited behind many large or medium requests, and healthy servers refused](large_requests_queue_up.md) | mended |
 | [A restart replayed short but costly entries without bound](restart_replays_refusals.md) | mended earlier |
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
-| [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | **open** |
+| [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | mended |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
 | [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |

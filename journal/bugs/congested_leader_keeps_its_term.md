@@ -8,8 +8,8 @@ State: mended.
 
 **Fix.** A slow leader that cannot hand over resigns: it lets its term lapse as in D7, and the others elect a leader.
 
-**Test.** The log's `a_leader_that_resigns_ends_its_term_although_every_follower_answers` covers resigning. No test covers the decision to resign: delaying a leader's packets by 700 ms replaced it without this fix too, so that test was dropped.
+**Test.** The log's `a_leader_that_reaches_no_successor_soon_resigns_although_every_follower_answers`, which came with [a later fix](throttled_leader_finds_no_successor.md).
 
 **Cost.** Writes wait for an election instead of a hand-over. They still suffer for the 3 s that a leader takes to find itself slow.
 
-**Review.** By reading, a resignation ends only the current term, and a node that has stopped leading does not resign. A slow leader that no follower can replace resigns and is elected again every 4 s or so, at the cost of an election each time. The decision to resign still has no test.
+**Review.** By reading, a resignation ends only the current term, and a node that has stopped leading does not resign. A slow leader that no follower can replace resigns and is elected again every 4 s or so, at the cost of an election each time.

@@ -1,11 +1,14 @@
 # A throttled leader found nobody to take over, and no write succeeded for 5.8 s
 
-State: open.
+State: mended.
 
-**How it showed.** In [a check from outside](../runs/promise-checks.md) of 3b7f26cd, with 5 nodes and seed 450617, the scenario `limping` throttled the leader. No write succeeded for 5.8 s, which breaks promise 17. No answer was stale. Other clusters ran on the same machine.
+**How it showed.** In [a check from outside](../runs/promise-checks.md) of 3b7f26cd, with 5 nodes and seed 450617, the scenario `limping` throttled the leader. No write succeeded for 5.8 s, which breaks promise 17. No answer was stale.
 
-**Cause.** It is only partly traced. The leader logged that it was too slow to lead, but its handover was refused: "no other voter is up to take over". [An earlier fix](congested_leader_keeps_its_term.md) for the same scenario is therefore not enough.
+**Cause.** The leader [resigned](congested_leader_keeps_its_term.md) only after its hand-over had failed, and that asked the followers in turn. Each question needed a new connection, which the congested link could not make, and waited 1 s for it.
+In 7 throttlings the leader found itself slow after 0.5 to 1.1 s, bore that for 2 s, and searched for up to 3 s. The election then took 0.6 to 0.9 s, so a new leader came after as much as 6.6 s.
 
-**Fix.** None was tried for this case.
+**Fix.** A slow leader looks for a successor for 500 ms in all, and then resigns. The decision has moved into the log, as `Log::step_down`.
 
-**Test.** No test shows this yet.
+**Test.** The log's `a_leader_that_reaches_no_successor_soon_resigns_although_every_follower_answers`, in which heartbeats get through and handshakes do not.
+
+**Cost.** A slow leader that needs over 500 ms for a handshake and a question causes an election, where it might have handed over. Writes still suffer for about 4 s.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use inforce_link::NodeAddress;
@@ -13,13 +14,14 @@ use tokio::time::{sleep, timeout};
 
 use super::execute::done;
 use super::{Change, Done};
-use crate::ChangeError;
 use crate::ProposeError::{NotApplied, Unknown};
 use crate::engine::applier::Raft;
 use crate::run::Run;
 use crate::types::{node_address, position};
+use crate::{ChangeError, Status};
 
-/// A successor must have answered a heartbeat this recently.
+/// A successor must have answered a heartbeat this recently. A leader that is too slow to lead also
+/// looks no longer than this for one, since writes suffer meanwhile.
 const SUCCESSOR_SILENCE: Duration = Duration::from_millis(500);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -88,13 +90,29 @@ impl Run {
             return Err(NotApplied.into());
         }
         if from == self.name {
-            let refusal = || ChangeError::Refused("no other voter is up to take over".into());
-            let successor = self.successor(raft).await.ok_or_else(refusal)?;
-            raft.trigger().transfer_leader(successor).await.map_err(|_| Unknown)?;
-            let replaced = self.router.find(|leader| leader.node.name != from);
-            timeout(HAND_OVER_TIMEOUT, replaced).await.map_err(|_| NotApplied)?;
+            self.transfer(raft, self.successor(raft).await).await?;
         }
         Ok(Done::default())
+    }
+
+    /// Over a congested link no successor answers in time, while the heartbeats that still get through
+    /// keep the followers from an election. So this node then lets its term lapse, as in D7.
+    pub(crate) async fn step_down(&self) -> Result<(), ChangeError> {
+        let raft = self.raft.get().ok_or(NotApplied)?;
+        let status = Some(self.status()).filter(Status::holds_term).ok_or(NotApplied)?;
+        let successor = timeout(SUCCESSOR_SILENCE, self.successor(raft)).await.ok().flatten();
+        let outcome = self.transfer(raft, successor).await;
+        outcome.inspect_err(|_| _ = self.resigned_term.fetch_max(status.term, Relaxed))
+    }
+
+    async fn transfer(&self, raft: &Raft, successor: Option<NodeName>) -> Result<(), ChangeError> {
+        let refusal = || ChangeError::Refused("no other voter is up to take over".into());
+        raft.trigger()
+            .transfer_leader(successor.ok_or_else(refusal)?)
+            .await
+            .map_err(|_| Unknown)?;
+        let replaced = self.router.find(|leader| leader.node.name != self.name);
+        Ok(timeout(HAND_OVER_TIMEOUT, replaced).await.map(drop).map_err(|_| NotApplied)?)
     }
 
     /// The best of the candidates whose disk works.

@@ -16,7 +16,7 @@ use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 /// Generous: it only bounds how long a failing test hangs.
@@ -81,7 +81,7 @@ struct Node {
 struct Running {
     log: Log,
     list: List,
-    _listening: JoinSet<()>,
+    listening: JoinSet<()>,
 }
 
 pub(crate) struct Cluster {
@@ -178,13 +178,26 @@ impl Cluster {
     pub(crate) fn boot_with(&self, node: usize, config: Config) {
         let list = List(Arc::default(), self.poison.clone());
         let log = Log::start(config, list.clone()).unwrap();
-        let _listening = self.nodes[node].listen(log.clone());
-        *self.nodes[node].running.lock() = Some(Running { log, list, _listening });
+        let listening = self.nodes[node].listen(log.clone());
+        *self.nodes[node].running.lock() = Some(Running { log, list, listening });
     }
 
     pub(crate) async fn stop(&self, node: usize) {
         let log = self.nodes[node].running.lock().take().unwrap().log;
         log.stop().await;
+    }
+
+    /// The node keeps its links, but new ones hang for as long as the result is kept.
+    pub(crate) async fn stop_accepting(&self, node: usize) -> TcpListener {
+        let node = &self.nodes[node];
+        let mut listening = std::mem::take(&mut node.running.lock().as_mut().unwrap().listening);
+        listening.shutdown().await;
+        node.listener()
+    }
+
+    pub(crate) fn accept_again(&self, node: usize) {
+        let listening = self.nodes[node].listen(self.log(node));
+        self.nodes[node].running.lock().as_mut().unwrap().listening = listening;
     }
 
     pub(crate) fn list(&self, node: usize) -> Vec<(Position, Bytes)> {
@@ -260,11 +273,15 @@ impl Node {
         Self { address, credentials, port, running: Mutex::default() }
     }
 
-    fn listen(&self, log: Log) -> JoinSet<()> {
+    fn listener(&self) -> TcpListener {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_reuseport(true).unwrap();
         socket.bind(self.port.local_addr().unwrap()).unwrap();
-        let listener = socket.listen(128).unwrap();
+        socket.listen(128).unwrap()
+    }
+
+    fn listen(&self, log: Log) -> JoinSet<()> {
+        let listener = self.listener();
         let acceptor = Arc::new(Acceptor::new(self.credentials.clone()));
         JoinSet::from_iter([async move {
             while let Ok((socket, _)) = listener.accept().await {

@@ -205,14 +205,22 @@ async fn a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot() {
     assert_eq!(log.status().snapshot, snapshot);
 }
 
+/// Over a congested link, heartbeats get through and handshakes do not. Waiting 1 s for each of the
+/// followers in turn would take 4 s.
 #[tokio::test]
-async fn a_leader_that_resigns_ends_its_term_although_every_follower_answers() {
-    let cluster = Cluster::start(3, None).await;
+async fn a_leader_that_reaches_no_successor_soon_resigns_although_every_follower_answers() {
+    let cluster = Cluster::start(5, None).await;
     cluster.write(0, 1).await;
+    cluster.agree(0..5).await;
     let log = cluster.log(cluster.leader(0).await);
     let term = log.status().term;
-    log.resign();
+    let backlogs = (0..5).map(|node| cluster.stop_accepting(node));
+    let backlogs = futures_util::future::join_all(backlogs).await;
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(3), log.step_down()).await;
+    outcome.expect("it gives up on a hand-over").unwrap_err();
     until("the end of the term", || log.status().term > term).await;
-    log.barrier().await.unwrap();
-    cluster.agree(0..3).await;
+    drop(backlogs);
+    (0..5).for_each(|node| cluster.accept_again(node));
+    cluster.leader(0).await;
+    cluster.agree(0..5).await;
 }

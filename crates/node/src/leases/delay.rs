@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use inforce_log::{Log, ProposeError};
+use inforce_log::Log;
 use tokio::time::{Instant, sleep};
 
 use super::Leases;
@@ -42,15 +42,7 @@ pub(crate) async fn step_down_when_slow(log: Log, leases: Arc<Leases>) -> Infall
         if !leases.is_slow() {
             quick_at = Instant::now();
         } else if quick_at.elapsed() >= PATIENCE && log.status().holds_term() {
-            // A successor must answer promptly, which none can over a link that is badly congested.
-            // The heartbeats that still get through would then keep the followers from an election.
-            let outcome = match log.status().leader {
-                Some(_) => log.hand_over_leadership(leases.name).await,
-                None => Err(ProposeError::NotApplied.into()),
-            };
-            if outcome.is_err() {
-                log.resign();
-            }
+            let outcome = log.step_down().await;
             tracing::warn!(delay = ?leases.delay(), ?outcome, "too slow to lead, so handing over");
             sleep(if outcome.is_ok() { HAND_OVER_EVERY } else { PATIENCE }).await;
             quick_at = Instant::now();
