@@ -55,7 +55,7 @@ impl Bodies {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.parse(body, TYPED_VALUE_BYTES, Ok).await
+        self.parse(self.bytes(body).await?, TYPED_VALUE_BYTES, Ok).await
     }
 
     /// Reads and parses a body, and runs `prepare` on it: off the async threads, if it is large.
@@ -65,17 +65,25 @@ impl Bodies {
         body: Body,
         prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
     ) -> Result<U, Problem> {
-        self.parse(body, 0, prepare).await
+        self.parse_into(self.bytes(body).await?, prepare).await
+    }
+
+    /// The same for [`bytes`](Self::bytes) that have been read.
+    pub async fn parse_into<T: DeserializeOwned, U: Send + 'static>(
+        &self,
+        bytes: Vec<u8>,
+        prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
+    ) -> Result<U, Problem> {
+        self.parse(bytes, 0, prepare).await
     }
 
     /// Charges `kept_bytes` for each value, or more for a free form, before it parses any.
     async fn parse<T: DeserializeOwned, U: Send + 'static>(
         &self,
-        body: Body,
+        bytes: Vec<u8>,
         kept_bytes: usize,
         prepare: impl FnOnce(T) -> Result<U, Problem> + Send + 'static,
     ) -> Result<U, Problem> {
-        let bytes = self.bytes(body).await?;
         let is_small = bytes.len() <= SMALL_BYTES;
         let free_form = self.free_form;
         let value_bytes = if free_form { VALUE_BYTES } else { kept_bytes };
@@ -94,7 +102,8 @@ impl Bodies {
         if is_small { parse() } else { self.parsers.run(parse).await? }
     }
 
-    async fn bytes(&self, body: Body) -> Result<Vec<u8>, Problem> {
+    /// Reads a body, and does not parse it yet.
+    pub async fn bytes(&self, body: Body) -> Result<Vec<u8>, Problem> {
         let mut body = TimedBody::new(body);
         let read = body.read(self.max_bytes).await;
         if read.is_err() {

@@ -47,18 +47,22 @@ const QUEUE_LENGTH: u64 = 1 << 20;
 /// The most entries in one message; their bytes are limited too.
 const MAX_BATCH_ENTRIES: u64 = 4096;
 
-/// Loads the machine from a repaired disk and starts Raft.
+/// Starts Raft on a repaired disk, and returns once the machine is loaded.
+///
+/// Meanwhile the node votes and takes entries, but does not campaign. So after a power cut the first
+/// node to load leads at once, and applies the end of the log while the others still load.
 pub(crate) async fn start(
     run: &Arc<Run>,
     disk: Disk,
     machine: Box<dyn Machine>,
     marker: Arc<Marker>,
-) -> Result<Raft, Stopped> {
+) -> Result<&Raft, Stopped> {
     let config = openraft::Config {
         cluster_name: "inforce".into(),
         heartbeat_interval: HEARTBEAT_MS,
         election_timeout_min: ELECTION_TIMEOUT_MS.start,
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         max_payload_entries: MAX_BATCH_ENTRIES,
@@ -72,10 +76,15 @@ pub(crate) async fn start(
     let config = Arc::new(config.validate().map_err(failed)?);
     let mut applier =
         Applier::start(machine, disk.clone(), marker, run.replay_cost.clone()).map_err(failed)?;
-    applier.load().await.map_err(failed)?;
-    Raft::new(run.name, config, Network::new(run.clone(), disk.clone()), disk, applier)
-        .await
-        .map_err(failed)
+    let loading = applier.load().await.map_err(failed)?;
+    let starting = async {
+        let network = Network::new(run.clone(), disk.clone());
+        let raft = Raft::new(run.name, config, network, disk, applier).await.map_err(failed)?;
+        Ok(run.raft.get_or_init(|| raft))
+    };
+    let (raft, ()) = tokio::try_join!(starting, async { loading.await.map_err(failed) })?;
+    raft.runtime_config().elect(true);
+    Ok(raft)
 }
 
 /// Runs compaction, leader tracking and failover until Raft stops.

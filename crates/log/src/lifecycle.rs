@@ -70,7 +70,6 @@ impl Run {
         off_thread(move || noting.note_repair(last)).await;
         self.enter(Phase::Loading);
         let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;
-        let raft = self.raft.get_or_init(|| raft);
         self.enter(Phase::Running);
         Err(engine::supervise(self, raft, &disk).await)
     }

@@ -83,9 +83,9 @@ pub enum Phase {
     RulingOutLeader(BTreeSet<NodeName>),
     /// D2: the node copies what it lacks from this member.
     Copying(NodeName),
-    /// The state machine loads the snapshot and the log.
+    /// The state machine loads the snapshot and the log. The node votes, but does not campaign.
     Loading,
-    /// The node takes part in Raft.
+    /// The node takes its full part in Raft.
     Running,
 }
 

@@ -281,8 +281,15 @@ impl Writer {
         proposing.await.map_err(|_| ProposeError::Unknown)?
     }
 
-    async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
-        let Proposal { demand, since, .. } = proposal;
+    /// A large request must pass here before it is parsed. After a power cut its retries would take
+    /// the CPU from loading, and the caches would have to apply it too before they could answer.
+    pub(crate) async fn await_recovery(&self) -> Result<(), WriteError> {
+        self.await_start().await?;
+        self.leases.await_caches().await;
+        Ok(())
+    }
+
+    async fn await_start(&self) -> Result<(), WriteError> {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
@@ -290,6 +297,12 @@ impl Writer {
             sleep(START_TIMEOUT).await;
             self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
         }
+        Ok(())
+    }
+
+    async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
+        let Proposal { demand, since, .. } = proposal;
+        self.await_start().await?;
         if *since > self.credentials.cluster_version() {
             return Err(WriteError::TooNew(*since));
         }

@@ -7,12 +7,13 @@ mod syncs;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_api::WriteRequest;
 use inforce_faults::Wipe;
 use inforce_faults::disk::reboot;
 use inforce_local::Node;
+use reqwest::Method;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, final_log, logged, reader};
@@ -360,4 +361,30 @@ async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there
         cluster.client.write(&request).await.unwrap();
         assert_eq!(cluster.export().await.len(), 19_998);
     }
+}
+
+/// The body is no JSON, so a 400 shows that it was parsed, and when.
+#[tokio::test]
+async fn after_a_power_cut_a_large_request_is_not_parsed_until_the_servers_have_had_their_time() {
+    let cluster = Cluster::start(1).await;
+    let nodes = cluster.nodes();
+    let send = async || {
+        let request = cluster.http(0, Method::POST, "/v1/changes").body(vec![b'x'; 3 << 20]);
+        request.send().await.unwrap().status()
+    };
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].start().unwrap();
+    eventually("the node has turned the server away", async || {
+        let status = cluster.http(0, Method::GET, "/v1/status").send().await;
+        let Ok(status) = status else { return false };
+        status.text().await.unwrap().contains("Servers heard from: 1")
+    })
+    .await;
+    assert_eq!(send().await, 503);
+
+    cluster.server(0).kill();
+    let began = Instant::now();
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    eventually("the request is parsed", async || send().await == 400).await;
+    assert!(began.elapsed() >= Duration::from_secs(2), "it did not wait for the server");
 }

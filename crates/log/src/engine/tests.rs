@@ -1,17 +1,19 @@
-//! openraft's own suite for storage, run on the real disk and the real applier.
+//! The real disk and the real applier, under openraft's own suite for storage among others.
 
 use std::io::{self, Read};
 
 use bytes::Bytes;
 use openraft::StorageError;
+use openraft::storage::{RaftSnapshotBuilder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
 use super::Applier;
-use crate::disk::{DataDir, Disk};
+use crate::disk::{DataDir, Disk, Header};
 use crate::error::Halt;
+use crate::history::HistoryId;
 use crate::poison::Marker;
-use crate::types::Types;
+use crate::types::{Addresses, Types, log_id};
 use crate::{Committed, Founding, Machine, WriteSnapshot};
 
 pub(crate) struct Stateless;
@@ -44,4 +46,23 @@ impl StoreBuilder<Types, Disk, Applier, TempDir> for Stateless {
 #[tokio::test]
 async fn the_storage_passes_the_suite_of_openraft() {
     Suite::test_all(Stateless).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_founding_snapshot_that_is_taken_anew_founds_nothing_a_second_time() {
+    let (dir, disk, mut applier) = Stateless.build().await.unwrap();
+    let old = Header { last: Some(log_id(1, 4)), ..Header::default() };
+    let members = Addresses::from([(1.into(), "127.0.0.1:1".to_owned())]);
+    let header = old.refounded(members, HistoryId::after(1));
+    assert!(header.founding().is_some());
+    let snapshot = disk.draft().unwrap().fill(header.clone(), Box::new(|_| Ok(()))).unwrap();
+    disk.start_from(snapshot).await.unwrap();
+    applier.load().await.unwrap().await.unwrap();
+
+    std::fs::remove_file(dir.path().join("log-1/snapshot")).unwrap();
+    disk.verified_snapshot().unwrap_err();
+    applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let taken = disk.verified_snapshot().unwrap().unwrap().header;
+    assert_eq!(taken.last, header.last);
+    assert!(taken.founding().is_none());
 }

@@ -66,7 +66,7 @@ impl Follower {
         disk.vote(Vote::new(TERM, leader())).await.unwrap();
         let marker = Marker::open(&run.config.data, Position::ZERO).unwrap();
         let raft = engine::start(&run, disk.clone(), Box::new(Stateless), marker.into()).await;
-        _ = run.raft.set(raft.unwrap());
+        raft.unwrap();
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = NodeAddress { name, address: listener.local_addr().unwrap().to_string() };

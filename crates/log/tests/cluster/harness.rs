@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,9 +23,10 @@ use tokio::task::JoinSet;
 /// Generous: it only bounds how long a failing test hangs.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Every command applied, by position. Its reply to a command is the command's length.
+/// Every command applied, by position. Its reply to a command is the command's length. It applies
+/// nothing while its flag is set.
 #[derive(Clone, Default)]
-pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>, Poison);
+pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>, Poison, Arc<AtomicBool>);
 
 /// The commands that the machines fail on.
 pub(crate) type Poison = Arc<Mutex<Vec<Bytes>>>;
@@ -41,6 +43,9 @@ fn spin(cpu_time: Duration) {
 impl Machine for List {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
+        while self.2.load(SeqCst) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
         let apply = |entry: &Committed| match &entry.body {
             Body::Proposed { command: Some(command), .. } if self.1.lock().contains(command) => {
                 Err(io::Error::other("poison"))
@@ -176,7 +181,11 @@ impl Cluster {
     }
 
     pub(crate) fn boot_with(&self, node: usize, config: Config) {
-        let list = List(Arc::default(), self.poison.clone());
+        self.boot_pausable(node, config, Arc::default());
+    }
+
+    pub(crate) fn boot_pausable(&self, node: usize, config: Config, paused: Arc<AtomicBool>) {
+        let list = List(Arc::default(), self.poison.clone(), paused);
         let log = Log::start(config, list.clone()).unwrap();
         let listening = self.nodes[node].listen(log.clone());
         *self.nodes[node].running.lock() = Some(Running { log, list, listening });

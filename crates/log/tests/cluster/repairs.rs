@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use inforce_log::{OperateError, Phase, Skip, Status, excuse};
@@ -287,5 +289,30 @@ async fn a_leader_whose_snapshot_has_gone_bad_takes_a_new_one_for_a_node_that_ne
 
     fs::remove_dir_all(cluster.data(away)).unwrap();
     cluster.boot(away);
+    cluster.agree(0..3).await;
+}
+
+/// Otherwise the replay, the election and the leader's applying of the log's end come in turn.
+#[tokio::test]
+async fn after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_replay() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    let paused = Arc::new(AtomicBool::new(true));
+    cluster.boot(0);
+    (1..3).for_each(|node| cluster.boot_pausable(node, cluster.config(node), paused.clone()));
+    assert_eq!(cluster.leader(0).await, 0);
+    cluster.write(0, 5).await;
+    for node in 1..3 {
+        let status = cluster.log(node).status();
+        assert_eq!((status.phase, status.applied.0), (Phase::Loading, 0));
+    }
+    cluster.log(0).hand_over_leadership(name(0)).await.unwrap_err();
+
+    paused.store(false, SeqCst);
     cluster.agree(0..3).await;
 }

@@ -27,6 +27,9 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// its client is told to send it again.
 const COPY_PAUSES_MS: [u64; 6] = [75, 150, 300, 600, 1_000, 1_000];
 
+/// About 30,000 changes. A burst of revocations is shorter.
+const LARGE_BODY_BYTES: usize = 2 << 20;
+
 /// Make changes, all at one position or not at all
 ///
 /// The reply comes once they are in force: from then on, every check on every server reflects them
@@ -72,7 +75,11 @@ impl Api {
         let encode = move |request: WriteRequest| {
             Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
         };
-        let (draft, tried) = self.bodies.json_into(body, encode).await?;
+        let bytes = self.bodies.bytes(body).await?;
+        if bytes.len() > LARGE_BODY_BYTES {
+            self.node.writer.await_recovery().await?;
+        }
+        let (draft, tried) = self.bodies.parse_into(bytes, encode).await?;
         let is_dry_run = tried.inspect(super::request_log::note_question).is_some();
         Ok((self.vet(caller, draft).await?, is_dry_run))
     }

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use inforce_link::{Link, LinkError};
 use inforce_log::CachesSeen;
 use inforce_protocol::{
-    CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor, Withheld,
+    CacheName, Incarnation, LeaseReply, LeaseRequest, Position, Report, ToGrantor, Withheld,
 };
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Leases;
 use crate::feed::Feed;
@@ -17,6 +17,11 @@ use crate::incarnations::Incarnations;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long after a node has begun to grant leases it keeps large requests waiting for caches that
+/// are behind. Promise 18 gives those 5 s in all.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 /// The name by which nodes know an incarnation: the one that it chose, bound to its certificate's.
 /// No cache can therefore report or leave for one on another server.
@@ -42,6 +47,30 @@ impl TurnedAway {
 
     pub(crate) fn summary(&self) -> CachesSeen {
         self.0.lock().1
+    }
+}
+
+impl Leases {
+    /// Notes when the servers that this node turned away have applied its `read_index`, or have had
+    /// their time.
+    pub(crate) async fn follow_catching_up(&self, read_index: Position) {
+        while !self.is_granting() {
+            sleep(CATCH_UP_POLL).await;
+        }
+        let began = Instant::now();
+        let mut behind = self.turned_away.0.lock().0.clone();
+        while !behind.is_empty() && began.elapsed() < CATCH_UP_TIMEOUT {
+            sleep(CATCH_UP_POLL).await;
+            for cache in self.caches().iter().filter(|cache| cache.applied >= read_index) {
+                behind.remove(&cache.name);
+            }
+        }
+        self.have_caught_up.send_replace(true);
+    }
+
+    /// Returns once they have.
+    pub(crate) async fn await_caches(&self) {
+        _ = self.have_caught_up.subscribe().wait_for(|have| *have).await;
     }
 }
 
