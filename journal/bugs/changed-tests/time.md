@@ -13,3 +13,4 @@ Somebody who wrote none of these changes has checked each.
 | the worker's fake neighbour | It returns the new type of error. | The same tests. |
 | `expiry::a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no_trail` | Its setup has moved into two functions. | Its assertions are untouched. |
 | the log's `a_leader_that_resigns_ends_its_term_although_every_follower_answers` | It became `a_leader_that_reaches_no_successor_soon_resigns_…`, since `Log::resign` is now part of `Log::step_down`. It has 5 nodes, which accept no new connection. | It demands the same, and also the decision to resign, within 3 s. No second reader has checked it yet. |
+| `disks::histories::a_forced_excuse_ends_the_old_tokens_…` | Before it kills node 2, it waits until that node's log has the first grant. | It failed once on a busy machine, where the other two had committed the grant before node 2 wrote it. Its assertions are untouched. No second reader has checked it yet. |

@@ -21,6 +21,17 @@ async fn a_forced_excuse_ends_the_old_tokens_and_frees_the_workers_of_a_restarte
     let mut worker = cluster.worker(0);
     cluster.write([reader("ana").grant()]).await;
     cluster.wait_for_node(1).await.unwrap();
+    // The other two are a majority, so even a leader may have acknowledged it unwritten.
+    eventually("its log has the grant", async || {
+        let grep = ["-rqs", "--include=*.wal", "ward/4"];
+        std::process::Command::new("grep")
+            .args(grep)
+            .arg(&nodes[1].data)
+            .status()
+            .unwrap()
+            .success()
+    })
+    .await;
     nodes[1].kill();
     // Far more positions than the shortened log gains by itself.
     for _ in 0..200 {
