@@ -1,11 +1,25 @@
-# After a power cut amid very large requests, servers refuse for over 5 s
+# After a power cut amid very large requests, servers refused for over 5 s
 
-State: open.
+State: mended.
 
 **How it showed.** In [a check from outside](../runs/promise-checks.md), with 5 nodes on 8 cores, the power failed while requests of 250,000 tuples were being sent. All 4 servers then refused for up to 5.9 s, where promise 18 allows 5 s. No answer was stale.
 
-**Cause.** It is only partly traced. A node led after about 3 s, and the servers answered nearly 3 s after that. Their checkpoints could lack [one such request](one_request_holds_the_log.md).
+**Cause.** Steps came in turn that need not. The 2 s of silence (N4) is not among them, since it holds up vouches and no lease. A later run, in which servers refused for 4.1 s, went as follows:
 
-**Fix.** None was tried.
+| until | step |
+| --- | --- |
+| 0.3 s | The nodes repaired their disks. |
+| 1.0 s | Two nodes had loaded. They did not know that the last large request was committed. |
+| 1.9 s | A third had replayed that request too. Only then could a majority vote. |
+| 2.4 s | A node led. A Raft that has just started grants no vote for 350 ms. |
+| 3.5 s | That leader had applied the same request, which every read index waits for. |
+| 4.1 s | The caches had applied it. |
 
-**Test.** No test shows this yet.
+All that time 4 senders repeated their large requests, and a node parsed each one for about 0.4 s only to refuse it. The first that was accepted could enter the log while the caches were still catching up.
+
+**Fix.** A node runs Raft while it loads: it votes and takes entries, but neither campaigns nor is handed the leadership. So the first node to load leads within 50 ms, and all nodes apply the last request at the same time.
+A node that is starting refuses a body of over 2 MiB unparsed. Once it grants leases, it holds such a body until the servers that it had turned away have applied its read index, for at most 2 s.
+
+**Test.** The log's `after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_replay`, and `after_a_power_cut_a_large_request_is_not_parsed_until_the_servers_have_had_their_time`.
+
+**Cost.** A large request can wait 2 s longer just after a node's start. The nodes and then the caches must still each apply the last large request, so the time grows with [its cost](one_request_holds_the_log.md).

@@ -8,6 +8,7 @@ State: mended.
 In 7 throttlings the leader found itself slow after 0.5 to 1.1 s, bore that for 2 s, and searched for up to 3 s. The election then took 0.6 to 0.9 s, so a new leader came after as much as 6.6 s.
 
 **Fix.** A slow leader looks for a successor for 500 ms in all, and then resigns. The decision has moved into the log, as `Log::step_down`.
+The scenario then passed with the same seed. In 8 throttlings a new leader came within 4.2 s, and the longest time without a write was 3.2 s.
 
 **Test.** The log's `a_leader_that_reaches_no_successor_soon_resigns_although_every_follower_answers`, in which heartbeats get through and handshakes do not.
 
