@@ -20,6 +20,15 @@ All that time 4 senders repeated their large requests, and a node parsed each on
 **Fix.** A node runs Raft while it loads: it votes and takes entries, but neither campaigns nor is handed the leadership. So the first node to load leads within 50 ms, and all nodes apply the last request at the same time.
 A node that is starting refuses a body of over 2 MiB unparsed. Once it grants leases, it holds such a body until the servers that it had turned away have applied its read index, for at most 2 s.
 
+The scenario then ran with 5 nodes on 8 cores of a busy machine, with 2 seeds, and with builds from before and after the fix in turn. These are the times until the last server answered:
+
+| the log ends with | before | after |
+| --- | --- | --- |
+| grants | 3.6 and 3.8 s | 2.5 and 2.5 s |
+| tuples | 4.4 and 4.1 s | 4.4 and 3.4 s |
+
+So the 5.9 s did not recur even before the fix, and the margin is still thin. In the slowest run after it, 3.3 s went into loading the snapshot and replaying on shared cores, and 1 s into the caches' applying.
+
 **Test.** The log's `after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_replay`, and `after_a_power_cut_a_large_request_is_not_parsed_until_the_servers_have_had_their_time`.
 
 **Cost.** A large request can wait 2 s longer just after a node's start. The nodes and then the caches must still each apply the last large request, so the time grows with [its cost](one_request_holds_the_log.md).

@@ -53,7 +53,7 @@ async fn a_founding_snapshot_that_is_taken_anew_founds_nothing_a_second_time() {
     let (dir, disk, mut applier) = Stateless.build().await.unwrap();
     let old = Header { last: Some(log_id(1, 4)), ..Header::default() };
     let members = Addresses::from([(1.into(), "127.0.0.1:1".to_owned())]);
-    let header = old.refounded(members, HistoryId::after(1));
+    let header = old.refounded(members, HistoryId::after(1, 1));
     assert!(header.founding().is_some());
     let snapshot = disk.draft().unwrap().fill(header.clone(), Box::new(|_| Ok(()))).unwrap();
     disk.start_from(snapshot).await.unwrap();
