@@ -34,7 +34,7 @@ pub struct Delta {
     edges: BTreeMap<Edge, Option<Deadline>>,
 }
 
-/// Quicker than setting the edges one by one, if they come in order.
+/// Quicker than setting the edges one by one. Here too the last assignment to an edge wins.
 impl FromIterator<(Edge, Option<Deadline>)> for Delta {
     fn from_iter<I: IntoIterator<Item = (Edge, Option<Deadline>)>>(edges: I) -> Self {
         Self { edges: edges.into_iter().collect(), ..Self::default() }
@@ -48,8 +48,8 @@ impl Delta {
     }
 
     /// The same for many ids. Merging sorted runs is quicker than a search for each.
-    pub fn set_names<'a>(&mut self, names: impl Iterator<Item = (Space, Id, Option<&'a str>)>) {
-        let names = names.map(|(space, id, name)| ((space, id), name.map(Box::from)));
+    pub fn set_names(&mut self, names: impl Iterator<Item = (Space, Id, Option<Box<str>>)>) {
+        let names = names.map(|(space, id, name)| ((space, id), name));
         self.names.append(&mut names.collect());
     }
 

@@ -153,7 +153,7 @@ impl<'a> View<'a> {
         let hashes: ArrayVec<_, MAX_PREFETCH> = names.take(MAX_PREFETCH).map(hashed).collect();
         hashes.iter().for_each(|&(space, hash)| intact(state.names(space)).prefetch(region, hash));
         self.prefetch_ids(hashes.iter().filter_map(|&(space, hash)| {
-            Some((space, intact(intact(state.names(space)).find(hash, |id| Ok(Some(id))))?))
+            Some((space, intact(state.names(space)).first_hinted(hash)?))
         }));
     }
 

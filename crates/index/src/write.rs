@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use inforce_protocol::{Moment, Position};
 
-use self::catalog::Catalog;
+use self::catalog::{Catalog, LOOKAHEAD};
 use self::heap::Heap;
 use self::record::Rewriter;
 use self::tree::Levels;
@@ -140,7 +140,10 @@ impl Store {
             before_reuse();
             self.garbage_words -= garbage.words;
             garbage.extents.into_iter().for_each(|extent| self.heap.free(extent));
-            for (space, hint) in garbage.hints {
+            for (nth, &(space, hint)) in garbage.hints.iter().enumerate() {
+                if let Some(&(space, ahead)) = garbage.hints.get(nth + 2 * LOOKAHEAD) {
+                    self.catalogs[space as usize].prefetch_hint(region, ahead)?;
+                }
                 self.catalogs[space as usize].remove_hint(region, hint)?;
             }
         }

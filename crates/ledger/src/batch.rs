@@ -5,6 +5,7 @@
 //! it with [`Batch::preview`] instead of [`Batch::finish`].
 
 mod conditions;
+mod fresh;
 mod preview;
 mod removals;
 mod stores;
@@ -17,6 +18,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
 use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation, Space, View};
 
+use self::fresh::FreshNames;
 pub(crate) use self::preview::Preview;
 use crate::effects::{Ending, Implication};
 use crate::expiries::Expiries;
@@ -25,7 +27,7 @@ use crate::lockouts::{Kept, kept_locked_out};
 use crate::names::{Names, mentioned_by};
 use crate::reads::{STRIDE, prefetched};
 use crate::request::{Op, Triple};
-use crate::stores::{Home, Stores};
+use crate::stores::{Home, KnownLabels, Stores};
 use crate::suspensions::{self, covered};
 use crate::{Effects, Fact};
 
@@ -44,7 +46,7 @@ pub(crate) struct Batch<'a> {
     /// If the batch is one change to a store or a model, the facts that it adds (true) and removes.
     restructured: Option<Vec<(Fact<String>, bool)>>,
     /// Names that the state does not have yet.
-    fresh: HashMap<(Space, Cow<'a, str>), Id>,
+    fresh: FreshNames<'a>,
     steps: Vec<Step>,
     /// The condition and the context of each tuple that was last written with them.
     terms: HashMap<Edge, (&'a str, &'a str)>,
@@ -120,7 +122,7 @@ impl<'a> Batch<'a> {
             stores,
             dropped_labels: Vec::new(),
             restructured: None,
-            fresh: HashMap::default(),
+            fresh: FreshNames::default(),
             steps: Vec::new(),
             terms: HashMap::default(),
             reconditioned: Vec::new(),
@@ -149,9 +151,11 @@ impl<'a> Batch<'a> {
         self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         let mut kept = kept_locked_out(self.view, ops).into_iter().peekable();
+        self.steps.reserve(ops.len() * (1 + self.stores.bindings.len()));
         let mut indices = 0..;
+        let mut labels = KnownLabels::default();
         for ops in ops.chunks(STRIDE) {
-            let homes = self.prefetch(ops);
+            let homes = self.prefetch(ops, &mut labels);
             for ((op, home), index) in ops.iter().zip(homes).zip(&mut indices) {
                 while let Some(Kept { name, .. }) = kept.next_if(|it| it.change == index) {
                     self.suspension(&name, PRESENT);
@@ -177,11 +181,10 @@ impl<'a> Batch<'a> {
     /// Settles the expiries and the ids, and returns what the index must apply and what that does.
     pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
-        steps
-            .iter()
-            .for_each(|step| expiries.set(step.edge, step.outcome.and_then(Deadline::expiry)));
+        expiries.assign(steps.iter().map(|it| (it.edge, it.outcome.and_then(Deadline::expiry))));
         let differences = self.differences(&steps);
-        let changed = Vec::from_iter(differences.iter().filter_map(Difference::change));
+        let mut changed = Vec::with_capacity(differences.len());
+        changed.extend(differences.iter().filter_map(Difference::change));
         let mut effects = effects(self.changes, &steps, &changed);
         drop(steps);
         self.imply_tombstones(&changed, &mut effects);
@@ -201,19 +204,17 @@ impl<'a> Batch<'a> {
         let mentions = removed.flat_map(|it| mentioned_by(it.edge));
         let unused = mentions.filter(|it| self.names.release(it.0, it.1));
         delta.set_names(unused.map(|(space, id)| (space, id, None)));
-        // In the delta's own order, so that encoding it reads memory from front to back.
-        let mut fresh = Vec::from_iter(self.fresh);
-        fresh.sort_unstable_by_key(|&((space, _), id)| (space, id));
-        fresh.retain(|&((space, _), id)| !self.names.release(space, id));
-        delta.set_names(fresh.iter().map(|((space, name), id)| (*space, *id, Some(&**name))));
+        let fresh = self.fresh.into_names().filter(|it| !self.names.release(it.0, it.1));
+        delta.set_names(fresh.map(|(space, id, name)| (space, id, Some(name.into()))));
         (delta, effects)
     }
 
     /// Asks for the memory that `ops` will need to find their names. Returns the home of each one's
     /// tuple, if it has a tuple whose store has its label.
-    fn prefetch(&self, ops: &[Op<'_>]) -> Vec<Option<Home>> {
+    fn prefetch(&self, ops: &[Op<'a>], labels: &mut KnownLabels<'a>) -> Vec<Option<Home>> {
         self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
-        let homes = Vec::from_iter(ops.iter().map(|op| self.stores.home(self.view, op.tuple()?)));
+        let home = |op: &Op<'a>| self.stores.home_among(self.view, op.tuple()?, labels);
+        let homes = Vec::from_iter(ops.iter().map(home));
         let ends = homes.iter().flatten().flat_map(|home| &home.ends);
         self.view.prefetch_names(ends.map(|end| (Space::Subject, &**end)));
         homes
@@ -274,6 +275,7 @@ impl<'a> Batch<'a> {
     /// What `steps` change in the index. An edge whose set ends must be assigned again to last.
     fn differences(&self, steps: &[Step]) -> Vec<Difference> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
+        let mut differences = Vec::with_capacity(steps.len());
         let steps = prefetched(self.view, steps.iter(), owner);
         let mut stored = self.view.deadlines();
         let all = steps.map(|&Step { edge, outcome, .. }| {
@@ -283,7 +285,8 @@ impl<'a> Batch<'a> {
         });
         let ends = |edge: Edge| self.ended_sets.contains_key(&(edge.relation, edge.from));
         let differs = |it: &Difference| it.before != it.after || it.change().is_some();
-        all.filter(|it| differs(it) || (it.after.is_some() && ends(it.edge))).collect()
+        differences.extend(all.filter(|it| differs(it) || (it.after.is_some() && ends(it.edge))));
+        differences
     }
 
     /// Whether a reader sees `edge` before the batch, given the deadline with which it is `stored`.
@@ -366,7 +369,7 @@ impl<'a> Batch<'a> {
     /// A provider's deactivation has the form of a membership, but is a lock like a suspension, so
     /// emptying the subject spares it.
     fn lock_of(&self, subject: Id) -> Option<Edge> {
-        let fresh = || self.fresh.get(&(Space::Subject, DEACTIVATED.into())).copied();
+        let fresh = || self.fresh.id(Space::Subject, DEACTIVATED);
         let group = self.view.id(Space::Subject, DEACTIVATED).or_else(fresh)?;
         Some(Edge::link(Relation::Groups, subject, group))
     }
@@ -410,16 +413,17 @@ impl<'a> Batch<'a> {
 
     /// A name that ends up in no edge, as in a revocation of nothing, gives its id back.
     fn id(&mut self, space: Space, name: &'a str) -> Id {
-        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.into()))
+        self.id_or_fresh(space, name, || name.into())
     }
 
     /// The same, for a name that the request does not spell out.
     fn built_id(&mut self, space: Space, name: &str) -> Id {
-        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.to_owned().into()))
+        self.id_or_fresh(space, name, || name.to_owned().into())
     }
 
-    fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
-        *self.fresh.entry((space, name)).or_insert_with(|| self.names.take(space))
+    fn id_or_fresh(&mut self, space: Space, name: &str, kept: impl FnOnce() -> Cow<'a, str>) -> Id {
+        let fresh = || self.fresh.id_or_take((space, name), kept, || self.names.take(space));
+        self.view.id(space, name).unwrap_or_else(fresh)
     }
 }
 

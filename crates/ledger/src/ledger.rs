@@ -280,12 +280,16 @@ impl Ledger {
         }
     }
 
-    /// A pin, and the rest of the ledger. Taking one copies 4 bytes for each name.
+    /// The whole ledger. Taking it copies 4 bytes for each name, and waits for nothing: a snapshot
+    /// follows most large requests, while the reverse index is still catching up with them.
     pub fn snapshot(&self) -> Snapshot {
         let attempts = self.idempotency.attempts().clone();
         let mentions = self.names.mentions();
         Snapshot {
-            pin: self.pin(),
+            position: self.position,
+            index: self.index.pin(),
+            reverse: self.reverse.pin_later(),
+            stores: self.stores.clone(),
             clock: self.clock,
             name_bytes: self.name_bytes,
             expiries: self.expiries.by_grant().clone(),

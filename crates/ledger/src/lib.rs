@@ -35,6 +35,7 @@ mod reverse;
 mod search_cache;
 mod size;
 mod snapshot;
+mod sorted_map;
 mod stores;
 mod subjects;
 mod subtree;

@@ -2,12 +2,19 @@
 //!
 //! The encoding is postcard, so the order of fields and variants here is part of the disk format.
 
-use inforce_api::{Change, Must, Name, OldCondition, WriteRequest, unix_ms};
+use std::fmt;
+use std::io::BufWriter;
+
+use inforce_api::{Change, MAX_CHANGES, Must, Name, OldCondition, WriteRequest, unix_ms};
 use inforce_index::Space;
 use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::idempotency::Key;
+
+/// BLAKE3 is several times faster on pieces of this size than on single names.
+const HASHED_AT_ONCE: usize = 16 << 10;
 
 /// Changes that apply in order, all at one position or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +28,7 @@ pub struct Request<'a> {
     /// Judged before the first change.
     pub preconditions: Vec<Precondition<'a>>,
     /// The changes.
+    #[serde(deserialize_with = "read_changes")]
     pub changes: Vec<Op<'a>>,
 }
 
@@ -184,7 +192,7 @@ impl<'a> Request<'a> {
 
     /// The bytes for the log.
     pub fn encode(&self) -> Vec<u8> {
-        encode(self)
+        postcard::to_stdvec(self).expect("postcard encodes every list whose length is known")
     }
 
     /// Reads what [`encode`](Self::encode) wrote.
@@ -200,13 +208,35 @@ impl<'a> Request<'a> {
     /// not alter what the request does. The hash is cryptographic, or whoever can choose a name in
     /// one request could have another taken for its retry.
     pub(crate) fn fingerprint(&self) -> u64 {
-        let hash = blake3::hash(&encode(&(&self.preconditions, &self.changes)));
+        let hasher = BufWriter::with_capacity(HASHED_AT_ONCE, blake3::Hasher::new());
+        let hasher = postcard::to_io(&(&self.preconditions, &self.changes), hasher).ok();
+        let hash =
+            hasher.and_then(|it| it.into_inner().ok()).expect("a hasher takes all").finalize();
         u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("postcard encodes every list whose length is known")
+/// Takes the list's memory at once. Serde would start with 1 MiB, and copy tens more as it doubled that.
+fn read_changes<'de: 'a, 'a, D: Deserializer<'de>>(from: D) -> Result<Vec<Op<'a>>, D::Error> {
+    struct Changes;
+
+    impl<'de> Visitor<'de> for Changes {
+        type Value = Vec<Op<'de>>;
+
+        fn expecting(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+            to.write_str("a list of changes")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self::Value, A::Error> {
+            let mut changes = Vec::with_capacity(list.size_hint().unwrap_or(0).min(MAX_CHANGES));
+            while let Some(change) = list.next_element()? {
+                changes.push(change);
+            }
+            Ok(changes)
+        }
+    }
+
+    from.deserialize_seq(Changes)
 }
 
 impl<'a> Op<'a> {

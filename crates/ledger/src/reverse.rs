@@ -147,10 +147,8 @@ fn spawn<T: Send + 'static>(
 
 /// The region counts its own batches, since one may span many positions of the log.
 fn apply(mut writer: Writer, backlog: Vec<(Edge, Option<Deadline>)>) -> Result<Writer, WriteError> {
-    let mut delta = Delta::default();
-    for (edge, deadline) in backlog {
-        edge.reversed().inspect(|&reversed| delta.assign(reversed, deadline));
-    }
+    let reversed = |(edge, deadline): (Edge, _)| Some((edge.reversed()?, deadline));
+    let delta = Delta::from_iter(backlog.into_iter().filter_map(reversed));
     writer.apply(&delta.encode(), writer.position().next())?;
     Ok(writer)
 }

@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use inforce_index::{Edge, Id};
+use inforce_index::{Edge, Id, Pinned};
 use inforce_protocol::Position;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,7 +15,8 @@ use crate::clock::LogClock;
 use crate::expiries::{EXPIRING, Expiries, ExpiryByGrant};
 use crate::idempotency::Attempts;
 use crate::names::Mentions;
-use crate::pin::{Pin, io_error};
+use crate::pin::io_error;
+use crate::reverse::LaterPin;
 use crate::stores::Stores;
 
 const TAG: &[u8; 8] = b"ledger\0\x06";
@@ -24,7 +25,10 @@ const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 
 /// The whole ledger at one position, to be written out at leisure.
 pub struct Snapshot {
-    pub(crate) pin: Pin,
+    pub(crate) position: Position,
+    pub(crate) index: Pinned,
+    pub(crate) reverse: LaterPin,
+    pub(crate) stores: Stores,
     pub(crate) clock: LogClock,
     pub(crate) name_bytes: u64,
     pub(crate) expiries: ExpiryByGrant,
@@ -34,22 +38,32 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
-    pub fn write(&self, mut to: impl Write) -> io::Result<()> {
-        let Self { pin, clock, name_bytes, expiries, attempts, mentions } = self;
+    pub fn write(self, mut to: impl Write) -> io::Result<()> {
+        let Self {
+            position,
+            index,
+            reverse,
+            stores,
+            clock,
+            name_bytes,
+            expiries,
+            attempts,
+            mentions,
+        } = self;
         to.write_all(TAG)?;
-        write_frame(&mut to, &(pin.position, clock, name_bytes))?;
-        let ids = |grant: &Edge| [grant.from.0, grant.action.0, grant.to.0];
+        write_frame(&mut to, &(position, clock, name_bytes))?;
+        let ids = |grant: Edge| [grant.from.0, grant.action.0, grant.to.0];
         for relation in EXPIRING {
             let expiries = expiries.iter().filter(|(edge, _)| edge.relation == relation);
             write_list(&mut to, expiries.map(|(edge, unix_ms)| (ids(edge), unix_ms)))?;
         }
-        let stores = postcard::to_stdvec(&pin.stores).map_err(io::Error::other)?;
+        let stores = postcard::to_stdvec(&stores).map_err(io::Error::other)?;
         write_list(&mut to, stores.into_iter())?;
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
         // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
-        pin.index.write_snapshot(&mut to).map_err(io_error)?;
-        pin.reverse.write_snapshot(to).map_err(io_error)
+        index.write_snapshot(&mut to).map_err(io_error)?;
+        reverse.wait().write_snapshot(to).map_err(io_error)
     }
 }
 
@@ -70,14 +84,16 @@ impl OwnPart {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock, name_bytes) = read_frame(from)?;
-        let mut expiries = Expiries::default();
+        let mut grants = Vec::new();
         let mut attempts = Attempts::new();
         for relation in EXPIRING {
             read_list(from, |(ids, unix_ms): ([u32; 3], u64)| {
                 let [from, action, to] = ids.map(Id);
-                expiries.set(Edge { relation, from, to, action }, Some(unix_ms));
+                grants.push((Edge { relation, from, to, action }, Some(unix_ms)));
             })?;
         }
+        let mut expiries = Expiries::default();
+        expiries.assign(grants.into_iter());
         let stores = read_stores(from)?;
         read_list(from, |attempt| attempts.push_back(attempt))?;
         let mut mentions = Mentions::default();

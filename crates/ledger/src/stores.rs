@@ -7,6 +7,7 @@ mod binding;
 mod cursor;
 mod export;
 mod judge;
+mod known_labels;
 mod lists;
 mod pages;
 mod passes;
@@ -23,7 +24,7 @@ use imbl::{OrdMap, OrdSet};
 use inforce_api::{FactKind, StoreInfo, Ulid, time};
 use inforce_index::relate::{Unanswerable, plan};
 use inforce_index::{Edge, Id, Relation, Space, View};
-use inforce_model::{Plan, SubjectName};
+use inforce_model::{Plan, SubjectName, Tuple};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,7 @@ pub(crate) use self::binding::{Binding, Piece};
 pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
 pub use self::cursor::TupleCursor;
 pub use self::judge::type_check;
+pub(crate) use self::known_labels::KnownLabels;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::Selection;
 use self::passes::Passes;
@@ -223,8 +225,18 @@ impl Stores {
     pub(crate) fn home(&self, view: View<'_>, key: TupleKey<'_>) -> Option<Home> {
         let tuple = key.parse_stored().ok()?;
         let label = self.find(key.store)?.label(view, &tuple.label())?;
-        let (relation, ends) = Relation::home_of(tuple);
-        Some(Home { relation, label, ends: ends.map(|end| end.subject()) })
+        Some(Home::of(tuple, label))
+    }
+
+    /// The same, for one of many tuples.
+    pub(crate) fn home_among<'a>(
+        &self,
+        view: View<'_>,
+        key: TupleKey<'a>,
+        known: &mut KnownLabels<'a>,
+    ) -> Option<Home> {
+        let tuple = key.parse_stored().ok()?;
+        Some(Home::of(tuple, known.id(view, (key.store, tuple), || self.find(key.store))?))
     }
 
     /// The mirror of `edge`, if it is a tuple whose label has one.
@@ -257,6 +269,11 @@ impl Label {
 }
 
 impl Home {
+    fn of(tuple: Tuple<'_>, label: Id) -> Self {
+        let (relation, ends) = Relation::home_of(tuple);
+        Self { relation, label, ends: ends.map(|end| end.subject()) }
+    }
+
     /// Its edge, if `id` has one for both of its ends.
     pub(crate) fn edge(&self, mut id: impl FnMut(&str) -> Option<Id>) -> Option<Edge> {
         Some(Edge::tuple(self.relation, id(&self.ends[0])?, self.label, id(&self.ends[1])?))
@@ -286,7 +303,7 @@ impl Store {
         self.models.iter().find(|model| id.is_none_or(|id| model.id == id)).map(Arc::as_ref)
     }
 
-    /// The id of a label, which is named as [`Tuple::label`](inforce_model::Tuple::label) does.
+    /// The id of a label, which is named as [`Tuple::label`] does.
     pub(crate) fn label(&self, view: View<'_>, label: &str) -> Option<Id> {
         view.id(Space::Action, &plan::label_name(&self.id, label))
     }
@@ -328,7 +345,7 @@ impl Request<'_> {
     }
 }
 
-/// Where the tuples of a label are at home. It is named as [`Tuple::label`](inforce_model::Tuple::label) does.
+/// Where the tuples of a label are at home. It is named as [`Tuple::label`] does.
 fn home_of(label: &str) -> Relation {
     let kind = label.split_once('@').map_or(label, |(_, kind)| kind);
     HOMES[usize::from(kind.contains(['#', ':']))]

@@ -28,9 +28,8 @@ impl Ledger {
 
     /// Whether `subject` has joined `group` itself.
     pub fn is_member(&self, subject: &str, group: &str) -> bool {
-        self.subject(subject).zip(self.subject(group)).is_some_and(|(subject, group)| {
-            self.index.view().contains(Edge::link(Relation::Groups, subject, group))
-        })
+        let membership = |group| Some(Edge::link(Relation::Groups, self.subject(subject)?, group));
+        self.subject(group).and_then(membership).is_some_and(|it| self.index.view().contains(it))
     }
 
     /// Whether there is any store.

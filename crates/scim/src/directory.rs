@@ -140,9 +140,9 @@ impl Directory {
     /// provider's users, or one that it has deleted or renamed.
     pub fn is_no_group(&self, name: &str, ledger: &Ledger) -> bool {
         self.has_user(name)
-            || (!self.plain_groups.contains(name)
-                && TypedId::of_subject(name).is_some_and(|it| it.kind == Kind::User.subject_type())
-                && ledger.is_member(name, DEACTIVATED))
+            || (TypedId::of_subject(name).is_some_and(|it| it.kind == Kind::User.subject_type())
+                && ledger.is_member(name, DEACTIVATED)
+                && !self.plain_groups.contains(name))
     }
 
     fn user(&self, subject: &str) -> Option<(Id, &Record)> {

@@ -15,10 +15,15 @@ impl PlainGroups {
         self.0.contains(&xxh3_64(name.as_bytes()))
     }
 
-    pub(crate) fn insert(&mut self, name: &str) {
-        // Inserting even a present key would copy the nodes that a snapshot shares.
-        if !self.contains(name) {
-            self.0.insert(xxh3_64(name.as_bytes()));
+    pub(crate) fn extend<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        let mut hashes = Vec::from_iter(names.map(|name| xxh3_64(name.as_bytes())));
+        // In order, so that each search finds its nodes in the CPU's cache.
+        hashes.sort_unstable();
+        for hash in hashes {
+            // Inserting even a present key would copy the nodes that a snapshot shares.
+            if !self.0.contains(&hash) {
+                self.0.insert(hash);
+            }
         }
     }
 

@@ -1,7 +1,5 @@
 //! Random requests to stores that follow the directory, and a provider's changes to names with tuples.
 
-use std::time::Duration;
-
 use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
 use inforce_ledger::MAX_BOUND_STORES;
 use inforce_node::standalone::Entry;
@@ -85,21 +83,21 @@ fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value
     assert!(runner.write_patiently(what, &WriteRequest::new(changes.collect())), "{what}");
 }
 
-/// A release build takes 1.2 to 1.6 s with 2 bound stores. The tests' build is slower, so to tell
-/// whether a change has mended this, run it with `--release`.
+/// Whether it takes over 1 s depends on the machine. This shows why it can: all of its work is done at
+/// one position. The largest request has 25 times the changes of the other, so speed decides nothing.
 #[test]
-#[should_panic(expected = "held the log for over 1 s")]
-fn known_issue_the_largest_request_holds_the_log_for_over_a_second() {
+#[should_panic(expected = "held the log for all of its work")]
+fn known_issue_the_largest_request_holds_the_log_for_all_of_its_work() {
     let mut runner = Runner::new();
     (0..MAX_BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
     let firm = "-of-the-contracting-firm.example.org".repeat(2);
-    let mut hold = |series| {
+    let mut hold = |series, changes| {
         let join = |n| Change::Join {
             subject: format!("group/unit-{series}-{n}{firm}").parse().unwrap(),
             group: format!("group/team-{series}-{n}{firm}").parse().unwrap(),
         };
         // Out of order, as names come in practice.
-        let joins = (0..MAX_CHANGES).map(|n| join(n * 7_919 % MAX_CHANGES));
+        let joins = (0..changes).map(|n| join(n * 7_919 % changes));
         let mut request = WriteRequest::new(joins.collect());
         request.refuse = [Safeguard::UnknownSubject, Safeguard::LiftsLockout].into();
         let entry = Entry::Write(&Actor::root(), &request).encode();
@@ -109,6 +107,7 @@ fn known_issue_the_largest_request_holds_the_log_for_over_a_second() {
         assert!(!applied.delta.is_empty(), "the request was refused");
         held
     };
-    let longest = (0..3).map(&mut hold).max().unwrap();
-    assert!(longest <= Duration::from_secs(1), "it held the log for over 1 s: {longest:?}");
+    let small = (1..=3).map(|series| hold(series, MAX_CHANGES / 25)).min().unwrap();
+    let largest = hold(0, MAX_CHANGES);
+    assert!(largest <= 4 * small, "it held the log for all of its work: {largest:?} to {small:?}");
 }

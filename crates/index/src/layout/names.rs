@@ -73,6 +73,12 @@ impl<'a> Names<'a> {
         self.find(hash, |id| Ok(Some(id))).ok().flatten().unwrap_or_default()
     }
 
+    /// The first id that this hash hints at. It verifies nothing, so it too is good only to prefetch.
+    pub(crate) fn first_hinted(self, hash: Hash) -> Option<Id> {
+        let mut hints = self.probe(hash).next()?.unverified_slots().map(Hint);
+        hints.find(|hint| hint.hash() == hash).map(Hint::id)
+    }
+
     /// Offers `confirm` each id that a name with this hash may have, until it accepts one.
     #[inline]
     pub(crate) fn find<T>(

@@ -110,6 +110,10 @@ impl Catalog {
         Ok(())
     }
 
+    pub(super) fn prefetch_hint(&self, region: &Region, hint: Hint) -> Result<(), Damaged> {
+        Names::at(region, self.space, self.names).map(|names| names.prefetch(region, hint.hash()))
+    }
+
     /// Removes a hint that the horizon has passed.
     pub(super) fn remove_hint(&mut self, region: &Region, hint: Hint) -> Result<(), Damaged> {
         if let Some(repeats) = self.repeats.remove(&hint) {

@@ -1,13 +1,11 @@
 //! Ends a batch without committing it, so that a receipt reads the very steps that the ledger takes.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use inforce_index::relate::Terms;
-use inforce_index::{Edge, Id, Pinned, Relation, Space};
+use inforce_index::{Edge, Id, Pinned, Relation};
 
-use super::{Batch, PRESENT, Step, UNASKED};
+use super::{Batch, FreshNames, PRESENT, Step, UNASKED};
 use crate::Op;
 use crate::reads::prefetched;
 use crate::stores::Stores;
@@ -24,7 +22,7 @@ pub(crate) struct Preview<'a> {
     /// For each change, whether it altered anything when its turn came.
     pub(crate) altered: Vec<bool>,
     /// Names that the state does not have yet.
-    pub(crate) fresh: HashMap<(Space, Cow<'a, str>), Id>,
+    pub(crate) fresh: FreshNames<'a>,
     /// Each subject that a `revoke_all` emptied, after that change's index.
     pub(crate) offboarded: Vec<(u32, Id)>,
 }

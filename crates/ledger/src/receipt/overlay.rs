@@ -69,9 +69,7 @@ impl<'a> Overlay<'a> {
     pub(super) fn after(&self, batch: &'a Preview<'a>) -> Self {
         let mut after = Self::new(self.before, self.reverse, self.stores);
         after.batch = Some(batch);
-        after
-            .fresh_names
-            .extend(batch.fresh.iter().map(|((space, name), &id)| ((*space, id), &**name)));
+        after.fresh_names.extend(batch.fresh.iter().map(|(space, id, name)| ((space, id), name)));
         after.emptied.extend(batch.offboarded.iter().map(|&(_, it)| (Relation::Grants, it)));
         after.emptied.extend(batch.ended_sets.keys());
         for steps in batch.last.chunk_by(|one, other| one.edge.relation == other.edge.relation) {
@@ -175,9 +173,7 @@ impl<'a> Overlay<'a> {
 
     /// The id that has this name, if anything does.
     pub(super) fn known(&self, space: Space, name: &str) -> Option<Id> {
-        self.before
-            .id(space, name)
-            .or_else(|| self.batch?.fresh.get(&(space, name.into())).copied())
+        self.before.id(space, name).or_else(|| self.batch?.fresh.id(space, name))
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {

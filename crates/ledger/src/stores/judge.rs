@@ -12,8 +12,8 @@ use inforce_model::{Condition, Plan, Tuple};
 
 use super::rewrites::Rewrites;
 use super::{
-    Binding, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror, Model, Store,
-    condition_bytes,
+    Binding, KnownLabels, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror,
+    Model, Store, condition_bytes,
 };
 use crate::objection::unless;
 use crate::{Hazard, Ledger, Op, TupleKey};
@@ -43,13 +43,14 @@ impl Ledger {
     pub(crate) fn first_unfit<'a>(&self, changes: &[Op<'a>]) -> Option<(Hazard, usize)> {
         let has_joins = changes.iter().any(|op| matches!(op, Op::Join { .. }));
         let mut bytes = 0;
+        let mut labels = KnownLabels::default();
         let mut rewrites = Rewrites::new(self, changes);
         let mut judge = |op: &Op<'a>| match *op {
             Op::WriteTuple { tuple, model, strict, condition, tombstone, .. } => {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
                 self.may_touch(op, has_joins)?;
-                let label = self.admits(tuple, model, condition)?;
+                let label = self.admits(tuple, model, condition, &mut labels)?;
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
                 // No read shows a tombstone, so it is no duplicate.
                 let is_duplicate = strict && self.has(tuple) && !self.has_tombstone(tuple);
@@ -135,17 +136,18 @@ impl Ledger {
     }
 
     /// Returns the label under which the model admits the tuple.
-    fn admits(
+    fn admits<'a>(
         &self,
-        key: TupleKey<'_>,
+        key: TupleKey<'a>,
         model: Option<&str>,
         condition: Option<(&str, &str)>,
+        labels: &mut KnownLabels<'a>,
     ) -> Result<Id, Hazard> {
         let store = self.store(key.store)?;
         let model = store.model(model).ok_or(Hazard::NoModel)?;
         let tuple @ Tuple { user, relation, object } =
             key.parse_stored().map_err(|_| Hazard::MalformedTuple)?;
-        if let Some(label) = store.label(self.index.view(), &tuple.label())
+        if let Some(label) = labels.id(self.index.view(), (key.store, tuple), || Some(store))
             && model.admits(self.index.view(), label, condition)?
         {
             let is_implicit = user.object == object && user.relation == Some(relation);

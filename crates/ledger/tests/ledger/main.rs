@@ -2,6 +2,7 @@
 
 mod cases;
 mod histories;
+mod large;
 mod lockouts;
 mod receipts;
 mod reference;

@@ -10,11 +10,10 @@ use super::{Directory, active_text};
 impl Directory {
     /// Takes note of an administrator's `changes`, which `ledger` has just applied.
     pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
-        for change in changes {
-            if let Op::Join { group, .. } = *change {
-                self.plain_groups.insert(group);
-            }
-        }
+        self.plain_groups.extend(changes.iter().filter_map(|change| match *change {
+            Op::Join { group, .. } => Some(group),
+            _ => None,
+        }));
         self.note_deactivations(changes, ledger);
         self.note_reactivations(changes, ledger);
     }
