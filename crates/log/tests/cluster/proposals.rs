@@ -180,6 +180,27 @@ async fn no_search_follows_a_slow_one_until_that_is_in_force() {
     assert!(next > Position(slow.0 + 10));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_very_long_command_is_followed_by_a_rest_as_long_as_it_took() {
+    let cluster = Cluster::start(1, None).await;
+    let (vouch, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let propose = async |bytes| log.propose(vec![0; bytes].into()).await.unwrap();
+    propose(600 << 10).await;
+    let held_up = MAX_LEASE / 2;
+    let release = async {
+        tokio::time::sleep(held_up).await;
+        vouch.send_replace(Position(u64::MAX));
+    };
+    let began = Instant::now();
+    tokio::join!(biased; propose(2 << 20), release);
+    propose(2 << 20).await;
+    assert!(began.elapsed() >= held_up * 3 / 2, "there was no rest: {:?}", began.elapsed());
+}
+
 /// The two queue behind the heavy one, and the machine panics if it is given them together.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {

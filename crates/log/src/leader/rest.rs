@@ -1,0 +1,69 @@
+//! Lets the nodes rest between two very long commands.
+//!
+//! Each leaves them more work than applying it took: its receipt, its audit record, and often a
+//! snapshot. If the next came at once it would share the CPU with all that, take twice as long,
+//! and hold up every expiry and lock-out behind it. Shorter commands pass meanwhile.
+
+use std::time::Duration;
+
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep_until};
+
+/// A burst of 20,000 revocations is shorter, and so waits for no rest.
+const VERY_LONG_BYTES: usize = 2 << 20;
+
+/// A command that took longer was held up by something else than its work, such as an election.
+const LONGEST_REST: Duration = Duration::from_millis(1_500);
+
+/// When the next very long command may go. Those that wait go in order.
+#[derive(Default)]
+pub(super) struct Rests(Mutex<Option<Instant>>);
+
+/// One command's turn. When that is dropped, a rest begins that is as long as the turn was.
+pub(super) struct Turn<'a> {
+    rested_at: MutexGuard<'a, Option<Instant>>,
+    began: Instant,
+}
+
+impl Rests {
+    /// Waits for the turn of a command of this many `bytes`, if it needs one.
+    pub(super) async fn turn(&self, bytes: usize) -> Option<Turn<'_>> {
+        if bytes < VERY_LONG_BYTES {
+            return None;
+        }
+        let rested_at = self.0.lock().await;
+        if let Some(moment) = *rested_at {
+            sleep_until(moment).await;
+        }
+        Some(Turn { rested_at, began: Instant::now() })
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        *self.rested_at = Some(Instant::now() + self.began.elapsed().min(LONGEST_REST));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn very_long_commands_go_in_order_with_rests_between_and_others_pass() {
+        let rests = Rests::default();
+        let start = Instant::now();
+        let begins = async |(bytes, takes_ms)| {
+            let _turn = rests.turn(bytes).await;
+            let began = start.elapsed().as_millis();
+            sleep(Duration::from_millis(takes_ms)).await;
+            began
+        };
+        let long = VERY_LONG_BYTES;
+        let commands = [(long, 400), (long, 9_000), (long - 1, 100), (long, 1)];
+        assert_eq!(join_all(commands.map(begins)).await, [0, 800, 0, 11_300]);
+    }
+}
