@@ -7,6 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
+use inforce_index::UsualPriority;
 use inforce_protocol::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -60,6 +61,7 @@ impl TrailWriter {
         let store = shared.store.clone();
         let backlog = Arc::clone(&shared.backlog);
         std::thread::Builder::new().name("audit".into()).spawn(move || {
+            let _priority = UsualPriority::take();
             if let Err(error) = work(&queue, &publish, &store, &backlog) {
                 backlog.state.lock().failure = Some(error.to_string());
                 backlog.drained.notify_all();

@@ -1,6 +1,9 @@
-//! How a thread that writes much to the index shares its core. It is here because it needs `unsafe`.
+//! How threads with much to do share their cores. It is here because it needs `unsafe`.
 
 use std::io;
+use std::marker::PhantomData;
+
+use rustix::process::{getpriority_process, setpriority_process};
 
 /// The longest time slice that Linux allows, in nanoseconds.
 const LONGEST_SLICE: u64 = 100_000_000;
@@ -15,7 +18,7 @@ pub fn prefer_long_slices() -> io::Result<()> {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_BATCH as u32,
         sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None)?,
+        sched_nice: getpriority_process(None)?,
         sched_priority: 0,
         sched_runtime: LONGEST_SLICE,
         sched_deadline: 0,
@@ -24,6 +27,32 @@ pub fn prefer_long_slices() -> io::Result<()> {
     // SAFETY: the pointer is valid for the size that `attributes` states.
     let result = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// While this lives, its thread does without a priority that the process has above the usual one.
+///
+/// It is for work that no write waits for, and which would otherwise take the CPU from applying the
+/// next entry. The thread never falls below other programs, so they cannot starve it.
+#[must_use = "dropping it brings the priority back"]
+pub struct UsualPriority {
+    given_up: Option<i32>,
+    /// A nice value belongs to one thread.
+    on_this_thread: PhantomData<*const ()>,
+}
+
+impl UsualPriority {
+    /// Leaves a thread alone that has no higher priority, or may not change it.
+    pub fn take() -> Self {
+        let raised = getpriority_process(None).ok().filter(|&nice| nice < 0);
+        let given_up = raised.filter(|_| setpriority_process(None, 0).is_ok());
+        Self { given_up, on_this_thread: PhantomData }
+    }
+}
+
+impl Drop for UsualPriority {
+    fn drop(&mut self) {
+        self.given_up.inspect(|&nice| _ = setpriority_process(None, nice));
+    }
 }
 
 #[cfg(test)]
@@ -43,6 +72,22 @@ mod tests {
             let nice = rustix::process::nice(1).unwrap();
             prefer_long_slices().unwrap();
             assert_eq!(nice_and_policy(), [nice, libc::SCHED_BATCH]);
+        });
+        on_a_thread.join().unwrap();
+    }
+
+    #[test]
+    fn a_thread_gives_up_only_a_raised_priority_and_only_for_a_while() {
+        let on_a_thread = std::thread::spawn(|| {
+            // Without the privilege, the thread tries the value that it has instead of the first.
+            for wanted in [-5, 3] {
+                _ = setpriority_process(None, wanted);
+                let [before, _] = nice_and_policy();
+                let usual = UsualPriority::take();
+                assert_eq!(nice_and_policy()[0], before.max(0));
+                drop(usual);
+                assert_eq!(nice_and_policy()[0], before);
+            }
         });
         on_a_thread.join().unwrap();
     }

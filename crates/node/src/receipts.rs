@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use bytes::Bytes;
 use inforce_api::{Finding, MAX_REQUEST_BYTES, Receipt};
+use inforce_index::UsualPriority;
 use inforce_ledger::{Baseline, Op, Request};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
@@ -59,6 +60,7 @@ impl Receipts {
         let receipts = Arc::new(Self { slots: Mutex::default(), backlog, queue });
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
+            let _priority = UsualPriority::take();
             for slot in waiting {
                 let bytes = footprint(slot.finish());
                 Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));

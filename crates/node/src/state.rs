@@ -109,16 +109,33 @@ const NEVER: u64 = u64::MAX;
 pub(crate) struct NextExpiry {
     unix_ms: Arc<AtomicU64>,
     needs_sweep: Arc<AtomicBool>,
+    /// The end of the batch that is being applied, or else 0.
+    applying: Arc<AtomicU64>,
 }
 
 impl NextExpiry {
     pub(crate) fn none() -> Self {
-        Self { unix_ms: Arc::new(NEVER.into()), needs_sweep: Arc::default() }
+        Self {
+            unix_ms: Arc::new(NEVER.into()),
+            needs_sweep: Arc::default(),
+            applying: Arc::default(),
+        }
+    }
+
+    /// The entries up to `upto` are about to be applied.
+    pub(crate) fn expect(&self, upto: Position) {
+        self.applying.store(upto.0, Relaxed);
+    }
+
+    /// The end of those entries, until the ledger is [followed](Self::follow) again.
+    pub(crate) fn applying(&self) -> Option<Position> {
+        Some(Position(self.applying.load(Relaxed))).filter(|&upto| upto != Position::ZERO)
     }
 
     pub(crate) fn follow(&self, ledger: &Ledger) {
         self.unix_ms.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
         self.needs_sweep.store(ledger.needs_sweep(), Relaxed);
+        self.applying.store(0, Relaxed);
     }
 
     pub(crate) fn needs_sweep(&self) -> bool {
