@@ -2,21 +2,58 @@
 
 State: open.
 
-**How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised. All that follows such a request waits for it:
+It is mended in part. Small writes now keep their 2 s. On a busy machine the request itself, and the expiries behind it, still miss their 1 s.
 
-| behind requests of 250,000 tuples | measured | promised |
-| --- | --- | --- |
-| an expiry reaches the servers, with all nodes and servers on 8 cores | up to 1.3 s late with 3 nodes, and 2.4 s with 5 | 1 s |
-| a lock-out, where each follower has 1 core, or the agents share the nodes' 4 cores | up to 3.2 s | 2 s |
-
-[A later check from outside](../runs/promise-checks.md), with 5 nodes on 8 cores, saw a small write wait for 4.0 s, an expiry arrive 3.0 s late, and servers refuse for 5.9 s after a power cut amid such requests.
+**How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised.
+[Checks from outside](../runs/promise-checks.md), with all nodes and servers on 8 cores, saw a small write wait for 4.0 s behind requests of 250,000 changes, and an expiry arrive 3.0 s late.
 No answer is wrong meanwhile, since [a check that an overdue expiry would change is refused](expired_grant_outlives_leader.md).
 
-**Cause.** A request applies at one position, on the log's one thread. Applying takes about 1.3 s of that time, the way to the log 50 ms, and a cache then needs 0.2 to 0.45 s.
+**Cause.** A request applies at one position, on the log's one thread, and all that follows it waits. Traces of `large`, `offboard` and `mass-expiry` showed that same wait in each, and `replay` has the load of `large`.
+Nearly all of it is behind the large writes: a mass expiry and each sweep took under 0.2 s, and a `revoke_all` of a million groups 0.6 s. Four things made the wait longer than it had to be:
 
-**Fix.** None. Pacing bounds the wait to [one such request](large_requests_queue_up.md). Sending its bytes as small entries first would gain about 3%, because the entry that commits still does the work.
-Only staging its application would help, with edges that stay invisible on nodes and caches until a last entry judges rights, safeguards and preconditions again. That is a redesign, and has not been tried. Lower limits would refuse requests that are promised.
+1. An expiry was proposed only once the leader had applied the grant. If that grant had waited behind one large request, its expiry could land behind the next.
+2. A request's receipt, audit record and snapshot take 1.5 times the CPU that applying it does. They competed with the next request, which came at once.
+3. A snapshot follows most large requests. Taking it waited, on the log's thread, for the reverse index to catch up.
+4. About 40% of applying was waste: two trees searched for each expiry, tables and lists copied as they grew, and a label spelled out twice for each tuple.
 
-**Test.** The fuzzer's `known_issue_the_largest_request_holds_the_log_for_over_a_second` is expected to fail.
+These are the medians for 250,000 tuples with expiries, from four senders, with 5 nodes and 4 servers on 8 cores. The first build had no link-time optimization, and the second lacked the fix to snapshots.
 
-**Review.** The expected failure measures the thread's CPU time, so a busy machine cannot make it pass. Refusals behind such requests on crowded machines are now listed with this defect, and no longer as an exception to promise 16.
+| step | before | after |
+| --- | --- | --- |
+| from the leader's append until the last node begins to apply | 0.50 s | 0.23 s |
+| applying, in CPU time | 1.29 s | 0.69 s |
+| applying, the longest wait for a core | 1.26 s | 0.31 s |
+| a cache's applying | 0.33 s | 0.21 s |
+| from the append until it is in force | 3.21 s | 1.54 s |
+
+**Fix.**
+
+1. While one batch keeps the leader busy, it proposes an expiry every 50 ms without knowing that one is due.
+2. After a command of 2 MiB or more, the next such waits as long as that one took, up to 1.5 s. Receipts, the audit trail and snapshots do without the node's raised priority.
+3. A snapshot's own thread waits for the reverse index.
+4. Expiries are kept in sorted runs, into which a request is merged at once. Lists get their memory at once, and each label is looked up once for a request.
+
+**What is left.** Each cell is one run of a release build on 8 cores, whose machine ran builds on its other 24. That made all times longer than on an idle machine. The seeds are 166661 with 3 nodes, and 450617 with 5.
+The earlier figures are of the same load on other occasions, and the 3.9 and 5.6 s are of the build without link-time optimization.
+
+| case | promised | before | after |
+| --- | --- | --- | --- |
+| a write behind 250,000 joins, on one node | 1 s, and 0.2 s for the write | 2.1 s | **1.3 s** |
+| a small write, in all four scenarios, with 3 nodes and with 5 | 2 s | up to 3.9 s | kept |
+| an expiry in `large`, with 3 nodes | 1 s | 1.9 s | **1.1 s** |
+| an expiry in `replay`, with 3 nodes | 1 s | 1.8 s | **1.4 s** |
+| an expiry in `offboard` and `mass-expiry`, with 3 nodes | 1 s | 1.4 and 1.6 s | kept |
+| an expiry in `large` and `replay`, with 5 nodes | 1 s | 5.6 and 3.0 s | **1.9 and 1.6 s** |
+| an expiry in `offboard` and `mass-expiry`, with 5 nodes | 1 s | 2.1 and 1.7 s | kept, and **1.1 s** |
+
+No healthy server refused in those runs, but for overdue expiries. In an earlier run of nearly the same code, expiries were 1.1 s late in `mass-expiry` with 3 nodes and in `offboard` with 5, so those margins are thin.
+
+The profile of applying is now flat, and no function in it takes over 6%. Holding a request back until the expiries are done cannot help, since under such a load some fall due in every second.
+Looking its names up beforehand would gain under half, by the profile. Only staging its application would make the wait independent of its size, with edges that stay invisible on nodes and caches
+until a last entry judges rights, safeguards and preconditions again. That is a redesign, and neither it nor the lookup has been tried. Lower limits would refuse requests that are promised.
+
+**Test.** The node's `expiries_are_proposed_blindly_for_as_long_as_one_batch_hides_what_is_due`, the log's `a_very_long_command_is_followed_by_a_rest_as_long_as_it_took`,
+and the ledger's `a_large_request_copies_little` and `taking_a_snapshot_leaves_the_reverse_index_to_another_thread`. The index tests how a priority is given up, but no test checks which threads do that.
+The fuzzer's `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` is expected to fail. It compares two requests' CPU times, so it does not depend on the machine's speed.
+
+**Cost.** Requests of 2 MiB or more get at most about half of the log's time. A busy leader logs up to 20 entries a second that may expire nothing. On a node without a spare core, the audit trail and snapshots lag further behind. No format has changed.
