@@ -38,7 +38,7 @@ grants() {
 
 # Of 2 accesses, one is reviewed.
 administration() {
-    inforce admin appoint maria-$1 --read --change-under ward/$1
+    inforce admin appoint maria-$1 --read --change-under ward/$1 --outside-directory
     inforce admin issue-token maria-$1 --out maria-$1.token
     inforce grant maria-$1 break-glass:read ward/$1
     for resource in ward/$1 chart/$1; do
@@ -51,6 +51,7 @@ provisioning() {
     user=$(api POST /scim/v2/Users "{\"userName\": \"di-$1\", \"externalId\": \"$1\"}" | field '["id"]')
     api POST /scim/v2/Groups "{\"displayName\": \"porters-$1\", \"members\": [{\"value\": \"$user\"}]}"
     api POST /scim/v2/Users "{\"userName\": \"ed-$1\", \"active\": false}"
+    inforce admin appoint sub-of-di-$1 --read --user di-$1
 }
 
 # Di treats through the bound group, Flo under a condition, and Gus leaves a tombstone.
