@@ -76,6 +76,8 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [Whoever could write to the directory of backups decided what a restore granted](forged_backup_restores.md) | mended |
 | [An administrator whose `sub` was neither her `userName` nor her `externalId` escaped her deactivation](unrelated_sub_escapes_deactivation.md) | mended |
 | [Deactivating whoever had issued the provider's token ended all later deactivations](provider_stops_with_its_issuer.md) | mended |
+| [A person with the right `provision` could escape her deactivation](provisioner_escapes_her_deactivation.md) | mended |
+| [An administrator with `change` could prepare the provider's lock-out before its first write](provider_is_trapped_in_a_group.md) | mended |
 | [An administrator could make the directory forget her, so that her deactivation got a 404](admin_dodges_deactivation.md) | mended |
 | [An administrator who was appointed under her `sub` kept her rights after her deactivation](deactivated_admin_keeps_rights.md) | mended earlier |
 | [An administrator who was appointed under her `sub` could end her own suspension, and hide from her deactivation](locked_out_admin_acts_under_her_sub.md) | mended |

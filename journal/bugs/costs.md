@@ -18,6 +18,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | An agent that restarts while none of its `--node` names resolves refuses until one does. | [lookups](unresolved_seeds_keep_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
 | An administrator of whom nothing says which user she is, or that she is none, has no rights from the provider's first deactivation on. | [unrelated names](unrelated_sub_escapes_deactivation.md) |
+| A provider needs `--outside-directory`, unless it is the only holder of `provision` and has no other right. | [people who provision](provisioner_escapes_her_deactivation.md) |
 | Only the root token issues a provider's token, and revoking a token ends those that were issued with it. | [providers](provider_stops_with_its_issuer.md), [tokens](revoked_token_lives_on.md) |
 | An export that overlaps heavy writing can fail, and has to be repeated. | [exports](slow_export_fills_memory.md) |
 | A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |

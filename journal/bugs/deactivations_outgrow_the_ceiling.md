@@ -12,3 +12,5 @@ A name that the state knows counts too, since any revocation may be the last tha
 **Test.** `a_full_state_has_kept_room_for_every_deactivation`.
 
 **Cost.** 3 million users take about 270 MB of the ceiling, or 7% of the default. The status has a new field, `reserved_bytes`, which `inforce_state_bytes` includes.
+
+**Review.** By reading, the reserved room is a sum over the users, which a snapshot's reader computes again in the same way, and no deactivation, deletion or revocation consults it. Nothing was found.

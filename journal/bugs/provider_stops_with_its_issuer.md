@@ -14,3 +14,6 @@ A second way to stop the provider is closed too. Anybody with `change` could sus
 **Test.** `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out`, in `crates/node/src/state/trust_tests/departures.rs`.
 
 **Cost.** Each renewal of the provider's token needs the root token, and so does any token of a person who has `provision`. A write by somebody without `operate` looks up the subject of each `suspend` and `join` among the administrators.
+
+**Review.** The case `provider_is_stopped_in_silence` begins by having an operator issue the token, so as written it can no longer set its scene. A second reader looked for a rule that keeps that scene and obeys the next deactivation, and found none that is sound. The request is the same whether the provider or the departed operator sends it, so she would keep the power to lock people out, and a budget for such requests would only let her use it up.
+The case was run again with root issuing the token only if the operator is refused, and with no warning accepted in place of the lock-out. That is stricter than the original. It fails on `8ff21fac`, and passes now. The review also found [another way to stop the provider](provider_is_trapped_in_a_group.md), which is mended.

@@ -13,3 +13,5 @@ Without that bound, granting first and adding the end afterwards would get aroun
 **Test.** `expiries_without_a_scope_stop_at_a_ceiling_of_their_own`, `full_expiries_let_a_grant_be_given_an_end_from_a_reserve_or_by_root` and `the_defaults_fit_3_million_users_and_60_million_grants_of_which_half_expire`.
 
 **Cost.** More than 31 million expiries need a higher ceiling, and the warning comes at 23 million. The status has a new field, `expiry_bytes`, and there is a metric of that name.
+
+**Review.** By reading, a request that sets no expiry is never refused by this ceiling, so no revocation or lock-out is. An import of 60 million grants that all expire needs twice the default ceiling, and is told so. The test of the defaults runs at a thousandth of the hospital's size. Nothing else was found.

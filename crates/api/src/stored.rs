@@ -166,7 +166,7 @@ pub enum RightsChange {
     /// Takes all rights and tokens from `name`, and ends every token with `name` in its `issued_by`.
     Dismiss { name: Name },
     /// Ends the token of `name` that has this `id`, and those that were issued with it, and with
-    /// them in turn. Of those, only the one that sends this is spared.
+    /// them in turn. Of those, only the one that sends this is spared, until another sends it again.
     RevokeToken { name: Name, id: Position },
     /// Gives `name` exactly these `rights`, provided that they are appointed and have exactly those
     /// in `from`. So an edit of what was read earlier undoes nothing that has happened since.

@@ -119,7 +119,7 @@ pub enum Refusal {
     /// A restore may have brought back an administrator who had been dismissed (H2).
     #[error("the cluster is held after a restore: until it is released, only root may do this")]
     Held,
-    /// They could be any user of the directory, and one has been deactivated or deleted.
+    /// They could be any user of the directory, and one has left, or they ask to change the directory.
     #[error(
         "{0:?} is locked out, since nothing says which user of the directory they are: an operator \
          must appoint them with --user or --outside-directory"

@@ -2,6 +2,7 @@
 //! the code reads no clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,9 @@ struct Issued {
     issuers: Arc<[Name]>,
     /// The token that it was issued with. If that is gone, the one before it in the chain.
     parent: Option<Position>,
+    /// Whether it was revoked with a token that descends from it. It then works no more, and is kept
+    /// until it expires, so that revoking it again ends that one, which may be a thief's.
+    is_replaced: bool,
 }
 
 /// An API token, and whom it stands for.
@@ -110,9 +114,17 @@ impl Administrators {
     /// Whom a token was issued to, if it was.
     pub fn identify(&self, token: &Presented) -> Result<Actor, Refusal> {
         // `Hash` compares in constant time.
-        let issued = self.tokens.get(&token.id).filter(|issued| token.hash == issued.hash);
+        let issued = self.unrevoked(token.id).filter(|issued| token.hash == issued.hash);
         let name = issued.ok_or(Refusal::BadToken)?.to.clone();
         Ok(Actor { name, credential: Credential::Token(token.id) })
+    }
+
+    fn unrevoked(&self, id: Position) -> Option<&Issued> {
+        self.tokens.get(&id).filter(|it| !it.is_replaced)
+    }
+
+    fn all_unrevoked(&self) -> impl Iterator<Item = (&Position, &Issued)> {
+        self.tokens.iter().filter(|(_, it)| !it.is_replaced)
     }
 
     /// The rights of `actor`, provided that they meet `need`.
@@ -134,7 +146,7 @@ impl Administrators {
     ) -> Result<&Rights, Refusal> {
         let expires_ms = match credential {
             Credential::Root => return Ok(&EVERY_RIGHT),
-            Credential::Token(id) => self.tokens.get(&id).map_or(0, |it| unix_ms(it.expires_at)),
+            Credential::Token(id) => self.unrevoked(id).map_or(0, |it| unix_ms(it.expires_at)),
             Credential::Provider { expires_unix_ms } => expires_unix_ms,
         };
         if expires_ms <= now_ms {
@@ -163,13 +175,13 @@ impl Administrators {
     /// Those who have seen the API token behind `credential`, and so could be using it.
     pub fn issuers_of(&self, credential: Credential) -> &[Name] {
         let Credential::Token(id) = credential else { return &[] };
-        self.tokens.get(&id).map_or(&[], |token| &token.issuers)
+        self.unrevoked(id).map_or(&[], |token| &token.issuers)
     }
 
     /// What is known of the API token behind `credential`, unless it has been revoked.
     pub fn token(&self, credential: Credential) -> Option<ApiToken> {
         let Credential::Token(id) = credential else { return None };
-        let expires_at = self.tokens.get(&id)?.expires_at;
+        let expires_at = self.unrevoked(id)?.expires_at;
         Some(ApiToken { id, expires_at, issued_by: self.issuers_of(credential).to_vec() })
     }
 
@@ -203,7 +215,7 @@ impl Administrators {
 
     /// Every token that has not been revoked or forgotten, even if it has expired.
     pub fn tokens(&self) -> impl Iterator<Item = HeldToken<'_>> {
-        self.tokens.iter().filter_map(|(&id, Issued { to, expires_at, .. })| {
+        self.all_unrevoked().filter_map(|(&id, Issued { to, expires_at, .. })| {
             Some(HeldToken {
                 id,
                 expires_at: *expires_at,
@@ -271,8 +283,9 @@ impl Administrators {
                 }
                 let issuers = self.chain_from(&act.actor)?.into();
                 let parent = self.token(act.actor.credential).map(|it| it.id);
-                let token =
-                    Issued { to: name.clone(), hash, expires_at: *expires_at, issuers, parent };
+                let to = name.clone();
+                let expires_at = *expires_at;
+                let token = Issued { to, hash, expires_at, issuers, parent, is_replaced: false };
                 self.issue(position, context.now_ms, token)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
@@ -324,13 +337,14 @@ impl Administrators {
                 self.tokens.retain(|_, it| it.to != *name && !it.issuers.contains(name));
             }
             RightsChange::RevokeToken { name, id } if self.lost_tokens.get(name) == Some(id) => {
+                self.revoke(*id, sender);
                 self.lost_tokens.remove(name);
             }
             RightsChange::RevokeToken { name, id } => {
                 self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
                 self.revoke(*id, sender);
                 let is_provider = self.rights.get(name).is_some_and(|it| it.provision);
-                if is_provider && self.tokens.values().all(|it| it.to != *name) {
+                if is_provider && self.all_unrevoked().all(|(_, it)| it.to != *name) {
                     self.lost_tokens.insert(name.clone(), *id);
                 }
             }
@@ -341,15 +355,21 @@ impl Administrators {
     /// A thief may have issued others with a token, so those end too. The `sender` is spared, since
     /// that is how a token is replaced.
     fn revoke(&mut self, revoked: Position, sender: Credential) {
+        let parent = |id: &Position| self.tokens.get(id)?.parent;
+        let first = self.token(sender).and_then(|it| parent(&it.id));
+        let above_sender = BTreeSet::from_iter(iter::successors(first, parent));
         let mut ended = BTreeSet::new();
         self.remove_tokens(|id, token| {
             let descends = token.parent.is_some_and(|it| ended.contains(&it));
-            (id == revoked || (descends && sender != Credential::Token(id))) && ended.insert(id)
+            let ends = id == revoked || (descends && sender != Credential::Token(id));
+            ended.extend(ends.then_some(id));
+            token.is_replaced |= ends;
+            ends && !above_sender.contains(&id)
         });
     }
 
     /// Asks of each token whether it `ends`, the oldest first, and closes the gaps in the chains.
-    fn remove_tokens(&mut self, mut ends: impl FnMut(Position, &Issued) -> bool) {
+    fn remove_tokens(&mut self, mut ends: impl FnMut(Position, &mut Issued) -> bool) {
         let mut parents_of_ended = BTreeMap::new();
         self.tokens.retain(|&id, token| {
             let ends = ends(id, token);
@@ -367,7 +387,7 @@ impl Administrators {
     fn check_issuers(&self, name: &Name, rights: &Rights) -> Result<(), Refusal> {
         let is_from_root =
             |token: &Issued| token.issuers.iter().all(|it| it.as_str() == ROOT_ACTOR);
-        let mut tokens = self.tokens.iter().take_while(|_| rights.provision);
+        let mut tokens = self.all_unrevoked().take_while(|_| rights.provision);
         match tokens.find(|(_, token)| token.to == *name && !is_from_root(token)) {
             Some((id, _)) => Err(invalid(format!(
                 "a holder of `provision` may have only tokens that root issued: revoke token {id}"

@@ -68,7 +68,7 @@ pub(crate) enum Command {
     /// End a token, and those that were issued with it
     ///
     /// Those are listed on standard error. The one that sends this command is spared, so that it can
-    /// replace the token that it was issued with.
+    /// replace the token that it was issued with. Revoking a replaced token again ends its successors.
     #[command(after_help = "Example:\n  inforce admin revoke-token maria 17 --cluster demo")]
     RevokeToken {
         /// The administrator.

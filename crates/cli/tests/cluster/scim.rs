@@ -396,7 +396,8 @@ async fn costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_which
     })
     .await;
     let mut requests = Vec::new();
-    let appoint = async |caller| (caller, cluster.appoint(caller, "--provision").await);
+    let flags = "--provision --outside-directory";
+    let appoint = async |caller| (caller, cluster.appoint(caller, flags).await);
     for (caller, token) in [appoint("okta").await, appoint("entra").await] {
         for node in 0..3 {
             let user = json!({"userName": format!("{caller}-{node}")});

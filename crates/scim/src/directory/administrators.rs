@@ -12,12 +12,14 @@ use crate::access::Access;
 use crate::schema::EXTERNAL_ID;
 use crate::{Id, Kind};
 
-/// What an appointment said of its administrator.
+/// What an appointment said of its administrator, or her first write to the directory showed.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stated {
     /// By the id, which follows a rename, and never passes to the next holder of a name.
     User(Id),
     Outside,
+    /// Outside too, but only because it acts as the provider. Nobody has said so.
+    Presumed,
 }
 
 impl Directory {
@@ -33,8 +35,8 @@ impl Directory {
             Some(&Stated::User(id)) => self.subject(id),
             _ => self.only_user_called(name),
         };
-        let outside = (stated == Some(&Stated::Outside)).then_some(InDirectory::Outside);
-        user.cloned().map(InDirectory::User).or(outside)
+        let is_outside = matches!(stated, Some(Stated::Outside | Stated::Presumed));
+        user.cloned().map(InDirectory::User).or(is_outside.then_some(InDirectory::Outside))
     }
 
     /// A name that is one user's `userName` and another's `externalId` could be either's.
@@ -53,7 +55,23 @@ impl Directory {
         self.administrators.extend(stated.map(|it| (name.clone(), it)));
     }
 
-    /// Forgets that of an administrator who is dismissed.
+    /// Keeps the administrator `sender` who she was `before` her request, or she could hand her
+    /// `externalId` to a decoy. One who was unidentified is presumed to be the provider, whose own
+    /// first deactivation must not lock it out.
+    pub fn note_sender(&mut self, sender: &Name, before: &Self) {
+        if !before.administrators.contains_key(sender) {
+            let user = before.only_user_called(sender).and_then(|it| before.user(it));
+            let was = user.map_or(Stated::Presumed, |(id, _)| Stated::User(id));
+            self.administrators.insert(sender.clone(), was);
+        }
+    }
+
+    /// Whether the administrator `name` is outside the directory only by that presumption.
+    pub fn is_presumed(&self, name: &str) -> bool {
+        self.administrators.get(name) == Some(&Stated::Presumed)
+    }
+
+    /// Forgets who an administrator is, as when she is dismissed.
     pub fn dismiss(&mut self, name: &str) {
         self.administrators.remove(name);
     }

@@ -7,10 +7,19 @@ use super::*;
 impl Node {
     /// Has `sender` give `who` the right `change`, and say who they are.
     fn identify(&mut self, sender: &Actor, who: &str, directory: Value) -> Reply {
-        let rights = json!({"change": true, "operate": true});
+        self.appoint_as(sender, who, json!({"change": true, "operate": true}), directory)
+    }
+
+    fn appoint_as(&mut self, sender: &Actor, who: &str, rights: Value, directory: Value) -> Reply {
         let appoint = json!({"name": who, "rights": rights, "directory": directory});
         let change = serde_json::from_value(json!({"appoint": appoint})).unwrap();
         self.act(sender, "", Administration::Rights(change))
+    }
+
+    fn appoint_provider(&mut self, who: &str) -> Actor {
+        let rights = json!({"provision": true});
+        assert_eq!(self.appoint_as(&Actor::root(), who, rights, json!("outside")), APPLIED);
+        signed_in(who)
     }
 
     fn issue(&mut self, issuer: &Actor, holder: &str) -> Result<Actor, Refusal> {
@@ -43,6 +52,16 @@ fn signed_in(who: &str) -> Actor {
 fn id_of(operation: &Operation) -> Id {
     let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) = *operation;
     id
+}
+
+fn revocation(token: &Actor) -> Administration {
+    let Credential::Token(id) = token.credential else { unreachable!() };
+    Administration::Rights(RightsChange::RevokeToken { name: token.name.clone(), id })
+}
+
+fn creation(user: Value) -> Operation {
+    let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+    Operation::Create(Id::random(Kind::User), revision)
 }
 
 /// Sets attributes of the user whom `other` is about.
@@ -142,7 +161,7 @@ fn no_operator_takes_herself_out_of_the_directory() {
 fn a_provider_has_no_token_that_stops_with_a_person() {
     let mut node = Node::new();
     let root = Actor::root();
-    node.appoint("okta", json!({"provision": true}));
+    node.appoint_provider("okta");
     node.appoint("entra", json!({}));
     let [olga_leaves, ana_leaves] = ["olga", "ana"].map(|it| node.hire(json!({"userName": it})));
     let olga = node.appoint("olga", json!({"operate": true, "provision": true}));
@@ -165,7 +184,7 @@ fn a_provider_has_no_token_that_stops_with_a_person() {
 #[test]
 fn only_an_operator_locks_a_provider_out() {
     let mut node = Node::new();
-    let okta = node.appoint("okta", json!({"provision": true}));
+    let okta = node.appoint_provider("okta");
     let [leaves, _] = ["maria", "fred"].map(|it| node.hire(json!({"userName": it})));
     assert!(node.provision_as(&okta, &revision(&leaves, json!({"active": true}))));
     let maria = node.appoint("maria", json!({"change": true}));
@@ -178,4 +197,115 @@ fn only_an_operator_locks_a_provider_out() {
     assert_eq!(node.write(&fred, "stop", suspend("okta")), APPLIED);
     assert!(!node.provision_as(&okta, &leaves));
     assert_eq!(node.write(&maria, "a person", suspend("fred")), APPLIED);
+}
+
+#[test]
+fn no_write_to_the_directory_parts_its_sender_from_her_user() {
+    for next in
+        [json!({"userName": "anybody"}), json!({"userName": "decoy", "externalId": "00u17"})]
+    {
+        let mut node = Node::new();
+        let leaves = node.hire(json!({"userName": "maria", "externalId": "00u17"}));
+        let maria = node.appoint("00u17", json!({"change": true, "provision": true}));
+        assert!(node.provision_as(&maria, &revision(&leaves, json!({"externalId": "other"}))));
+        node.provision_as(&maria, &creation(next));
+        node.restart();
+        assert!(node.provision(&leaves));
+        assert!(!node.has_rights(&maria), "she has kept her rights");
+    }
+}
+
+#[test]
+fn a_person_from_before_the_directory_does_not_pass_for_the_provider() {
+    let only = json!({"provision": true});
+    for (rights, has_provider) in
+        [(json!({"change": true, "provision": true}), false), (only, true)]
+    {
+        let mut node = Node::new();
+        let maria = node.appoint("sub-of-maria", rights);
+        let provider = if has_provider { node.appoint_provider("okta") } else { Actor::root() };
+        let leaves = node.hire(json!({"userName": "maria"}));
+        node.provision_as(&maria, &creation(json!({"userName": "anybody"})));
+        assert!(node.provision_as(&provider, &leaves));
+        assert!(node.state.applied_rights().locks_out(&maria.name), "she has kept her rights");
+    }
+}
+
+#[test]
+fn whoever_is_presumed_to_be_the_provider_stays_alone_and_gains_nothing_until_that_is_confirmed() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let only = json!({"provision": true});
+    let first = node.appoint("first", only.clone());
+    let leaver = |name: &str| creation(json!({"userName": name, "active": false}));
+    assert!(node.provision_as(&first, &leaver("ana")));
+    node.restart();
+    assert_eq!(node.appoint_as(&root, "first", only.clone(), Value::Null), APPLIED);
+    assert!(node.provision_as(&first, &leaver("bo")));
+    let more = json!({"change": true, "provision": true});
+    node.appoint_as(&root, "first", more, Value::Null).unwrap_err();
+    node.appoint_as(&root, "second", only.clone(), json!("outside")).unwrap_err();
+
+    // Taking the right away is never refused, and ends the presumption.
+    assert_eq!(node.appoint_as(&root, "first", json!({}), Value::Null), APPLIED);
+    assert_eq!(node.state.applied_rights().unidentified(), [name("first")]);
+    for provider in ["first", "second"].map(|it| node.appoint_provider(it)) {
+        assert!(node.provision_as(&provider, &leaver(&format!("user-of-{}", provider.name))));
+    }
+}
+
+#[test]
+fn nobody_prepares_a_providers_lock_out_before_its_first_write() {
+    let mut node = Node::new();
+    let maria = node.appoint("maria", json!({"change": true}));
+    let membership = |op: &str| json!([{"op": op, "subject": "okta", "group": "trap"}]);
+    let rights = json!({"provision": true});
+    assert_eq!(node.write(&maria, "early", membership("join")), APPLIED);
+    for directory in [Value::Null, json!("outside")] {
+        node.appoint_as(&Actor::root(), "okta", rights.clone(), directory).unwrap_err();
+    }
+    assert_eq!(node.write(&maria, "undone", membership("leave")), APPLIED);
+    node.appoint("okta", rights);
+    assert_eq!(node.write(&maria, "again", membership("join")), Err(Refusal::StopsProvider(0)));
+}
+
+#[test]
+fn a_thief_who_replaces_a_token_first_is_out_once_it_is_revoked() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    node.appoint("maria", json!({"change": true, "operate": true}));
+    let first = node.issue(&root, "maria").unwrap();
+    let [leaked, sibling] = [(); 2].map(|()| node.issue(&first, "maria").unwrap());
+    let mut stolen = leaked.clone();
+    for _ in 0..3 {
+        let next = node.issue(&stolen, "maria").unwrap();
+        assert_eq!(node.act(&next, "", revocation(&stolen)), APPLIED);
+        stolen = next;
+    }
+    assert_eq!(node.act(&stolen, "", revocation(&first)), APPLIED);
+    node.restart();
+    for ended in [&first, &leaked, &sibling] {
+        assert_eq!(node.write(ended, "late", json!([])), Err(Refusal::BadToken));
+    }
+    assert_eq!(node.state.administrators.tokens_of(&name("maria")).len(), 1);
+    assert_eq!(node.write(&stolen, "before", json!([])), APPLIED);
+
+    assert_eq!(node.act(&root, "", revocation(&leaked)), APPLIED);
+    assert_eq!(node.write(&stolen, "after", json!([])), Err(Refusal::BadToken));
+    node.act(&root, "", revocation(&leaked)).unwrap_err();
+}
+
+/// Revoking a provider's last token again also ends the warning about it.
+#[test]
+fn a_thief_who_replaces_a_providers_last_token_with_a_puppets_is_out_once_it_is_revoked() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    node.appoint("maria", json!({"operate": true, "provision": true}));
+    node.appoint("puppet", json!({"change": true, "operate": true}));
+    let leaked = node.issue(&root, "maria").unwrap();
+    let puppet = node.issue(&leaked, "puppet").unwrap();
+    for (sender, expected) in [(&puppet, APPLIED), (&root, Err(Refusal::BadToken))] {
+        assert_eq!(node.act(sender, "", revocation(&leaked)), APPLIED);
+        assert_eq!(node.write(&puppet, &sender.name, json!([])), expected);
+    }
 }
