@@ -2,7 +2,7 @@
 
 State: open.
 
-It is mended in part. Small writes now keep their 2 s. On a busy machine the request itself, and the expiries behind it, still miss their 1 s.
+It is mended in part. On a busy machine the request itself, and the expiries behind it, still miss their 1 s. Small writes now keep their 2 s, unless the nodes are starved of cores.
 
 **How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised.
 [Checks from outside](../runs/promise-checks.md), with all nodes and servers on 8 cores, saw a small write wait for 4.0 s behind requests of 250,000 changes, and an expiry arrive 3.0 s late.
@@ -40,6 +40,7 @@ The earlier figures are of the same load on other occasions, and the 3.9 and 5.6
 | --- | --- | --- | --- |
 | a write behind 250,000 joins, on one node | 1 s, and 0.2 s for the write | 2.1 s | **1.3 s** |
 | a small write, in all four scenarios, with 3 nodes and with 5 | 2 s | up to 3.9 s | kept |
+| a lock-out, where each follower has 1 core, or the agents share the nodes' 4 cores | 2 s | up to 3.2 s | **2.2 and 2.3 s** |
 | an expiry in `large`, with 3 nodes | 1 s | 1.9 s | **1.1 s** |
 | an expiry in `replay`, with 3 nodes | 1 s | 1.8 s | **1.4 s** |
 | an expiry in `offboard` and `mass-expiry`, with 3 nodes | 1 s | 1.4 and 1.6 s | kept |
