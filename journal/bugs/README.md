@@ -182,6 +182,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [The Java client left a node as silent before it had sent it any write](java_leaves_node_before_writing.md) | mended |
 | [A client stayed at a silent node if the other nodes took over 150 ms to answer a probe](slow_witness_hides_a_silent_node.md) | mended |
 | [Python's client did not land 20,000 single writes within its timeout](python_burst_outlasts_its_timeout.md) | mended |
+| [Python's event loop hung or disturbed some of the applications that it ran in](python_loop_disturbs_its_host.md) | mended |
 | [A burst of writes from C ran out of files](c_burst_runs_out_of_files.md) | mended |
 | [The Java client reported applied writes as unknown while the JVM's common pool was busy](java_client_needs_common_pool.md) | mended |
 | [No client could bring a large batch into force over a slow link](slow_link_never_lands_batch.md) | mended |

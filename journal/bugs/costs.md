@@ -96,6 +96,7 @@ The log's entries, snapshots, audit segments and their hashes, backups, the arch
 | --- | --- |
 | An idempotency key belongs to its sender, so a retry under another administrator's name applies again. | [keys](key_swallows_lockout.md) |
 | A Python process that has written keeps one thread, and its idle connections for 5 s. In C, calls that overlap and have the same settings share one queue. | [Python](python_burst_outlasts_its_timeout.md), [C](c_burst_runs_out_of_files.md) |
+| Under gevent and eventlet, a write from Python can return a quarter later than its reply came. | [greenlets](python_loop_disturbs_its_host.md) |
 | Clients send `Inforce-Age`. A request that is an hour old gets a 410, and `import --resume` refuses after an hour. | [old requests](abandoned_attempt_grants_again.md), [imports](late_resume_grants_again.md) |
 | Under a caller's own id, a failure that the log did not settle has the outcome `unknown`. In C that is every write. | [repeats](repeat_says_nothing_changed.md) |
 | `inforce export` writes JSON lines if anything expires or is suspended. The output of `--csv` cannot be imported. | [exports](export_and_import_give_access.md) |

@@ -2,10 +2,11 @@
 
 import json
 import socket
+import ssl
 import subprocess
 import sys
 import threading
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -15,6 +16,7 @@ from stand_ins import FOREVER, OVERLOADED, RECEIPT, StandIn, serving
 from test_hosts import FORBIDDEN, printed_by
 
 HOSTS = [sys.executable, ROOT / "sdks/conformance/python/hosts.py"]
+GREEN_HOSTS = [sys.executable, ROOT / "sdks/conformance/python/green_hosts.py"]
 WINDOW = 1024
 
 
@@ -118,6 +120,47 @@ def test_python_sends_nothing_on_a_connection_that_the_node_has_closed():
 def test_python_doubts_a_write_whose_reused_connection_ends_under_it():
     with scripted(applied(1), b"\0", reply(403, FORBIDDEN)) as (url, _):
         assert written_twice(url) == ["1", "unknown"]
+
+
+def test_python_closes_the_connection_of_a_client_that_is_dropped():
+    with serving(StandIn()) as urls:
+        assert printed_by(*HOSTS, "client_per_write", *urls) == ["1"]
+
+
+def test_python_does_not_hang_in_a_finalizer_that_writes():
+    with scripted(applied(1), applied(2)) as (url, _):
+        assert printed_by(*HOSTS, "finalizers", url) == ["1", "2", "not_applied"]
+
+
+def test_python_makes_no_further_attempt_for_a_caller_that_was_interrupted():
+    assert printed_by(*HOSTS, "withdrawn") == ["False"]
+
+
+@pytest.mark.parametrize("library", ["gevent", "eventlet"])
+def test_python_keeps_its_loop_off_the_thread_of_an_applications_greenlets(library):
+    with serving(StandIn()) as urls:
+        assert printed_by(*GREEN_HOSTS, library, "beside_asyncio", *urls) == ["1", "1"]
+        assert printed_by(*GREEN_HOSTS, library, "within_asyncio", *urls) == ["1"]
+
+
+def test_python_keeps_its_timeout_under_gevent_though_the_node_reads_nothing(tmp_path):
+    pem = tmp_path / "node.pem"
+    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split()
+    printed_by("openssl", "req", "-x509", *key, "-subj", "/CN=a", "-keyout", pem, "-out", pem)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(pem)
+
+    def shake_hands():
+        while True:
+            plain = listener.accept()[0]
+            with suppress(OSError):
+                held.enter_context(tls.wrap_socket(plain, server_side=True))
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as held:
+        in_background(shake_hands)
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        assert printed_by(*GREEN_HOSTS, "gevent", "large_write", url) == ["failed"]
+        listener.shutdown(socket.SHUT_RDWR)
 
 
 CHUNKS = b"1;a=b\r\n{\r\n%x\r\n%s\r\n0\r\nA: b\r\n\r\n" % (len(receipt(1)) - 1, receipt(1)[1:])

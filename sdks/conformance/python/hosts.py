@@ -1,14 +1,17 @@
 """Applications that are hard on the SDK. ../test_python_client.py says what each must print."""
 
 import asyncio
+import gc
+import math
 import os
 import resource
+import ssl
 import sys
 import threading
 from collections import Counter
 
 import inforce
-from inforce import _budget
+from inforce import _budget, _connections, _delivery
 
 scene, *urls = sys.argv[1:]
 
@@ -75,6 +78,41 @@ async def cancelled():
     write = asyncio.create_task(inforce.Admin(urls, "token").write_async([]))
     await asyncio.sleep(0)
     write.cancel()
+
+
+async def client_per_write():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+    _connections.IDLE_TIMEOUT = 3600
+    tls = ssl.create_default_context()
+    print(*{outcome(inforce.Admin(urls, "token", timeout=10, tls=tls)) for _ in range(100)})
+
+
+class WritesWhenFreed:
+    def __init__(self, admin):
+        self.admin = admin
+        self.cycle = self
+
+    def __del__(self):
+        print(outcome(self.admin), flush=True)
+
+
+async def finalizers():
+    """The garbage is collected on the SDK's own thread, and then as the interpreter ends."""
+    gc.disable()
+    admin = inforce.Admin(urls, "token")
+    WritesWhenFreed(admin)
+    sys.addaudithook(lambda event, _: event == "socket.connect" and gc.collect())
+    print(outcome(admin), flush=True)
+    WritesWhenFreed(admin)
+
+
+async def withdrawn():
+    """As if its caller were interrupted while the write pauses between two attempts."""
+    write = _delivery.Write(b"", math.inf, False, print)
+    pause = asyncio.create_task(write.back_off())
+    await asyncio.sleep(0)
+    write.withdraw()
+    print(await pause)
 
 
 asyncio.run(globals()[scene]())

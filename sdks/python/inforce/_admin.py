@@ -4,18 +4,19 @@ import asyncio
 import json
 import re
 import ssl
+import sys
 import time
 import uuid
+import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from ipaddress import ip_address
-from queue import SimpleQueue
 from typing import Literal
 from urllib.parse import SplitResult, urlsplit
 
 from inforce._delivery import Delivery, Result, Write
 from inforce._errors import BadArgument, WriteError
-from inforce._loop import carrier
+from inforce._loop import Handover, carrier
 from inforce._receipt import Receipt
 from inforce.change import Change
 
@@ -75,7 +76,8 @@ class Admin:
         self._bearer = f"Bearer {token.strip()}"
         self._timeout = timeout
         self._tls = tls or ssl.create_default_context()
-        self._delivery: Delivery | None = None
+        # A fork has a loop of its own, and so uses no connection of its parent's.
+        self._deliveries: dict[asyncio.AbstractEventLoop, Delivery] = {}
 
     def write(
         self,
@@ -110,11 +112,14 @@ class Admin:
         return request.receipt(await self._deliver_async(request))
 
     def _deliver(self, request: _Request) -> Result:
-        results: SimpleQueue[Result] = SimpleQueue()
-        write = request.write(self._timeout, results.put)
+        result: Handover[Result] = Handover()
+        write = request.write(self._timeout, result.put)
+        if sys.is_finalizing():
+            # No other thread runs any more.
+            return write.unsent("the interpreter is ending", "unavailable")
         try:
-            carrier().call_soon(self._accept, write)
-            return results.get()
+            carrier().for_waiting().call_soon(self._accept, write)
+            return result.get(write.deadline)
         finally:
             # The caller may have been interrupted.
             write.withdraw()
@@ -139,10 +144,11 @@ class Admin:
         return await ended
 
     def _accept(self, write: Write) -> None:
-        # A fork has a loop of its own. It starts afresh, and so uses no connection of its parent's.
-        if not self._delivery or self._delivery.loop is not asyncio.get_running_loop():
-            self._delivery = Delivery(self._nodes, self._bearer, self._tls)
-        self._delivery.accept(write)
+        if (loop := asyncio.get_running_loop()) not in self._deliveries:
+            self._deliveries[loop] = Delivery(self._nodes, self._bearer, self._tls)
+            # An application that makes a client for each write would run out of files.
+            weakref.finalize(self, self._deliveries[loop].close_idle_soon)
+        self._deliveries[loop].accept(write)
 
 
 def _set_unless_cancelled(ended: asyncio.Future[Result], result: Result) -> None:

@@ -5,14 +5,14 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Any
 from urllib.parse import SplitResult
 
 from inforce._http import Connection
-from inforce._loop import in_background
+from inforce._loop import in_background, unpatched
 
 # Shorter than an attempt, so that a name's next address gets its turn.
 CONNECT_TIMEOUT = 2.5
@@ -134,7 +134,8 @@ class Connections:
 
     async def _addresses(self) -> Addresses:
         """Looking up a name blocks a thread, so all who need it meanwhile share one lookup."""
-        look_up = partial(socket.getaddrinfo, self._name, self._port, type=socket.SOCK_STREAM)
+        getaddrinfo: Callable[..., Addresses] = unpatched(socket, "getaddrinfo")
+        look_up = partial(getaddrinfo, self._name, self._port, type=socket.SOCK_STREAM)
         with suppress(socket.gaierror):
             return look_up(flags=socket.AI_NUMERICHOST)
         if not self._lookup or self._lookup.done():

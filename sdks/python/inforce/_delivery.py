@@ -8,6 +8,7 @@ import asyncio
 import itertools
 import json
 import math
+import os
 import random
 import ssl
 import time
@@ -75,6 +76,9 @@ class Write:
         """Ends it soon, with no further attempt. Any thread may call this."""
         self.deadline = -math.inf
 
+    def unsent(self, why: str, reason: str) -> WriteError:
+        return _settle(WriteError(why, reason, "not_applied"), self.in_doubt)
+
     def age(self) -> int:
         # The monotonic clock stops while the machine sleeps, and the wall clock can be set back.
         return int(max(time.monotonic() - self.first_sent, time.time() - self.first_sent_by_wall))
@@ -88,7 +92,8 @@ class Write:
         if self.time_left() < delay + MIN_ATTEMPT:
             return False
         await asyncio.sleep(delay)
-        return True
+        # It may have been withdrawn meanwhile.
+        return self.time_left() > 0
 
 
 @dataclass(slots=True, eq=False)
@@ -118,7 +123,8 @@ class Delivery:
     """What the writes of one client share in one process."""
 
     def __init__(self, urls: list[SplitResult], bearer: str, tls: ssl.SSLContext) -> None:
-        self.loop = asyncio.get_running_loop()
+        self._loop = asyncio.get_running_loop()
+        self._pid = os.getpid()
         self._headers = {"Authorization": bearer, "Content-Type": "application/json"}
         self._nodes = [Connections(url, tls) for url in urls]
         probes = [node.answers for node in self._nodes]
@@ -140,18 +146,22 @@ class Delivery:
         self._queue.append(write)
         self._admit()
         if self._watching is None or self._watching.done():
-            self._watching = self.loop.create_task(self._watch())
+            self._watching = self._loop.create_task(self._watch())
+
+    def close_idle_soon(self) -> None:
+        """Any thread may call this. A forked child leaves its parent's loop alone."""
+        if os.getpid() == self._pid:
+            self._loop.call_soon_threadsafe(lambda: self._node(self._turn).close_idle())
 
     def _admit(self) -> None:
         """Takes writes off the queue, in order, that have a place in the window or no time left."""
         while self._queue:
             if self._queue[0].time_left() <= 0:
                 write = self._queue.popleft()
-                unsent = WriteError("it was not sent in time", "overloaded", "not_applied")
-                write.on_end(_settle(unsent, write.in_doubt))
+                write.on_end(write.unsent("it was not sent in time", "overloaded"))
             elif len(self._in_flight) < self._window:
                 write = self._queue.popleft()
-                self._in_flight[write] = self.loop.create_task(self._deliver(write))
+                self._in_flight[write] = self._loop.create_task(self._deliver(write))
             else:
                 return
 

@@ -64,7 +64,11 @@ class Connection:
     async def send(self, request: bytes) -> None:
         rest = memoryview(request)
         while rest:
-            rest = rest[await self._once_ready(partial(self._socket.send, rest), writes=True) :]
+            if sent := await self._once_ready(partial(self._socket.send, rest), writes=True):
+                rest = rest[sent:]
+            else:
+                # This is how gevent's sockets say that they are full.
+                await self._ready(writes=True)
 
     async def read_head(self) -> Head:
         """The next head that is not an interim one."""
