@@ -13,3 +13,5 @@ State: mended.
 **Cost.** A forced excuse stops any voter that is still running, and makes every server load the state again. A member that returns without a reboot may exit once before it repairs its disk.
 
 **Review.** A second reader brought the member back beside a disk from before the excuse, which undid later changes: see [that bug](old_disk_undoes_forced_excuse.md). By reading, an unforced excuse beside an old disk can still lose what only the dead node held. Nothing that remains shows that loss, so it is among [the limits](../../docs/limits.md#failures).
+
+`a_node_that_runs_without_a_leader_goes_on_after_an_excuse` holds that an excuse without `--force` leaves a running node alone. It failed 3 times of 3 when such an excuse was made to restart that node.

@@ -14,3 +14,6 @@ On 3 real nodes, at a load of 105, all 20,000 came into force through `write_asy
 **Test.** `test_python_lands_a_burst_within_its_timeout` and `test_python_counts_an_asynchronous_writes_time_in_the_queue`, in `sdks/conformance/test_python_client.py`, fail on the old client. The other tests there hold the rules about reused connections, forks, files, order and cancelling. No test starts 20,000 threads.
 
 **Cost.** A process that has written keeps one thread, and its connections stay open for 5 s. If a node closes a connection just as a write is sent on it, that write is in doubt, so a refusal of its next attempt is *unknown*. An application's thread that holds the interpreter's lock for long now slows all writes alike.
+
+**Review.** A second reader sent writes that were cancelled at random to a stand-in whose replies were split, chunked, late or cut short, with and without TLS. No reply went to the wrong write, and no write that had arrived was called `not_applied`. An untrusted certificate, a wrong name, client certificates, IPv6 and forks behave as with the old client. The client's tests pass on Python 3.10, 3.11 and 3.13.
+The loop did [harm to some applications](python_loop_disturbs_its_host.md), which is mended. At a load of about 150, the burst's test took 5 to 8 of its 30 s. It fails by chance only if its stand-in stalls for 3 s.

@@ -20,3 +20,5 @@ From 20,000 greenlets of gevent, all writes to a stand-in came into force, with 
 **Test.** In `sdks/conformance/test_python_client.py`: `test_python_keeps_its_loop_off_the_thread_of_an_applications_greenlets`, `test_python_keeps_its_timeout_under_gevent_though_the_node_reads_nothing`, `test_python_closes_the_connection_of_a_client_that_is_dropped`, `test_python_does_not_hang_in_a_finalizer_that_writes` and `test_python_makes_no_further_attempt_for_a_caller_that_was_interrupted`. Each fails without its fix. The fork under greenlets was tried by hand, since its failure is a race.
 
 **Cost.** Under gevent and eventlet, a write can return a quarter later than its reply came. While a finalizer writes from the loop's thread, the process's other writes wait. The conformance suite needs both libraries.
+
+**Review.** This was found and fixed in a review, and has had no second reader of its own.

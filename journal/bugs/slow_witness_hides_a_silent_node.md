@@ -12,3 +12,5 @@ Node, Go and Rust are unchanged, and leave such a node by their timeouts, as the
 **Test.** `test_a_node_that_is_slow_to_answer_probes_still_shows_that_another_is_silent`, in `sdks/conformance/test_hosts.py`.
 
 **Cost.** A client now also leaves a busy node that is 150 to 330 ms slower than another slow one, and sends its writes twice, under their keys.
+
+**Review.** By reading, a verdict only moves a write, and an attempt that may have arrived stays in doubt. Each round of probes is bounded, and cancels what it has opened. This test and that of 500 writes passed in Java and Python, 3 times each, at a load of about 150. Nothing was found.

@@ -51,6 +51,8 @@ class StandIn:
     first_byte_at: float = 0
     bytes_taken: int = 0
     ages: list = field(default_factory=list)
+    # Of the writes over HTTP/2.
+    bearers: list = field(default_factory=list)
 
     async def _take(self, count):
         """Paces the reading of writes. It catches up after a stall."""
@@ -131,6 +133,7 @@ class StandIn:
                     connection.acknowledge_received_data(len(event.data), event.stream_id)
                 elif isinstance(event, RequestReceived):
                     self.ages += [int(it) for name, it in event.headers if name == b"inforce-age"]
+                    self.bearers.append(dict(event.headers).get(b"authorization"))
                 elif isinstance(event, StreamEnded):
                     asyncio.create_task(answer(event.stream_id))
             writer.write(connection.data_to_send())

@@ -42,8 +42,7 @@ _ctypes.dlclose(library._handle)
 print("libinforce_c" in open("/proc/self/maps").read())
 """
 
-# Its 200 threads write at once, and then a child that it forks amid more writes. It has 64 files.
-BURSTING_HOST = """
+C_HOST = """
 import ctypes, os, resource, sys, time
 from concurrent.futures import ThreadPoolExecutor
 from ctypes import POINTER, Structure, byref, c_char_p, c_size_t, c_uint32
@@ -56,12 +55,16 @@ class Text(Structure):
     _fields_ = [("bytes", c_char_p), ("length", c_size_t)]
 
 library = ctypes.CDLL(sys.argv[1])
-admin = Admin((c_char_p * 1)(sys.argv[2].encode()), 1, b"token")
 
-def write(nth):
+def write(nth, token=b"token"):
+    admin = Admin((c_char_p * 1)(sys.argv[2].encode()), 1, token)
     request = b'{"id": "%d", "changes": []}' % nth
     return library.inforce_write(byref(admin), Text(request, len(request)), None, None)
+"""
+C_UNKNOWN = "6"
 
+# Its 200 threads write at once, and then a child that it forks amid more writes. It has 64 files.
+BURSTING_HOST = f"""{C_HOST}
 resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
 success = write(0)
 with ThreadPoolExecutor(200) as pool:
@@ -73,6 +76,15 @@ with ThreadPoolExecutor(200) as pool:
         os._exit(0)
     os.waitpid(child, 0)
     print(parents.result() == success)
+"""
+
+TWO_TOKENS_HOST = f"""{C_HOST}
+with ThreadPoolExecutor(20) as pool:
+    list(pool.map(write, range(20), [b"ana", b"ben"] * 10))
+"""
+HOST_WITHOUT_FILES = f"""{C_HOST}
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+print(write(0))
 """
 
 # In these two, the wall clock moves on by 2 hours while the client connects, as if it had slept.
@@ -226,6 +238,18 @@ def test_c99_calls_share_a_client_among_threads_but_not_with_a_fork():
     with serving(node := StandIn(write_seconds=0.5)) as urls:
         printed = printed_by(sys.executable, "-c", BURSTING_HOST, library, *urls)
     assert printed == ["200", "True", "True"] and node.writes >= 203
+
+
+def test_c99_calls_that_overlap_each_send_their_own_token():
+    library = ROOT / "target/debug/libinforce_c.so"
+    with serving(node := StandIn(write_seconds=0.5)) as urls:
+        printed_by(sys.executable, "-c", TWO_TOKENS_HOST, library, *urls)
+    assert all(node.bearers.count(it) >= 10 for it in [b"Bearer ana", b"Bearer ben"])
+
+
+def test_c99_doubts_a_write_that_it_cannot_start_since_its_id_may_have_been_sent():
+    library = ROOT / "target/debug/libinforce_c.so"
+    assert printed_by(sys.executable, "-c", HOST_WITHOUT_FILES, library, NOBODY) == [C_UNKNOWN]
 
 
 def test_a_write_returns_though_every_connection_is_closed_under_it(argv):

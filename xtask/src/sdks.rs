@@ -91,9 +91,11 @@ fn lint_node() -> Result<()> {
         npx tsc --noEmit --strict --checkJs --allowJs --module nodenext driver.mjs")
 }
 
+/// With the unit tests, which need no cluster.
 fn lint_go() -> Result<()> {
     sh("! gofmt -l sdks examples | grep .")?;
-    sh("for it in sdks/go sdks/conformance/go examples/middleware/go; do go -C $it vet; done")
+    sh("for it in sdks/go sdks/conformance/go examples/middleware/go; do go -C $it vet; done")?;
+    sh("go -C sdks/go test")
 }
 
 /// `cargo xtask overhead`.
