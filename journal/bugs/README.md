@@ -216,6 +216,7 @@ A promise about time or recovery was broken.
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
 | [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
+| [A client with a short timeout kept asking a node that had been removed](client_stays_with_removed_node.md) | mended |
 | [A cache that had to reload after a pause escaped its suppression](reload_hides_a_pause.md) | mended |
 | [Deactivations by SCIM's PUT committed one at a time](put_deactivations_commit_singly.md) | mended |
 | [On slow disks, an election took twice as long after a leader's term had lapsed](lapsed_term_slows_election.md) | mended |

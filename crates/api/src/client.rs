@@ -253,6 +253,10 @@ impl Client {
             failures += 1;
             let backoffs = usize::checked_sub(failures, self.nodes.len());
             let delay = backoffs.map_or(Duration::ZERO, |it| BACKOFF.delay(it as u32));
+            // A node that has been removed answers pings, and would take all of the next call's time too.
+            if matches!(error, Error::TimedOut) && !call.hedges && !call.is_upload {
+                self.pass_over(node);
+            }
             if !error.is_retryable() || !call.has_time_for(delay) {
                 break error;
             }

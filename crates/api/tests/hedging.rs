@@ -75,3 +75,24 @@ async fn a_write_states_its_age_and_is_not_sent_once_that_is_an_hour() {
     let late = write(MAX_AGE).await;
     assert_eq!((late.kind, late.outcome), (ProblemKind::Gone, Outcome::Unknown));
 }
+
+/// A node that has been removed from the roster answers probes, and waits for entries that never come.
+#[tokio::test]
+async fn a_node_that_took_all_of_one_calls_time_does_not_get_the_next() {
+    let mut urls = Vec::new();
+    for is_stuck in [true, false] {
+        let answer = async move || {
+            if is_stuck {
+                pending::<()>().await;
+            }
+            (StatusCode::FORBIDDEN, Json(Problem::new(ProblemKind::Forbidden, "no")))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    }
+    let client = Client::new(urls, "token").unwrap();
+    client.clone().with_timeout(Duration::from_millis(100)).status().await.unwrap_err();
+    let error = client.with_timeout(Duration::from_secs(10)).status().await.unwrap_err();
+    assert!(matches!(error, inforce_api::client::Error::Problem(_)), "{error}");
+}
