@@ -165,13 +165,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet() {
         let allowance = allowance();
-        // Snapshots have run up a debt of minutes, which leaves only the reserve.
+        // Snapshots have run up a debt of minutes, which leaves half of the reserve and 28 MiB a second.
         allowance.charge_snapshot(Instant::now().into_std(), 20 << 30);
         let began = Instant::now();
-        let mut lines: Vec<_> = (0..64).map(|_| Line::new(usize::MAX, usize::MAX)).collect();
-        let carried = join_all(lines.iter_mut().map(|it| it.carry(10 * MIB, &allowance))).await;
+        let mut lines: Vec<_> = (0..384).map(|_| Line::new(usize::MAX, usize::MAX)).collect();
+        let carried = join_all(lines.iter_mut().map(|it| it.carry(3 * MIB, &allowance))).await;
         assert!(carried.iter().all(Result::is_ok));
-        // 128 MiB are beyond the burst, and each piece is rounded up to a KiB.
+        // 896 MiB are beyond the burst, and each piece is rounded up to a KiB.
         assert!((32..=35).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
         assert!(lines.iter().all(|it| it.longest_quiet < 2 * REASSURE_EVERY));
     }
@@ -207,6 +207,19 @@ mod tests {
         let took = began.elapsed();
         assert!(took > Duration::from_secs(1), "the broken links left some of the allowance");
         assert!(took <= Duration::from_secs(5), "{took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_it_does_while_the_server_is_in_debt_for_snapshots() {
+        let allowance = allowance();
+        allowance.charge_snapshot(Instant::now().into_std(), 20 << 30);
+        let line = |room| Line::new(100 * MIB, room);
+        let breaking =
+            async { while line(50 * MIB).carry(100 * MIB, &allowance).await.is_err() {} };
+        timeout(Duration::from_secs(60), breaking).await.unwrap_err();
+        let began = Instant::now();
+        line(usize::MAX).carry(super::super::WINDOW_BYTES, &allowance).await.unwrap();
+        assert!(began.elapsed() <= Duration::from_secs(5), "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

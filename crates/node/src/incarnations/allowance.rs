@@ -32,18 +32,31 @@ const PROVEN_BYTES: usize = 64 << 20;
 /// The past leaves so many KiB of the snapshots' bucket, or it would keep every snapshot waiting.
 const LEFT_FOR_SNAPSHOTS: u32 = 4 << 10;
 
-/// A longer wait for that bucket is a debt for snapshots. Every link may use the reserve meanwhile.
+/// A longer wait for that bucket is a debt for snapshots. Every link may use half of the reserve meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+/// The past may also add to such a debt, at 24 MiB a second. The debt still shrinks, so a server gets
+/// no more in all, and its next snapshot is only put off.
+const ON_CREDIT: Rate = Rate::per_second(24 << 10, 1 << 10);
 
 /// The feed links of one server that count when ranges are paced. With 1 node of 3 down, each of the
 /// others feeds this many of a server's 8 private caches.
 const SEATS: usize = 4;
+
+/// What pays for a piece of the log's past.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Payer {
+    Snapshots,
+    Reserve,
+    Credit,
+}
 
 /// One server's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
 pub(crate) struct Allowance {
     requests: Mutex<Bucket>,
     snapshots: Mutex<Bucket>,
     past_ranges: Mutex<Bucket>,
+    on_credit: Mutex<Bucket>,
     /// The links that wait to pay for the past, in the order in which they came.
     line: tokio::sync::Mutex<()>,
     seats: Arc<Semaphore>,
@@ -57,6 +70,7 @@ impl Allowance {
             requests: bucket(Rate::per_second(requests, requests)),
             snapshots: bucket(SNAPSHOTS.times(caches.div_ceil(USUAL_CACHES))),
             past_ranges: bucket(PAST_RANGES.times(caches.div_ceil(USUAL_CACHES))),
+            on_credit: bucket(ON_CREDIT.times(caches.div_ceil(USUAL_CACHES))),
             line: tokio::sync::Mutex::new(()),
             seats: Arc::new(Semaphore::new(SEATS)),
         }
@@ -72,21 +86,34 @@ impl Allowance {
     pub(crate) async fn pay_for_past_ranges(&self, bytes: usize, carried: usize) {
         let _first_in_line = self.line.lock().await;
         let now = || tokio::time::Instant::now().into_std();
-        let (wait, bucket) = self.bucket_for_past(now(), carried);
+        let (wait, payer) = self.payer_for_past(now(), carried);
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
-        bucket.lock().book(now(), kib(bytes));
+        self.book_past(now(), payer, kib(bytes));
     }
 
-    /// The bucket that can pay soonest for a link that has `carried` so much, and how soon.
-    fn bucket_for_past(&self, now: Instant, carried: usize) -> (Duration, &Mutex<Bucket>) {
+    /// How soon the past can be paid for on a link that has `carried` so much, and by what.
+    fn payer_for_past(&self, now: Instant, carried: usize) -> (Duration, Payer) {
         let wait = self.snapshots.lock().wait_for(now, LEFT_FOR_SNAPSHOTS);
-        let in_reserve = self.past_ranges.lock().wait(now);
-        if in_reserve < wait && (carried >= PROVEN_BYTES || wait > LONGEST_WAIT) {
-            (in_reserve, &self.past_ranges)
-        } else {
-            (wait, &self.snapshots)
+        let is_in_debt = wait > LONGEST_WAIT;
+        let reserve = self.past_ranges.lock();
+        let mut soonest = (wait, Payer::Snapshots);
+        if carried >= PROVEN_BYTES {
+            soonest = soonest.min((reserve.wait(now), Payer::Reserve));
+        }
+        if is_in_debt {
+            soonest = soonest.min((reserve.wait_for(now, reserve.rate.burst / 2), Payer::Reserve));
+            soonest = soonest.min((self.on_credit.lock().wait(now), Payer::Credit));
+        }
+        soonest
+    }
+
+    fn book_past(&self, now: Instant, payer: Payer, kib: u32) {
+        let bucket = if payer == Payer::Reserve { &self.past_ranges } else { &self.snapshots };
+        bucket.lock().book(now, kib);
+        if payer == Payer::Credit {
+            self.on_credit.lock().book(now, kib);
         }
     }
 
@@ -148,6 +175,18 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_debt_for_snapshots_is_repaid_however_much_of_the_past_is_taken_meanwhile() {
+        let now = || tokio::time::Instant::now().into_std();
+        let began = now();
+        let server = Allowance::new(began, 64);
+        server.charge_snapshot(began, (8_192 + 400) << 20);
+        while server.admit_snapshot(now()).is_err() {
+            assert!(now() - began < Duration::from_secs(55), "the debt is not repaid");
+            server.pay_for_past_ranges(64 << 10, usize::MAX).await;
+        }
+    }
+
     #[test]
     fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
         let start = Instant::now();
@@ -161,8 +200,8 @@ mod tests {
                 mib += 400;
             }
             if now >= next_range {
-                let (wait, bucket) = server.bucket_for_past(now, usize::MAX);
-                bucket.lock().book(now, 10 << 10);
+                let (wait, payer) = server.payer_for_past(now, usize::MAX);
+                server.book_past(now, payer, 10 << 10);
                 next_range = now + wait;
                 mib += 10;
             }
