@@ -308,17 +308,18 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     ask(&mut links[0], 1).await.expect_err("a link speaks for one incarnation");
     drop(links);
 
-    let mut answered = 0;
+    let mut answered = Vec::new();
     for id in 1..40 {
-        answered += usize::from(ask(&mut dial(Purpose::Lease).await, id).await.is_ok());
+        answered.extend(ask(&mut dial(Purpose::Lease).await, id).await.is_ok().then_some(id));
     }
-    assert!((1..20).contains(&answered), "{answered}");
-    let applied = ask(&mut dial(Purpose::Lease).await, 0).await.unwrap().latest;
+    assert!((1..20).contains(&answered.len()), "{answered:?}");
+    // The node remembers only the last 4, and admits another each second.
+    let known = answered[answered.len() - 1];
+    let applied = ask(&mut dial(Purpose::Lease).await, known).await.unwrap().latest;
 
     let mut feed = dial(Purpose::Feed).await;
-    feed.send(&ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied, relayed: false })
-        .await
-        .unwrap();
+    let incarnation = Incarnation([known; 16]);
+    feed.send(&ToFeeder::Follow { incarnation, applied, relayed: false }).await.unwrap();
     feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); 1_000]).await.unwrap();
     let closed = async { while feed.receive_frame().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
