@@ -15,4 +15,9 @@ So the write waits for one lease, and a healthy cache that gets the write meanwh
 **Cost.** `LeaseReply` has the new field `floor_rises_after`. A cache that renews directly, and then neither gets the write nor renews again, lapses sooner by as long as it had heard nothing: about 70 ms of a fixed lease of 500 ms. Promise 5 demands that, since the nodes cannot tell it from a deaf one.
 Renewals that ride on the feed answer a delivery at once, and lose nothing.
 
-The lease that is meant is the one that the cache last asked for. One that adapts asks for up to twice as much when its feed is late.
+The lease that is meant is the longest that the nodes have granted, since they cannot know which replies arrived. A cache that adapts asks for up to twice as much when its feed is late, and a feeder asks for more ahead of a burst. That was so before, and it stays within the 1.5 s that the promise has always named.
+
+**Review.** No stale answer was found. By reading, the reply equals two replies to one request, which the network could always deliver by repeating the request. The node records both under one lock, both floors obey N2, and the cache counts both from the same sending, at 88%.
+Relays, restarts, rosters and workers see only leases and a deadline, as before. A table may now hold 33 leases in place of 32, on which nothing depends.
+The reference model knew nothing of rising floors, and now does, in `so_it_does_when_floors_rise`. The simulation judges a stale answer by positions alone, and catches two more mutants, in each of which the node forgets one of the two leases.
+Only a fixed lease of 500 ms had a test of the bound. `a_deaf_cache_delays_a_write_by_the_lease_that_it_was_granted_whenever_the_write_comes` has 96 cases, adaptive ones too. The guarantees said "the length that the cache last asked for", which a feeder may exceed, and are corrected.

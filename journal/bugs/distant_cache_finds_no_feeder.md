@@ -11,3 +11,5 @@ State: mended.
 **Test.** The protocol's `a_cache_that_always_has_requests_under_way_finds_a_feeder_before_the_first_write`.
 
 **Cost.** None.
+
+**Review.** By reading, a node that is starting or disconnected still does not count, and one that says it is slow is still avoided. Nothing was found.

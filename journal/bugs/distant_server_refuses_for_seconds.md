@@ -21,3 +21,7 @@ A cache that followed a majority of the nodes at once would close the first case
 `known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` and `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` are expected to fail.
 
 **Cost.** A distant cache has a feed link to every node, and sends the new message `StandBy` on each spare one every 2 s. It may leave a sound feeder after a stall of 500 ms, which costs it 1 round trip.
+
+**Review.** The new rule made a cache at over 500 ms leave a sound feeder in the middle of a long range, which TCP sends in flights that are a round trip apart. It now bears one round trip more there, and `a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart` holds that.
+The times above are for one frozen node. By reading, if 2 of 5 freeze together, one cache in 4 of those that they fed turns to the other, and loses 500 ms and a round trip more. That outlasts the grace period from about 400 ms.
+Also by reading, a cache whose first replies are all slow passes for distant until it next asks directly, within 10 s. That costs it a handshake with each other node.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** The protocol's `nor_does_a_warning_that_comes_just_after_another_node_has_failed`. With only this fix on `8ff21fac`, both seeds run as before up to that choice, and pass.
 
 **Cost.** None.
+
+**Review.** By reading, the node that is forgiven is well and not slow, and a cache still heeds at most one warning a second. Nothing was found.

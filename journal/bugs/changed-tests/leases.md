@@ -18,10 +18,19 @@ The second reader changed the following, and a third has checked them by reading
 
 These changed with the later fixes for servers that are far behind, distant or deaf, and for slow sources:
 
+| test | change | verdict |
+| --- | --- | --- |
+| The expected failures for a server that is far behind, a distant cache and a deaf cache | They are plain tests under new names, with the same bodies. | It was needed, and is as strict. |
+| `known_issue_a_slow_source_holds_up_a_start_for_over_five_seconds` | `a_slow_source_holds_up_a_start_for_under_five_seconds` replaces it, with the same speed and limit and 3 more cases. It now has a node, since the fix compares the source with one. | It was needed, and is as strict: it now also demands every frame, in order. |
+| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It first runs the snapshots' allowance into debt, which the past now draws on. Its limits are the same. | It was needed, and was as strict. It has changed again, below. |
+| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past in whichever bucket the product chooses. Its limits are the same. | It was needed, and is as strict. |
+| the simulation | Its judge records both leases of a reply whose floor rises, and its random policy raises floors. | It was needed, and is as strict. The judge reads the reply by its own code, and judges a stale answer without any lease. Three mutants of the rising floor fail it. |
+
+The second reader of those changed the following, since a server in debt for snapshots now gets 28 MiB a second in place of 4:
+
 | test | change |
 | --- | --- |
-| The expected failures for a server that is far behind, a distant cache and a deaf cache | They are plain tests under new names, with the same bodies. |
-| `known_issue_a_slow_source_holds_up_a_start_for_over_five_seconds` | `a_slow_source_holds_up_a_start_for_under_five_seconds` replaces it, with the same speed and limit and 3 more cases. It now has a node, since the fix compares the source with one. |
-| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It first runs the snapshots' allowance into debt, which the past now draws on. Its limits are the same. |
-| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past in whichever bucket the product chooses. Its limits are the same. |
-| the simulation | Its judge records both leases of a reply whose floor rises, and its random policy raises floors. |
+| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It has 384 links of 3 MiB in place of 64 of 10 MiB, so that the whole still takes 32 s, and each piece still waits for about 1 s. Its limits are the same. |
+| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past by the product's own function. Its limits are the same. |
+| `a_node_vouches_for_exactly_what_n3_allows` | Its model records both leases of a reply, which are one unless the floor rises. |
+| `certificates::one_certificate_gets_only_so_many_links_incarnations_and_reports` | It comes back as the last incarnation that was admitted, and not the first. A node remembers 4 here and admits one a second, so on a busy machine it had rightly forgotten the first, and the test failed. Its limits are the same. |

@@ -16,30 +16,49 @@ pub struct PauseDetector {
     last_present: Option<Moment>,
     /// It may have been the last incarnation's.
     pub last_pause: Option<Range<Moment>>,
+    /// When this incarnation could first tell of that pause.
+    told_from: Moment,
 }
 
 impl PauseDetector {
     /// For an incarnation that has yet to reach a node.
     pub fn new(process_started: Moment, length: LeaseLength) -> Self {
-        Self { process_started, scale: Scale::of(length), last_present: None, last_pause: None }
+        Self {
+            process_started,
+            scale: Scale::of(length),
+            last_present: None,
+            last_pause: None,
+            told_from: Moment::ZERO,
+        }
     }
 
     /// The cache is running, and some node has answered all that it was asked.
     pub fn present(&mut self, now: Moment) {
-        if let Some(last) = self.last_present.replace(now)
-            && now.since(last) > PAUSE.at(self.scale)
-        {
-            self.last_pause = Some(last..now);
+        match self.last_present.replace(now) {
+            None => self.told_from = now,
+            Some(last) if now.since(last) > PAUSE.at(self.scale) => {
+                self.last_pause = Some(last..now);
+                self.told_from = now;
+            }
+            Some(_) => {}
         }
     }
 
-    /// What to tell a node. A pause is told for 500 ms, in which every node has had a slot. After
-    /// much longer, the two clocks would no longer agree on when it was.
+    /// The pause that some node may not have heard of yet, for the next incarnation to tell.
+    pub fn untold(&self) -> Option<Range<Moment>> {
+        self.to_tell(self.last_present.unwrap_or(Moment::ZERO))
+    }
+
+    /// A pause is told for 500 ms, in which every node has had a slot. A load between two
+    /// incarnations does not count, however long it takes.
+    fn to_tell(&self, now: Moment) -> Option<Range<Moment>> {
+        self.last_pause.clone().filter(|_| now.since(self.told_from) < OUTAGE.at(self.scale))
+    }
+
+    /// What to tell a node.
     pub fn health(&self, now: Moment) -> Health {
         let pause = self
-            .last_pause
-            .as_ref()
-            .filter(|it| now.since(it.end) < OUTAGE.at(self.scale))
+            .to_tell(now)
             .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
         Health { running_for: now.since(self.process_started), pause, ..Health::default() }
     }

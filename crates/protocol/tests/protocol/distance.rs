@@ -44,6 +44,8 @@ struct Line {
     /// Whether the fleet has other servers, which are beside the nodes.
     has_near_peers: bool,
     frozen: Option<usize>,
+    /// Whether nothing reaches the cache.
+    is_deaf: bool,
     committed: usize,
     under_way: Vec<(Moment, usize, Message)>,
     /// The node at the end of the cache's feed link.
@@ -69,6 +71,7 @@ impl Line {
             stalled_until: Moment::ZERO,
             has_near_peers,
             frozen: None,
+            is_deaf: false,
             committed: 1,
             under_way: Vec::new(),
             link: None,
@@ -124,6 +127,8 @@ impl Line {
         let now = self.stage.now;
         let is_linked = self.link == Some(number);
         match message {
+            Message::Reply(_) | Message::Grants(_) | Message::Range(..) | Message::Opened(_)
+                if self.is_deaf => {}
             Message::Reply(reply) => self.stage.cache.lease_reply(now, node(number), reply),
             Message::Grants(grants) if is_linked => self.stage.cache.grants(now, &grants),
             Message::Range(after, upto) if is_linked => {
@@ -202,8 +207,8 @@ impl Line {
                 grantor.request(now, server(&format!("server-{peer}")), asked);
             }
             grantor.survey(now);
-            grantor.vouch(now);
         }
+        self.stage.in_force();
     }
 
     fn carry_out_effects(&mut self) {
@@ -292,6 +297,21 @@ fn a_distant_cache_keeps_a_sound_feeder_and_its_lease_whether_there_are_writes_o
     }
 }
 
+/// Grants queue behind the range, so nothing else comes on the feed meanwhile.
+#[test]
+fn a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart() {
+    for round_trip in [400, 600, 700] {
+        let mut line = Line::settled(None, round_trip, false);
+        let subscription = line.subscription.take();
+        line.run(ms(round_trip / 2));
+        for _ in 0..6 {
+            line.stage.cache.bytes_arrived();
+            line.run(ms(round_trip));
+        }
+        assert!(subscription.is_some() && line.follows == 0, "it left at {round_trip} ms");
+    }
+}
+
 #[test]
 fn a_cache_that_always_has_requests_under_way_finds_a_feeder_before_the_first_write() {
     assert!(Line::settled(None, 700, false).link.is_some());
@@ -314,6 +334,29 @@ fn a_minute_of_slow_replies_does_not_pass_for_distance_and_a_longer_route_does_i
 fn known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes() {
     let lapse = Line::settled(None, 400, true).lose_feeder(Duration::ZERO);
     assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
+}
+
+/// An adaptive cache that holds 100 ms asks for 200 ms when its feed is late. A write that the nodes
+/// apply after the cut waits no longer for a cache without peers than for one with them.
+#[test]
+fn a_deaf_cache_delays_a_write_by_the_lease_that_it_was_granted_whenever_the_write_comes() {
+    let leases = [(None, 200), (Some(100), 100), (Some(500), 500), (Some(2_000), 2_000)];
+    for ((fixed, granted), has_peers) in leases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for (phase, pause) in
+            [0, 15, 40, 65].into_iter().flat_map(|it| [(it, 0), (it, 30), (it, 90)])
+        {
+            let lease = fixed.map(|it| LeaseLength::clamped(ms(it)));
+            let mut line = Line::settled(lease, 10, has_peers);
+            line.run(ms(phase));
+            line.is_deaf = true;
+            line.run(ms(pause));
+            line.write();
+            line.run(ms(granted) + 2 * STEP);
+            let case = format!("{lease:?}, peers: {has_peers}, phase {phase}, pause {pause}");
+            assert_eq!(line.stage.in_force().0, 2, "{case}");
+        }
+    }
 }
 
 /// The longest lapse of a near cache whose links stall this many times, 1 s apart. Each stall is a

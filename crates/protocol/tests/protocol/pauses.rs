@@ -58,6 +58,39 @@ fn its_successor_owns_up_to_a_pause_after_which_it_had_to_reload() {
     assert_eq!(health(&stage).pause.unwrap().lasted, LEASE / 2);
 }
 
+/// The cache leaves, and its successor asks for a lease once it has spent this long on its `load`.
+fn reload(stage: &mut Stage, load: Duration) {
+    (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.compacted(now, node(it))));
+    stage.wait(load);
+    let head = stage.cache.head().clone();
+    let successor = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), None, head);
+    stage.cache = successor.after_pause(stage.cache.last_pause());
+    stage.tell_cache(|cache, now| cache.connected(now, node(0)));
+}
+
+#[test]
+fn so_does_one_that_took_seconds_to_load() {
+    let mut stage = Stage::new();
+    stage.renew();
+    stage.wait(LEASE / 2);
+    reload(&mut stage, Duration::from_secs(3));
+    assert_eq!(health(&stage).pause.map(|it| it.lasted), Some(LEASE / 2));
+}
+
+/// The reload may be a feeder's fault, and must not be blamed on a pause that the nodes have judged.
+#[test]
+fn a_successor_does_not_bring_up_an_old_pause() {
+    let mut stage = Stage::new();
+    stage.renew();
+    stage.wait(LEASE / 2);
+    for _ in 0..5 {
+        stage.renew();
+        stage.wait(ROUND);
+    }
+    reload(&mut stage, Duration::ZERO);
+    assert_eq!(health(&stage).pause, None);
+}
+
 #[test]
 fn it_owns_up_to_a_cut_from_all_nodes() {
     let mut stage = Stage::new();

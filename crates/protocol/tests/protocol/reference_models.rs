@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor};
+use inforce_protocol::policy::{Cache, Decision, Policy, Suppression};
 use inforce_protocol::{
-    Author, Census, History, Incarnation, LeaseLength, MAX_LEASE, Moment, Position, Report,
-    Rosters, Vouch,
+    Author, CacheName, Census, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Moment,
+    Position, Report, Rosters, Vouch,
 };
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
@@ -77,11 +78,23 @@ impl SlowNode {
     }
 }
 
-fn compare_vouches(steps: Vec<Step>) {
+/// Grants what is asked for, and has each floor rise sooner by the next of these times.
+struct RaisingFloors(Vec<Duration>);
+
+impl Policy for RaisingFloors {
+    type Account = ();
+
+    fn decide(&mut self, _: Moment, _: CacheName, it: &LeaseRequest, _: Cache<'_, ()>) -> Decision {
+        let sooner_if_behind = self.0.pop().unwrap_or_default();
+        Decision { length: Ok(it.length), sooner_if_behind, warning: false }
+    }
+}
+
+fn compare_vouches(steps: Vec<Step>, policy: impl Policy) {
     let log = log_of(MAX_STEPS, 7);
     let mut now = Moment::ZERO;
     let mut caches = [0; CACHES as usize];
-    let mut grantor = Grantor::new(now);
+    let mut grantor = Grantor::with_policy(now, policy);
     let mut model = SlowNode::default();
     grantor.confirm_read_index(Position(1));
     for step in steps {
@@ -102,7 +115,13 @@ fn compare_vouches(steps: Vec<Step>) {
                 if let Ok(floor) = reply.floor {
                     assert_eq!(floor.position.0, model.floor(now, reply.length));
                     assert!((length.get() * 5 / 7..=length.get()).contains(&reply.length.get()));
-                    model.leases.push((cache, floor.position.0, now + reply.length.get()));
+                    let low_for = reply.floor_rises_after.unwrap_or(reply.length);
+                    assert!(low_for <= reply.length);
+                    model.leases.push((cache, floor.position.0, now + low_for.get()));
+                    // It adds nothing unless the floor rises.
+                    let high = model.applied.len() as u64;
+                    assert_eq!(reply.latest.position.0, high);
+                    model.leases.push((cache, high, now + reply.length.get()));
                 }
             }
             Step::Report(cache) => {
@@ -190,7 +209,15 @@ proptest! {
 
     #[test]
     fn a_node_vouches_for_exactly_what_n3_allows(steps in vec(step(), 0..MAX_STEPS)) {
-        compare_vouches(steps);
+        compare_vouches(steps, Suppression::default());
+    }
+
+    #[test]
+    fn so_it_does_when_floors_rise(
+        steps in vec(step(), 0..MAX_STEPS),
+        sooner in vec((0..2_100u64).prop_map(Duration::from_millis), MAX_STEPS),
+    ) {
+        compare_vouches(steps, RaisingFloors(sooner));
     }
 
     #[test]

@@ -538,3 +538,22 @@ fn a_cache_that_has_to_reload_after_each_pause_stops_delaying_writes() {
         assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
     }
 }
+
+#[test]
+fn so_does_one_whose_reloads_take_a_second() {
+    let mut ward = Ward::with([0]);
+    for flap in 0..12 {
+        ward.running.remove(&flap);
+        let held_up = ward.run(ms(400));
+        let mut paused = ward.pauses.remove(&flap).unwrap();
+        paused.present(ward.now);
+        ward.node.report(ward.now, Report::Left(Incarnation([flap; 16])));
+        ward.run(ms(1_000));
+        let mut successor = PauseDetector::new(Moment::ZERO, LeaseLength::DEFAULT);
+        successor.last_pause = paused.untold();
+        ward.pauses.insert(flap + 1, successor);
+        ward.running.insert(flap + 1, false);
+        ward.run(ms(2_000));
+        assert!(flap < 4 || held_up.is_zero(), "flap {flap} cost {held_up:?}");
+    }
+}
