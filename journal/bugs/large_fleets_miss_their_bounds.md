@@ -11,9 +11,12 @@ The record of one run names a suppressed cache, on a machine with 1,309 TCP time
 
 A burst is 160 MB from each node to its 1,920 caches, which that network carried in about 2 s. A node waits for a cache that keeps renewing for up to 2 s after it has applied a write (N2), and the commit comes on top.
 
-**Fix.** None was built, since each that we found breaks another promise.
+**Fix.** There is none, since each that we found breaks another promise.
 
 - A node cannot tell a server that loses packets from one that pauses, and both hold up every write. Not to suppress them would bring back the delays that suppression is there to end. [Early retransmission](../../docs/runbook.md#a-network-that-loses-packets) makes such a stall a tenth as long.
 - A shorter wait in N2 would acknowledge the burst in time, and make the servers that still lack it lapse, and refuse if it takes 1 s more. That would also hit every server behind a large request. Sending fewer bytes needs [delegated leases](../delegated-leases.md) or compression.
 
 **Test.** The protocol's `known_issue_a_server_that_meets_a_few_tcp_timeouts_is_suppressed` and `known_issue_a_burst_to_9600_caches_on_a_slow_network_holds_a_write_for_over_2_s` are expected to fail. Both run the production code in virtual time, on a model of the network.
+
+**Review.** A second reader built the shorter wait: N2 lifted the floor after 1.75 s, which leaves 250 ms for the commit. The burst's test then passed. But a cache at 400 ms whose feeder froze had no lease for 1.6 s, and a distant one lapsed with a sound feeder too.
+That trades a write that is 200 ms late for refused checks, so it was undone. No change to suppression was tried.
