@@ -12,3 +12,5 @@ The client turned to the next node only if the call had time left, so each new c
 **Test.** `a_node_that_took_all_of_one_calls_time_does_not_get_the_next`, in `api/tests/hedging.rs`.
 
 **Cost.** None.
+
+**Review.** By reading, passing over a node twice moves the client on only once, and no outcome changes. Nothing was found.

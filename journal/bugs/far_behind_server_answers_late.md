@@ -16,3 +16,4 @@ However long they have broken, the first sound link gets those 64 MiB in 2 s, an
 Caches of one server share the rate once they have taken 8 GiB from a node, which is [a limit](../../docs/limits.md#load-and-networks).
 
 **Review.** A server in debt for snapshots could still spend the whole reserve on broken links, and then caught up at 4 MiB a second. That is mended as above. The tests are `so_it_does_while_the_server_is_in_debt_for_snapshots` and `a_debt_for_snapshots_is_repaid_however_much_of_the_past_is_taken_meanwhile`.
+By a further reading, the credit is below the rate at which the debt is repaid, for any number of caches, so a snapshot is put off and never kept away.

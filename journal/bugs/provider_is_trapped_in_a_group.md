@@ -11,3 +11,5 @@ State: mended.
 **Test.** `nobody_prepares_a_providers_lock_out_before_its_first_write`.
 
 **Cost.** Suspending an unidentified administrator whose only right is `provision` needs `operate`.
+
+**Review.** By reading, the new refusal can also meet an appointment that takes rights away, if it leaves an unidentified member of a group with only `provision`. It is aloud, and neither a dismissal nor taking `provision` away is refused.

@@ -13,3 +13,6 @@ If root sends one by hand, she is not told from a provider, since nothing differ
 **Test.** `no_write_to_the_directory_parts_its_sender_from_her_user` and the two tests after it, in `crates/node/src/state/trust_tests/departures.rs`.
 
 **Cost.** A provider that has other rights, or is not the only holder of `provision`, needs `--outside-directory`. Its first write gets a 403 that says so. Snapshots record the presumption.
+
+**Review.** On 3 nodes and an agent, a provider that was set up as [the documents say](../../docs/scim.md#setting-it-up) created users and a group, and deactivated and deleted users, before and after all nodes were killed. Each of them lost her access and her rights, and nobody else did. So it was without `--outside-directory`.
+By reading, no further escape was found. The one that remains is real, and is in [SECURITY.md](../../SECURITY.md#administrators-and-the-identity-provider): a person who is presumed to be the provider keeps `provision` when root deactivates her user by hand, and so can reactivate it. Dismiss her instead. Ending the presumption at root's deactivation would let root's first one stop a real provider.

@@ -14,3 +14,4 @@ The nodes saw that it was behind as it left, but [hold that only against a new p
 **Cost.** None.
 
 **Review.** At first the 500 ms counted from the pause, and a load takes 1 to 4 s at full size, so the fix helped only small states. That is mended, and `so_does_one_whose_reloads_take_a_second` holds it. `a_successor_does_not_bring_up_an_old_pause` holds the other side.
+By a further reading, the change alters only what a cache tells the policy, and no lease or floor.

@@ -14,3 +14,4 @@ The token that sends the revocation is spared, so that an old token can still be
 **Cost.** Revoking an operator's token stops the programs whose tokens she issued with it. A token, in snapshots, has two new fields, and a replaced one counts among the 10,000 until it expires. The command reads the list of administrators before and after the revocation.
 
 **Review.** On 3 nodes, a thief who replaced the token first went on, and its revocation failed. That is mended, however often he replaces it: see the two tests that begin with `a_thief_who_replaces`, in `crates/node`. A thief of an operator's token can still appoint an account of his own, which only the trail shows.
+By a further reading, a replaced token proves nothing on any path, and its chain survives any order of replacements. Replaced tokens are not listed, though they count: a program that replaces its token often should give it a short life, or it fills the 10,000 places, and no token can be issued until some expire or it is dismissed.

@@ -34,3 +34,6 @@ The second reader of those changed the following, since a server in debt for sna
 | `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past by the product's own function. Its limits are the same. |
 | `a_node_vouches_for_exactly_what_n3_allows` | Its model records both leases of a reply, which are one unless the floor rises. |
 | `certificates::one_certificate_gets_only_so_many_links_incarnations_and_reports` | It comes back as the last incarnation that was admitted, and not the first. A node remembers 4 here and admits one a second, so on a busy machine it had rightly forgotten the first, and the test failed. Its limits are the same. |
+
+Another reader found all four needed and as strict, by reading. The first still bounds the time from both sides, at the new rate, and the second still holds a server to 36 MiB a second in all.
+The third and its new variant draw random cases, and passed 200,000 each.

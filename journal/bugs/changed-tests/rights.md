@@ -11,5 +11,6 @@
 | `a_scope_of_links_builds_no_chain_that_checks_cannot_follow` | Its scene moved into a helper that a new test shares. | As strict: the same 3 and 30 links. |
 | `a_token_that_has_stopped_working_does_not_use_up_its_holders_rate` | The holder has `change` in place of `provision`, since an operator can no longer issue a provider's token. The rate is the same for both. | As strict, and needed. |
 | `a_held_cluster_obeys_only_root_…`, `a_renamed_users_old_name_is_unknown_…`, the oracle, the fuzzer and the console's harness | Their appointments say that they are outside the directory, since they follow the first user. The console's test of the trail expects those words, and its test of an appointment gained them. | As strict, and needed. The flag changes nothing for a name that is a user's. |
-| `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out` | Their provider is appointed as outside the directory, since a person holds `provision` beside it. The assertions are the same. | The reviewer made this change, and nobody else has read it. |
-| `costly_requests_enter_the_log_one_at_a_time_…` | Its two providers are appointed as outside the directory, since only a sole one is presumed to be. Nothing else differs. | The reviewer made this change, and nobody else has read it. |
+| `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out` | Their provider is appointed as outside the directory, since a person holds `provision` beside it. The assertions are the same. | As strict, and needed. The second no longer has a provider that is only presumed, but that one takes the same branch, and `nobody_prepares_a_providers_lock_out_before_its_first_write` covers the time before the presumption. |
+| `costly_requests_enter_the_log_one_at_a_time_…` | Its two providers are appointed as outside the directory, since only a sole one is presumed to be. Nothing else differs. | As strict, and needed. The flag changes no cost and no order. |
+| `upgrades/record.sh` | One administrator is appointed as outside the directory, and another as a user. | It was needed, and the fixture now holds both kinds. |

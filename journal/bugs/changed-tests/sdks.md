@@ -14,4 +14,4 @@ These changed with [Python's new client](../python_burst_outlasts_its_timeout.md
 | `test_python_gives_the_places_in_its_window_in_order` | The class that it called is gone. It now demands the same order of real writes, through a window of 1. | It was needed, and is as strict. Its order is forced. |
 | the stand-ins | They count connections, and note the tokens that come over HTTP/2. | No limit or timing changed. |
 | the harness of `trust_tests` | It can hold receipts. | It holds none by default, so the other tests run as before. |
-| `test_c99_calls_share_a_client_among_threads_but_not_with_a_fork` | The reviewer moved its host's first lines to where two new tests can share them. | Its writes and assertions are the same. This change has had no second reader. |
+| `test_c99_calls_share_a_client_among_threads_but_not_with_a_fork` | The reviewer moved its host's first lines to where two new tests can share them. | Its writes and assertions are the same. Another reader found it as strict: each call now brings a new `inforce_admin` with the same settings, and must still share the client. |
