@@ -73,7 +73,7 @@ pub(crate) fn founder(members: &[NodeAddress]) -> Result<&NodeAddress, OperateEr
     founder.ok_or(OperateError::BadMembers)
 }
 
-/// Waits until every member has the log, and one of them leads.
+/// Waits until every member has the log, one of them leads, and a majority can put writes in force.
 pub(crate) async fn await_formation(
     dialer: &Dialer,
     members: &[NodeAddress],
@@ -86,14 +86,23 @@ pub(crate) async fn await_formation(
         let has_log = |report: &Result<Report, _>| report.as_ref().is_ok_and(|r| r.last.is_some());
         let lack = match reports.iter().position(|report| !has_log(report)) {
             Some(index) => format!("{} has not joined it", members[index].name),
-            None if reports.iter().flatten().any(|report| report.leads) => return Ok(()),
-            None => "it has elected no leader".to_owned(),
+            None if !reports.iter().flatten().any(|report| report.leads) => {
+                "it has elected no leader".to_owned()
+            }
+            None if has_majority_loaded(&clients).await => return Ok(()),
+            None => "most of its nodes are still loading".to_owned(),
         };
         if Instant::now() >= deadline {
             return Err(OperateError::NotFormed(lack));
         }
         sleep(FORMATION_POLL).await;
     }
+}
+
+/// A node votes while it loads, but knows of no leader until it has.
+async fn has_majority_loaded(members: &[RpcClient]) -> bool {
+    let healths = join_all(members.iter().map(RpcClient::health)).await;
+    healths.iter().flatten().filter(|health| health.has_leader).count() > members.len() / 2
 }
 
 pub(crate) fn client(dialer: &Dialer, node: &NodeAddress) -> RpcClient {

@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Every command applied, by position. Its reply to a command is the command's length. It applies
-/// nothing while its flag is set.
+/// and restores nothing while its flag is set.
 #[derive(Clone, Default)]
 pub(crate) struct List(pub(crate) Arc<Mutex<Vec<(Position, Bytes)>>>, Poison, Arc<AtomicBool>);
 
@@ -40,12 +40,18 @@ fn spin(cpu_time: Duration) {
     while used() < until {}
 }
 
-impl Machine for List {
-    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
-        assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
+impl List {
+    fn wait_while_paused(&self) {
         while self.2.load(SeqCst) {
             std::thread::sleep(Duration::from_millis(5));
         }
+    }
+}
+
+impl Machine for List {
+    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
+        self.wait_while_paused();
         let apply = |entry: &Committed| match &entry.body {
             Body::Proposed { command: Some(command), .. } if self.1.lock().contains(command) => {
                 Err(io::Error::other("poison"))
@@ -68,6 +74,7 @@ impl Machine for List {
     }
 
     fn restore(&mut self, from: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
+        self.wait_while_paused();
         let mut bytes = Vec::new();
         from.read_to_end(&mut bytes)?;
         *self.0.lock() = postcard::from_bytes(&bytes).unwrap();

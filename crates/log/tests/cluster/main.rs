@@ -3,6 +3,7 @@
 mod foundings;
 mod harness;
 mod histories;
+mod loading;
 mod members;
 mod poison;
 mod proposals;
