@@ -25,6 +25,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |
 | For up to 2 s after a node has started, a request of over 2 MiB waits there for servers that are behind. | [power cuts](power_cut_amid_large_requests.md) |
 | A slow leader causes an election if no successor answers within 500 ms. | [throttled leaders](throttled_leader_finds_no_successor.md) |
+| A node or an agent that is ending loses the lines of its decision log that the disk has not taken within 3 s. | [hung disks](stopped_node_hangs_on.md) |
 | Log lines are lost while nobody reads standard error. | [logging](blocked_log_stops_nodes.md) |
 
 ## Speed

@@ -6,8 +6,10 @@ State: mended.
 
 **Cause.** The node wrote out its decision log before it reported the error and exited, and waited for that without limit.
 
-**Fix.** It waits 3 s at most.
+**Fix.** It waits 3 s at most, and so does an agent.
 
-**Test.** `a_node_whose_log_has_stopped_ends_and_says_why_although_its_decision_log_hangs`.
+**Test.** `a_node_whose_log_has_stopped_ends_and_says_why_although_its_decision_log_hangs`, and `an_agent_that_is_told_to_stop_ends_although_its_decision_log_hangs`.
 
-**Cost.** Lines that the disk has not taken by then are lost. An agent that is told to stop still waits for its decision log.
+**Cost.** Lines that the disk has not taken by then are lost. An application that closes a handle, flushes or exits still waits for its own decision log's disk.
+
+**Review.** A second reader found that an agent hung in the same way, on a real process, and mended that.

@@ -15,15 +15,22 @@ mod routes;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use inforce_cache::{CacheError, Layout, RunningCache};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::api::Api;
 pub use crate::probe_report::ProbeReport;
 pub use crate::routes::routing_table;
+
+/// The decision log's disk may hang, and an agent whose cache has stopped must end to be restarted.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An agent's settings.
 pub struct Config {
@@ -74,6 +81,7 @@ pub enum Error {
 }
 
 /// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
+/// The process should end after that, since the decision log stays open.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let Config { dialer, nodes, lease, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
@@ -85,7 +93,10 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     tracing::info!(cache = %place.display(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };
-        routes::serve(listener, Api::new(place, cache.progress(), credentials, http)).await
+        let api = Arc::new(Api::new(place, cache.progress(), credentials, http));
+        // Dropping the decision log would wait for its disk without limit.
+        std::mem::forget(api.clone());
+        routes::serve(listener, api).await
     };
     tokio::select! {
         () = stop => {}
@@ -93,8 +104,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         never = serve => match never {},
     }
     let left = cache.leave();
-    // Open connections still hold the log.
-    inforce_worker::flush_decision_logs();
+    let flushing = spawn_blocking(inforce_worker::flush_decision_logs);
+    _ = timeout(FLUSH_TIMEOUT, flushing).await;
     Ok(left?)
 }
 

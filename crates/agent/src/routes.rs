@@ -26,8 +26,7 @@ struct Document;
 /// One connection may hold half of this: about 30,000 checks at once.
 const POOL_BYTES: usize = 512 << 20;
 
-pub(crate) async fn serve(listener: Listener, api: Api) -> Infallible {
-    let api = Arc::new(api);
+pub(crate) async fn serve(listener: Listener, api: Arc<Api>) -> Infallible {
     let router = router().with_state(api.clone());
     listener.serve(router, Budget::new(POOL_BYTES, move |headers, id| api.payer(headers, id))).await
 }

@@ -265,6 +265,7 @@ async fn no_signal_that_operators_send_ends_a_member_without_a_word() {
     let cluster = Cluster::start(1).await;
     let members: [&Process; 2] = [&cluster.server(0), &cluster.nodes()[0]];
     for member in members {
+        member.signal(Signal::XFSZ);
         for (signal, name) in [(Signal::HUP, "HUP"), (Signal::USR1, "USR1"), (Signal::USR2, "USR2")]
         {
             member.signal(signal);

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use inforce_api::{NodeState, WriteRequest};
 use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::json;
 
 use super::syncs;
-use crate::harness::{Cluster, TIMEOUT, eventually, logged, reader, reply};
+use crate::harness::{Cluster, TIMEOUT, eventually, http, logged, reader, reply};
 
 #[tokio::test]
 async fn a_leader_whose_disk_hangs_hands_over_says_so_and_recovers() {
@@ -159,4 +161,32 @@ async fn a_node_whose_log_has_stopped_ends_and_says_why_although_its_decision_lo
     cluster.client.only(1).write(&WriteRequest::new(Vec::new())).await.ok();
     eventually("the node ends", async || node.exit_status().is_some()).await;
     logged(node, "Input/output error").await;
+}
+
+#[tokio::test]
+async fn an_agent_that_is_told_to_stop_ends_although_its_decision_log_hangs() {
+    let other_disk = tempfile::tempdir().unwrap();
+    let decisions = other_disk.path().join("decisions");
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 1;
+        config.server.http = true;
+        config.server.args = vec![format!("--decision-log={}", decisions.display())];
+    });
+    let cluster = cluster.await;
+    let server = cluster.server(0);
+    syncs::build(&cluster);
+    syncs::restart_watched(&cluster, &server, &server.data);
+    syncs::set_hanging_for(&server.data, Some(other_disk.path()));
+    let url = format!("{}/v1/check", server.url.as_ref().unwrap());
+    let check = json!({"subject": "ana", "action": "read", "resource": "ward/4"});
+    eventually("the decision log syncs its new directory", async || {
+        _ = http(Method::POST, url.clone()).json(&check).send().await;
+        decisions.exists()
+    })
+    .await;
+
+    server.signal(Signal::TERM);
+    eventually("the agent ends", async || server.exit_status().is_some()).await;
+    assert!(server.exit_status().unwrap().success());
 }

@@ -16,16 +16,20 @@ const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/disks/s
 
 /// Restarts every node, one at a time and with an empty disk, so that all its syncs are seen.
 pub(super) async fn watch(cluster: &Cluster) {
-    let built =
-        Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(library(cluster)).status();
-    assert!(built.unwrap().success());
+    build(cluster);
     for (index, node) in cluster.nodes().iter().enumerate() {
         restart_watched(cluster, node, &node.data);
         cluster.wait_for_node(index).await.unwrap();
     }
 }
 
-/// Does the same for the member that owns `data`, once [`watch`] has built the library.
+pub(super) fn build(cluster: &Cluster) {
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", SOURCE, "-o"]).arg(library(cluster)).status();
+    assert!(built.unwrap().success());
+}
+
+/// Restarts the member that owns `data` as [`watch`] does, once the library is built.
 pub(super) fn restart_watched(cluster: &Cluster, member: &Process, data: &Path) {
     fs::create_dir(notes(data)).unwrap();
     let preload = format!("LD_PRELOAD={}", library(cluster).display());
@@ -42,7 +46,12 @@ pub(super) fn set_failing(node: &Node, failing: bool) {
 
 /// Makes the syncs under `directory` hang, or with none lets them go on.
 pub(super) fn set_hanging(node: &Node, dir: Option<&Path>) {
-    let flag = notes(&node.data).join("hang");
+    set_hanging_for(&node.data, dir);
+}
+
+/// The same for the member that owns `data`.
+pub(super) fn set_hanging_for(data: &Path, dir: Option<&Path>) {
+    let flag = notes(data).join("hang");
     match dir {
         Some(dir) => symlink(dir.canonicalize().unwrap(), flag).unwrap(),
         None => fs::remove_file(flag).unwrap(),
