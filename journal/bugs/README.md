@@ -205,10 +205,12 @@ A promise about time or recovery was broken.
 | [A restart replayed short but costly entries without bound](restart_replays_refusals.md) | mended earlier |
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
 | [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | mended |
+| [A leader that had lately handed over stayed for up to a minute, however congested it was](slow_leader_stays_for_a_minute.md) | mended |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
 | [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
+| [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |

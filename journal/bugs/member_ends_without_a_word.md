@@ -17,3 +17,5 @@ SIGKILL and a crash of the process can still leave no line. A node's next start 
 **Test.** `no_signal_that_operators_send_ends_a_member_without_a_word`, and `the_reason_for_an_exit_is_not_dropped_behind_a_backlog`. A panic makes room in the same way, but has no test of that.
 
 **Cost.** Closing its terminal no longer stops a node or an agent. With a stalled standard error, an exit takes 0.5 s longer.
+
+**Review.** A second reader added SIGXFSZ to the first test, and saw both tests fail without their fixes. By reading, the members that `inforce up` starts still end with it when its terminal closes.

@@ -2,9 +2,11 @@
 
 State: mended.
 
+Two causes of delay were found and removed. The run that broke the promise could not be repeated, with or without the fix, so it is not proved that they were all that made it slow.
+
 **How it showed.** In [a check from outside](../runs/promise-checks.md), with 5 nodes on 8 cores, the power failed while requests of 250,000 tuples were being sent. All 4 servers then refused for up to 5.9 s, where promise 18 allows 5 s. No answer was stale.
 
-**Cause.** Steps came in turn that need not. The 2 s of silence (N4) is not among them, since it holds up vouches and no lease. A later run, in which servers refused for 4.1 s, went as follows:
+**Cause.** That run was not traced. In later ones, steps came in turn that need not. The 2 s of silence (N4) is not among them, since it holds up vouches and no lease. One, in which servers refused for 4.1 s, went as follows:
 
 | until | step |
 | --- | --- |
@@ -27,8 +29,11 @@ The scenario then ran with 5 nodes on 8 cores of a busy machine, with 2 seeds, a
 | grants | 3.6 and 3.8 s | 2.5 and 2.5 s |
 | tuples | 4.4 and 4.1 s | 4.4 and 3.4 s |
 
-So the 5.9 s did not recur even before the fix, and the margin is still thin. In the slowest run after it, 3.3 s went into loading the snapshot and replaying on shared cores, and 1 s into the caches' applying.
+So all 8 runs kept the promise, and the fix shortened 3 of the 4 pairs. The slowest run took 4.4 s both before and after it, so the margin is as thin as it was. In the slowest run after it, 3.3 s went into loading the snapshot and replaying on shared cores, and 1 s into the caches' applying.
 
-**Test.** The log's `after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_replay`, and `after_a_power_cut_a_large_request_is_not_parsed_until_the_servers_have_had_their_time`.
+**Test.** The log's `after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_replay`, and `after_a_power_cut_a_large_request_is_not_parsed_until_the_servers_have_had_their_time`. They hold the order of the steps. No test measures the 5 s amid large requests.
 
 **Cost.** A large request can wait 2 s longer just after a node's start. The nodes and then the caches must still each apply the last large request, so the time grows with [its cost](one_request_holds_the_log.md).
+
+**Review.** A second reader did not repeat the measurements. The log's `loading::` tests stop nodes that took entries while they loaded, and send a snapshot to one that is still loading, and nothing was lost.
+By reading, the snapshot is verified before Raft starts, a loading node answers no ballot (D10), and neither `status` nor a change of the roster counts it as serving. But [a restore did](restore_returns_while_nodes_load.md).

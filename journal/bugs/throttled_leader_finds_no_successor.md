@@ -13,3 +13,6 @@ The scenario then passed with the same seed. In 8 throttlings a new leader came 
 **Test.** The log's `a_leader_that_reaches_no_successor_soon_resigns_although_every_follower_answers`, in which heartbeats get through and handshakes do not.
 
 **Cost.** A slow leader that needs over 500 ms for a handshake and a question causes an election, where it might have handed over. Writes still suffer for about 4 s.
+
+**Review.** A second reader delayed the packets of real leaders by 170 to 300 ms. Each of the 8 that resigned did so once, and another node then led. By reading, only a minority can be slow, since the measure is the median.
+But [a leader that had lately handed over did not step down at all](slow_leader_stays_for_a_minute.md).
