@@ -36,6 +36,7 @@ An acknowledged change, or its audit trail, was lost.
 | [A server went back to the old nodes after a restore](old_nodes_return_after_restore.md) | mended |
 | [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |
 | [A dead node's wrong clock sided with the next wrong one, and ended grants for good](dead_nodes_clock_votes.md) | mended |
+| [A leader whose clock was under 5 s ahead ended grants that much early](small_skew_ends_grants_early.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
@@ -60,6 +61,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [One clock of two that was behind kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md) | mended |
 | [One clock of two that drifted kept expired grants allowing, or ended grants early](drifting_clock_of_two.md) | mended |
 | [After one wrong clock, servers took a restored cluster for an earlier one, and went back to the old nodes](restore_after_wrong_clock.md) | mended |
+| [Servers took a new cluster for an earlier one, if `init` ran on a clock that was behind](init_after_wrong_clock.md) | mended |
 | [An agent that was pointed at another cluster went on answering from the old one](moved_agent_serves_old_cluster.md) | mended |
 | [An agent whose seed's host name was moved to another cluster went on answering from the old one](repointed_host_keeps_old_cluster.md) | mended |
 | [An agent that started while its seeds' names did not resolve stayed with the old cluster](unresolved_seeds_keep_old_cluster.md) | mended |
@@ -137,6 +139,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An import marked a kind of tuple as able to deny, though none of its models subtracted it](import_marks_a_retired_block.md) | mended |
 | [A node that restarted logged `the glass was broken` again for each access that it replayed](restart_reports_broken_glass_again.md) | mended earlier |
 | [An export came in a content type that the API's description did not list](export_type_is_undocumented.md) | mended |
+| [After a restore, a skip or a forced excuse, a retry gets another token](retry_gets_the_new_historys_token.md) | no bug. The first token is refused in the new history, and the new one names the same request. |
 
 ## Crashes and hangs
 

@@ -15,6 +15,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | The removal of a node waits until a majority has the audit trail, which can take hours. | [the trail](replacing_nodes_drops_the_trail.md) |
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
+| With 2 nodes of 5 down, expiries wait if the other 3 clocks were all behind, until all 3 have been set. | [silent clocks](dead_nodes_clock_votes.md) |
 | An agent that restarts while none of its `--node` names resolves refuses until one does. | [lookups](unresolved_seeds_keep_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
 | An administrator of whom nothing says which user she is, or that she is none, has no rights from the provider's first deactivation on. | [unrelated names](unrelated_sub_escapes_deactivation.md) |

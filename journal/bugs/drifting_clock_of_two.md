@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_clock_of_two_that_drifts_neither_ends_a_grant_nor_prolongs_one` and `nor_does_one_that_goes_wrong_in_steps`, in `inforce-log`.
 
 **Cost.** Such a drift now causes [the refusals](../../docs/limits.md#failures) of two clocks that have never agreed, until the clock is set or a third node runs.
+
+**Review.** By reading, no drift or jump of one clock of two was found that moves the time past the right one by over 5 s. [A smaller lead](small_skew_ends_grants_early.md) no longer counts while 3 nodes run.

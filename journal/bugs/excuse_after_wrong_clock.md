@@ -11,3 +11,5 @@ State: mended.
 **Test.** `an_excused_member_undoes_nothing_though_the_terms_are_ahead_of_the_clock` and `one_wrong_clock_does_not_date_an_excuse`, in `inforce-log`.
 
 **Cost.** Messages between nodes changed. A history that is founded just after an excuse can be dated a few minutes ahead.
+
+**Review.** By reading, repeated rounds and excuses at several nodes only raise the term further, and a server's word never reaches it. No fault was found.

@@ -21,3 +21,6 @@ The repair's simulation now interrupts skips and forced excuses at any step, amo
 **Cost.** A founding takes one more round and one sync on each voter. Messages between nodes changed.
 A forced excuse that was interrupted after the founding cannot simply be repeated: the operator must first move the earlier logs away. A stale founder takes no part until it is emptied.
 A voter's disk that is put back after the vote counts as bad.
+
+**Review.** By reading, a second reader tried two commands at once, a repair that ends between the vote and the founding, and a node that runs Raft while it loads. Such a node has ended its repair, so it refuses a ballot, and a forced excuse restarts it as parked.
+No fault was found. The simulation still has no founding during a change of the roster.

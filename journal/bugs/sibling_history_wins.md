@@ -12,3 +12,5 @@ The dead node returned. A third forced excuse chose its log, and gave up changes
 **Test.** `of_two_histories_that_were_founded_from_one_neither_replaces_the_other`, in `inforce-log`.
 
 **Cost.** A voter that has missed two foundings in a row may have to be emptied before the next. The log's format, the watermark and messages between nodes changed.
+
+**Review.** By reading, a forced excuse, a skip and a parked node all make the same test, and the refusal has a way out. No fault was found.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `one_clock_that_is_behind_dates_nothing_too_early`, in `inforce-log`.
 
 **Cost.** Such a node's times are up to 0.5 s later than they need be. With only 2 clocks, the later one counts.
+
+**Review.** By reading, the time is never below the median, and is unchanged while no peer's clock is ahead of the node's own. No fault was found.

@@ -11,3 +11,6 @@ State: mended.
 **Test.** `a_checkpoint_is_in_doubt_if_no_seed_resolves`, in `inforce-cache`.
 
 **Cost.** An agent none of whose `--node` names resolves refuses after a restart until one does, although its checkpoint may know other addresses.
+
+**Review.** A second reader saw the test fail without the fix, and judged the cost by reading. Where the roster has host names too, an agent that starts while lookups fail could reach no node before either.
+So only a cluster whose seeds are names and whose roster has numeric addresses pays, and one numeric seed avoids that. The doubt ends by itself once a lookup succeeds.

@@ -191,6 +191,7 @@ mod tests {
             pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX }),
             unheard_for: Duration::MAX,
             term: u64::MAX,
+            generation: inforce_protocol::Generation(u64::MAX),
             ..Health::default()
         };
         Frame::encode(&ToFeeder::Renew(LeaseRequest {

@@ -16,7 +16,6 @@ use openraft::type_config::alias::StoredMembershipOf;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::clock::median_ms;
 use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
 use crate::history::HistoryId;
 use crate::net::{BATCH_BYTES, Request};
@@ -31,9 +30,6 @@ const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
 
 /// After an upload, every member copies the state and loads it, which takes longer the larger it is.
 const LOADS_PER_UPLOAD: u32 = 100;
-
-/// A year. It bounds how far a server that lies can push the generations into the future.
-const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
 
 /// Keeps a backup's signature from passing for one on anything else.
 const HASH_CONTEXT: &str = "inforce backup";
@@ -195,7 +191,7 @@ impl Upload {
         backup: Header,
     ) -> Result<(), OperateError> {
         let term = backup.last.map_or(0, |id| id.leader_id.term);
-        let history = restored_history(run, &members, backup.unix_ms.max(term)).await;
+        let (history, _) = run.new_lineage(&members, backup.unix_ms.max(term)).await;
         let disk = run.disk_to_found_on(&members, history).await?;
         let header = backup.refounded(members.clone(), history);
         let draft = off_thread(move || disk.draft()?.with_header(header)).await.map_err(failed)?;
@@ -229,19 +225,6 @@ impl Upload {
     fn take(&self, run: &Run) -> Result<(Addresses, HistoryId, Draft), OperateError> {
         self.0.lock().take().ok_or_else(|| unreachable(run.name, "the upload was interrupted"))
     }
-}
-
-/// H1: a history that is later than the backup's `generation`, and than any that was founded since,
-/// though one clock be wrong. A server's last term is not below the generation that it follows.
-async fn restored_history(run: &Run, members: &Addresses, generation: u64) -> HistoryId {
-    let others = members.iter().filter(|(name, _)| **name != run.name);
-    let healths = others.map(async |it| run.client(node_address(it)).health().await);
-    let healths: Vec<_> = join_all(healths).await.into_iter().flatten().collect();
-    let now_ms = median_ms(healths.iter().map(|it| it.unix_ms));
-    let terms = healths.iter().map(|it| it.caches_seen.term);
-    let seen = terms.fold(run.caches_seen.lock().term, u64::max);
-    let credible = generation.max(now_ms).saturating_add(MAX_CLOCK_LAG_MS);
-    HistoryId::after(generation.max(seen.min(credible)), now_ms)
 }
 
 fn failed(error: io::Error) -> OperateError {

@@ -32,6 +32,8 @@ struct Readings {
     undisputed: Option<Reading>,
     /// How far apart the halves were then.
     gap_ms: u64,
+    /// The last time that a majority of all the nodes' clocks had reached, give or take the skew.
+    confirmed: Option<Reading>,
 }
 
 /// What a wall clock read at one moment. It runs on by the monotonic clock.
@@ -75,9 +77,29 @@ impl Readings {
 
     /// The middle two of all the clocks, which are the same one if their number is odd.
     fn middle(&self, own: u64, now: Instant) -> [u64; 2] {
+        let clocks = self.sorted(own, now);
+        [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]]
+    }
+
+    fn sorted(&self, own: u64, now: Instant) -> Vec<u64> {
         let mut clocks: Vec<_> = self.peers.values().map(|it| it.by(now)).chain([own]).collect();
         clocks.sort_unstable();
-        [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]]
+        clocks
+    }
+
+    /// The time by which to end grants. It is never ahead of the median, however little. Only a
+    /// `majority` can make it leap ahead, since most of the clocks that are heard may be a minority.
+    fn witnessed(&mut self, own: u64, now: Instant, majority: usize) -> Option<u64> {
+        let clocks = self.sorted(own, now);
+        let reached = *clocks.get(clocks.len().checked_sub(majority)?)?;
+        let unix_ms = self.agreed(own, now).min(clocks[clocks.len() / 2]);
+        let is_far_past = |time: u64| unix_ms.saturating_sub(time) > MAX_SKEW_MS;
+        if !is_far_past(reached) {
+            self.confirmed = Some(Reading { unix_ms, at: now });
+        } else if self.confirmed.is_some_and(|it| is_far_past(it.by(now))) {
+            return Some(reached);
+        }
+        Some(unix_ms)
     }
 
     /// If the middle two disagree, the one that has jumped is wrong. If that is not known, the
@@ -136,11 +158,9 @@ impl WallClock {
         self.0.lock().peers.retain(|&peer, _| is_member(peer));
     }
 
-    /// The time, once it is judged by a `majority` of clocks, this node's own included.
+    /// The time by which to end grants, once a `majority` of clocks judge it, this node's included.
     pub fn witnessed_ms(&self, majority: usize) -> Option<u64> {
-        let readings = self.0.lock();
-        let is_witnessed = readings.peers.len() + 1 >= majority;
-        is_witnessed.then(|| readings.agreed(Self::local_ms(), Instant::now()))
+        self.0.lock().witnessed(Self::local_ms(), Instant::now(), majority)
     }
 
     /// The latest that the time may be. Servers refuse what has expired by then (C8), so a grant
@@ -326,6 +346,50 @@ mod tests {
             readings.hear(1.into(), Reading { unix_ms: peer, at }, own);
             assert_eq!([readings.agreed(own, at), readings.latest(own, at)], [0, right]);
         }
+    }
+
+    /// Hears `peers` at `at`, and returns the time by which a node of 5 would then end grants.
+    fn witness(readings: &mut Readings, at: Instant, own: u64, peers: &[u64]) -> Option<u64> {
+        for (peer, &unix_ms) in (1_u64..).zip(peers) {
+            readings.hear(peer.into(), Reading { unix_ms, at }, own);
+        }
+        readings.witnessed(own, at, 3)
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_by_too_little_to_be_outvoted_ends_no_grant() {
+        let right = 1_000_000;
+        for peers in [&[right; 2][..], &[right; 3], &[right, right, right, right + 3_000]] {
+            let time = witness(&mut Readings::default(), Instant::now(), right + 3_000, peers);
+            assert_eq!(time, Some(right), "{peers:?}");
+        }
+    }
+
+    #[test]
+    fn two_wrong_clocks_of_five_end_no_grant_while_two_right_ones_are_silent() {
+        let began = Instant::now();
+        let right = 1_000_000;
+        let ahead = 2_000_000;
+        let mut readings = Readings::default();
+        assert_eq!(
+            witness(&mut readings, began, ahead, &[ahead, right, right, right]),
+            Some(right)
+        );
+        for ms in [3_000, 4_000, 60_000] {
+            let at = began + Duration::from_millis(ms);
+            let time = witness(&mut readings, at, ahead + ms, &[ahead + ms, right + ms]);
+            assert_eq!(time, Some(right + ms));
+        }
+    }
+
+    #[test]
+    fn one_clock_that_falls_behind_delays_no_expiry_while_two_nodes_of_five_are_silent() {
+        let at = Instant::now();
+        let right = 1_000_000;
+        let mut readings = Readings::default();
+        assert_eq!(witness(&mut readings, at, right, &[right, right]), Some(right));
+        assert_eq!(witness(&mut readings, at, right, &[right, 0]), Some(right));
+        assert_eq!(witness(&mut readings, at, 2 * right, &[2 * right; 2]), Some(2 * right));
     }
 
     #[test]

@@ -9,13 +9,14 @@ use openraft::EntryPayload;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
+use crate::OperateError;
+use crate::clock::median_ms;
 use crate::disk::{Disk, Edit};
 use crate::history::HistoryId;
 use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
 use crate::run::Run;
-use crate::types::{Addresses, Entry, Membership, addresses, log_id, node_address};
-use crate::{OperateError, WallClock};
+use crate::types::{Addresses, Entry, Membership, Vote, addresses, log_id, node_address};
 
 /// How long the members of a new cluster get to find each other and elect a leader.
 pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,6 +25,9 @@ pub(crate) const FORMATION_POLL: Duration = Duration::from_millis(20);
 /// A running cache reaches a node that has come back within this time: its dial to a silent
 /// machine lasts up to 3 s, and its pause before the next one up to 0.6 s.
 pub(crate) const REDIAL_TIME: Duration = Duration::from_secs(4);
+
+/// A year. It bounds how far a server that lies can push the generations into the future.
+const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 ///
@@ -139,12 +143,34 @@ impl Run {
     /// D3. Writes the log's first entry here; the others then get it by their ordinary repair.
     pub(crate) async fn found(&self, members: Addresses) -> Result<(), OperateError> {
         let _turn = self.founding.lock().await;
-        let history = HistoryId::after(0, WallClock::local_ms());
+        let (history, has_predecessor) = self.new_lineage(&members, 0).await;
         let disk = self.disk_to_found_on(&members, history).await?;
         disk.write(Edit::Join(history));
+        // The term tells the machine of the generation, and so the caches (H1).
+        if has_predecessor && disk.contents().term() < history.generation {
+            disk.write(Edit::Vote(Vote::new(history.generation, self.name)));
+        }
         let payload = EntryPayload::Membership(Membership::from(members));
         disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
         disk.sync().await.map_err(|error| OperateError::Failed(error.to_string()))
+    }
+
+    /// H1: a history that is later than `generation`, and than any that was founded since, though
+    /// one clock be wrong. Also whether a server has told one of `members` of an earlier history.
+    pub(crate) async fn new_lineage(
+        &self,
+        members: &Addresses,
+        generation: u64,
+    ) -> (HistoryId, bool) {
+        let others = members.iter().filter(|(name, _)| **name != self.name);
+        let healths = others.map(async |it| self.client(node_address(it)).health().await);
+        let healths: Vec<_> = join_all(healths).await.into_iter().flatten().collect();
+        let now_ms = median_ms(healths.iter().map(|it| it.unix_ms));
+        let own = *self.caches_seen.lock();
+        let caches = healths.iter().map(|it| it.caches_seen).chain([own]);
+        let seen = caches.map(|it| it.generation.max(it.term)).max().unwrap_or_default();
+        let credible = generation.max(now_ms).saturating_add(MAX_CLOCK_LAG_MS);
+        (HistoryId::after(generation.max(seen.min(credible)), now_ms), seen > 0)
     }
 
     /// This node's disk, if it is one of `members` and all their logs are empty (D3). They

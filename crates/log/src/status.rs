@@ -50,6 +50,8 @@ pub struct CachesSeen {
     pub highest: Position,
     /// The highest term of an entry that any of them has applied.
     pub term: u64,
+    /// The latest generation that any of them follows (H1).
+    pub generation: u64,
 }
 
 /// Who takes part in the log.

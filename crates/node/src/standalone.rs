@@ -49,7 +49,7 @@ impl Entry<'_> {
             Self::Write(actor, request) => command::write(actor, request, in_force),
             Self::Act(act) => Command::Act(act, in_force, None).encode(),
             Self::Provision(actor, it, arrived) => command::provision(actor, it, arrived, in_force),
-            Self::Expire => Command::Expire(in_force).encode(),
+            Self::Expire => Command::Expire(in_force, u64::MAX).encode(),
             Self::Sweep => Command::Sweep(in_force).encode(),
         }
     }

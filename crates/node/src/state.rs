@@ -234,7 +234,8 @@ impl State {
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });
-                self.head.history.date(stamp.unix_ms);
+                // An `init` that replaces a cluster begins in a term above that one's generation.
+                self.head.history.date(stamp.unix_ms.max(term));
                 self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
                     let at = At { position, unix_ms: stamp.unix_ms };

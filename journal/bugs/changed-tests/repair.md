@@ -16,3 +16,16 @@ These changed with [rule D10](../interrupted_excuse_leaves_a_stale_founder.md):
 | `known_issue_a_parked_node_follows_a_history_that_never_ran` | It is a plain test, under a new name. If the parked node waits, the founder is emptied. All 3 nodes must then hold every change. | The bug is mended. A node that follows the founder still fails it. |
 | `witnesses::a_node_that_is_parked_or_asked_to_join_…` | The parked node's term is the founding's. | A parked node now follows a history that has not run only if it has voted for it. |
 | The repair's simulation | The toy Raft keeps its records for each history, and an excuse lasts for one run of a node. | Two histories can now exist at once. The earlier scenes draw the same events, and still allow only one history. |
+
+A second reader checked them:
+
+| test | verdict |
+| --- | --- |
+| `a_parked_node_does_not_follow_a_history_that_never_ran` | It is as strict. A node that copies the founder's log still fails the first comparison, and the third node is now compared too. |
+| `witnesses::a_node_that_is_parked_or_asked_to_join_…` | The change was needed, and the assertions are the same. A new test holds the refusal for the terms that the fixture no longer has. |
+| The repair's simulation | By reading, the earlier scenes still demand one history and every commit. |
+| `receiver::tests::longest_request` | It fills the new field `generation` too, so it is still the longest. |
+
+`disks::empty_old_and_damaged_disks_are_repaired_under_load_with_no_check_refused` failed once on a machine with a load of 130, and its message was lost. It was not changed.
+At a load of 100 to 180 it then passed 28 runs of 28, half of them with fixed leases. At a lower priority it failed 2 of 9, both times by refused checks alone.
+In one of those, each agent had been starved for over 1 s, at different times. In the other, 1 check was refused, and no lapse was long enough to be logged. So starvation is the likely cause of the first failure, but that is not proved.

@@ -16,6 +16,7 @@ use inforce_local::Node;
 use reqwest::Method;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
+use crate::expiry::build_false_clock;
 use crate::harness::{Answer, Cluster, LEASE, Ran, eventually, final_log, logged, reader};
 
 async fn start() -> Cluster {
@@ -332,6 +333,37 @@ async fn init_of_emptied_nodes_must_be_forced_even_if_the_servers_are_not_back_y
     cluster.write([reader("bo").grant()]).await;
     cluster.wait_for_servers(&[agent]).await.unwrap();
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Deny);
+}
+
+/// Otherwise the server would ignore the new nodes, and follow old ones that returned (H1).
+#[tokio::test]
+async fn a_server_follows_a_forced_init_on_clocks_that_are_all_behind() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.nodes().iter().for_each(|node| node.kill());
+    eventually("it refuses", async || worker.check(&reader("ana")).await == Answer::Refused).await;
+    let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
+    let switch = cluster.dir().join("ahead");
+    fs::write(&switch, "-600").unwrap();
+    for node in cluster.nodes() {
+        let env = ["env".to_owned(), preload.clone(), format!("AHEAD={}", switch.display())];
+        node.edit_argv(|argv| drop(argv.splice(..0, env)));
+        node.wipe().unwrap();
+        node.start().unwrap();
+    }
+    for node in 0..3 {
+        eventually("it has heard the server", async || {
+            let outage = cluster.client.only(node).status().await.ok().and_then(|it| it.outage);
+            outage.is_some_and(|it| it.advice.contains("need `inforce restore`"))
+        })
+        .await;
+    }
+
+    let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
+    let line = format!("init --force --peer {} --tls", peers.join(","));
+    cluster.inforce(&line).arg(cluster.operator_tls()).run().await.succeeded();
+    eventually("it follows", async || worker.check(&reader("ana")).await == Answer::Deny).await;
 }
 
 /// A limit on the size of files stands in for a full disk, and needs no root.

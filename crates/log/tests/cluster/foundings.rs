@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use inforce_log::{CachesSeen, OperateError, Phase, WallClock, excuse, restore};
+use inforce_log::{CachesSeen, OperateError, Phase, WallClock, excuse, init, restore};
 
 use crate::harness::{Cluster, copy_dir, name};
 
@@ -34,6 +34,22 @@ async fn restored_behind_its_servers() -> (Cluster, u64) {
 async fn a_restore_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow() {
     let (cluster, term) = restored_behind_its_servers().await;
     assert!(cluster.log(0).status().term > term);
+}
+
+#[tokio::test]
+async fn an_init_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow() {
+    let cluster = Cluster::start(3, None).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
+    let generation = WallClock::local_ms() + 86_400_000;
+    cluster.log(2).note_caches(CachesSeen { generation, term: 1, ..CachesSeen::default() });
+    init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
+    cluster.log(0).barrier().await.unwrap();
+    assert!(cluster.log(0).status().term > generation);
 }
 
 /// Node 2 has held elections that node 0 missed, and that node 1's disk has forgotten.

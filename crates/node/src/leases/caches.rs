@@ -43,6 +43,7 @@ impl TurnedAway {
         seen.count = servers.len();
         seen.highest = seen.highest.max(request.applied.position);
         seen.term = seen.term.max(request.health.term);
+        seen.generation = seen.generation.max(request.health.generation.0);
     }
 
     pub(crate) fn summary(&self) -> CachesSeen {

@@ -29,8 +29,9 @@ pub(crate) enum Command {
         in_force: InForceStamp,
         first_sent: Option<FirstSent>,
     },
-    /// Revokes the grants that have expired by the leader's clock.
-    Expire(InForceStamp),
+    /// Revokes the grants that have expired both by the leader's clock and by this time, in Unix
+    /// milliseconds, which the other nodes' clocks have witnessed.
+    Expire(InForceStamp, u64),
     /// Records that the roster change at this position is in force (R1).
     Settle(Position),
     /// A request about the service itself. The minimum retention of the node that took it may follow.
@@ -103,7 +104,7 @@ impl Command {
             Self::Write { .. } => Name::new(Request::actor_of(rest).ok()?).ok(),
             Self::Act(act, ..) => Some(act.actor.name.clone()),
             Self::Provision(provision) => Some(provision.actor.name.clone()),
-            Self::Expire(_)
+            Self::Expire(..)
             | Self::Settle(_)
             | Self::Stamp(_)
             | Self::Upgrade(_)

@@ -60,9 +60,9 @@ impl State {
                 };
                 (done.map(outcome_of), kind, in_force)
             }
-            Command::Expire(in_force) | Command::Sweep(in_force) => {
+            Command::Expire(in_force, _) | Command::Sweep(in_force) => {
                 let delta = match decoded {
-                    Command::Expire(_) => self.ledger.expire(position, unix_ms),
+                    Command::Expire(_, by) => self.ledger.expire(position, unix_ms.min(by)),
                     _ => self.ledger.sweep(position),
                 };
                 consequences.delta.merge(delta.map_err(io::Error::other)?);

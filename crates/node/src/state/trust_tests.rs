@@ -407,3 +407,20 @@ fn a_request_whose_sender_has_a_great_many_groups_does_not_pass_for_a_usual_one(
     assert!(!node.applies_within(Cost::Usual, &grant("2")));
     assert!(node.applies_within(Cost::Brief, &grant("2")));
 }
+
+#[test]
+fn a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed() {
+    let mut node = Node::new();
+    let end_ms = node.now_ms + 1_000;
+    let mut grant = on_ward("grant", "locum");
+    grant["expires_at"] = json!(inforce_api::time(end_ms));
+    assert_eq!(node.write(&Actor::root(), "1", json!([grant])), APPLIED);
+    let stamp = Stamp { run_id: 1, unix_ms: end_ms + 3_000, steady_ms: node.now_ms };
+    for (witnessed_ms, allows) in [(end_ms - 1, true), (end_ms, false)] {
+        let command = Some(Command::Expire(InForceStamp::default(), witnessed_ms).encode());
+        let body = Body::Proposed { stamp, command };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        node.state.apply(&entry, &mut Consequences::default()).unwrap();
+        assert_eq!(node.allows("locum"), allows);
+    }
+}

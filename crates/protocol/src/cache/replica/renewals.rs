@@ -226,6 +226,7 @@ impl Replica {
             health: Health {
                 refusing,
                 term: if refusing { self.head.history.term() } else { 0 },
+                generation: if refusing { self.earliest } else { Default::default() },
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,

@@ -1,0 +1,16 @@
+# A leader whose clock was under 5 s ahead ended grants that much early
+
+State: mended.
+
+**How it showed.** With the leader's clock 4 s ahead and both followers' right, a grant was revoked 4 s before its time. The promises have assumed from the start that this does not happen, but one wrong clock should end no grant.
+
+**Cause.** An expiry went by the leader's stamp, and the others outvote that only beyond 5 s.
+
+**Fix.** An expiry carries the median of the clocks, and revokes only what is due both by that and by the stamp. The stamps are as before, since a median is early by the readings' delay, and would date requests before they were sent.
+
+Three cases remain [assumed](../../docs/guarantees.md#assumed). Of only 2 clocks that are under 5 s apart the leader's counts, since nothing shows which is wrong, and the earlier would make a right leader late.
+A grant that is written with less time left than the leader is ahead acts as a revocation. A leader that is behind expires late, and the checks that depend on that are refused meanwhile.
+
+**Test.** `a_clock_that_is_ahead_by_too_little_to_be_outvoted_ends_no_grant` in `inforce-log`, and `a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed` in `inforce-node`.
+
+**Cost.** An expiry is later by one way of the quickest link between nodes, or of the second quickest with 5 nodes. The log's entries changed.
