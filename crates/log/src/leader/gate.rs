@@ -2,6 +2,9 @@
 //!
 //! A gate has a window, of which each command takes a share. Those that wait are let in by
 //! start-time fair queueing, so each sender gets as much of the window as any other.
+//!
+//! Lock-outs have a line of their own, which goes first. But a large revocation waits in the other,
+//! so only a newcomer's lock-out may follow another lock-out while anything waits there.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -59,6 +62,8 @@ struct Lines {
     taken: usize,
     lock_outs: Line,
     others: Line,
+    /// Whether the last to be let in was a lock-out that has passed one of the others.
+    are_others_due: bool,
 }
 
 /// Its time is virtual, and passes by the shares that are let in.
@@ -68,8 +73,16 @@ struct Line {
     arrivals: u64,
     /// When each sender's next command may start. Long commands count as those of one sender.
     next_start: HashMap<Option<String>, u64>,
-    /// By their start, and then by their arrival.
-    waiting: BTreeMap<(u64, u64), Waiter>,
+    waiting: BTreeMap<Ticket, Waiter>,
+}
+
+/// A place in a line, which is in the order of these fields.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket {
+    start: u64,
+    /// Whether its sender has had a turn in this round or the last. If not, they are a newcomer.
+    is_regular: bool,
+    arrival: u64,
 }
 
 struct Waiter {
@@ -129,12 +142,16 @@ impl Gate {
 impl Lines {
     /// Whoever is next, if there is room for them.
     fn pop(&mut self) -> Option<Waiter> {
-        let line =
-            if self.lock_outs.first().is_some() { &mut self.lock_outs } else { &mut self.others };
-        let share = line.first().map(|it| it.share).filter(|it| self.taken + it <= WINDOW)?;
+        let do_others_wait = self.others.first().is_some();
+        let must_yield = do_others_wait && self.are_others_due;
+        let is_lock_out =
+            self.lock_outs.first().is_some_and(|(it, _)| !(it.is_regular && must_yield));
+        let line = if is_lock_out { &mut self.lock_outs } else { &mut self.others };
+        let share = line.first().map(|(_, it)| it.share).filter(|it| self.taken + it <= WINDOW)?;
         self.taken += share;
-        let ((start, _), waiter) = line.waiting.pop_first()?;
-        line.now = start;
+        self.are_others_due = is_lock_out && do_others_wait;
+        let (ticket, waiter) = line.waiting.pop_first()?;
+        line.now = ticket.start;
         Some(waiter)
     }
 }
@@ -142,21 +159,22 @@ impl Lines {
 impl Line {
     fn push(&mut self, sender: Option<String>, waiter: Waiter) {
         if self.next_start.len() == self.next_start.capacity() {
-            self.next_start.retain(|_, start| *start > self.now);
+            self.next_start.retain(|_, start| *start >= self.now);
         }
-        let next_start = self.next_start.entry(sender).or_default();
-        let start = self.now.max(*next_start);
-        *next_start = start + waiter.share as u64;
+        let due = self.next_start.get(&sender).copied().filter(|&it| it >= self.now);
+        let start = due.unwrap_or(self.now);
+        self.next_start.insert(sender, start + waiter.share as u64);
         self.arrivals += 1;
-        self.waiting.insert((start, self.arrivals), waiter);
+        let ticket = Ticket { start, is_regular: due.is_some(), arrival: self.arrivals };
+        self.waiting.insert(ticket, waiter);
     }
 
     /// The first that has not given up.
-    fn first(&mut self) -> Option<&Waiter> {
+    fn first(&mut self) -> Option<(&Ticket, &Waiter)> {
         while self.waiting.first_key_value()?.1.wake.is_closed() {
             self.waiting.pop_first();
         }
-        self.waiting.values().next()
+        self.waiting.first_key_value()
     }
 }
 
@@ -216,6 +234,44 @@ mod tests {
         let senders = ["flood"; 1_000].into_iter().chain(["root"]);
         let waiting = senders.map(|it| (it, short(&gate, it, Cost::Brief, true)));
         assert!(turns(first, waiting.collect())[0].contains("root"));
+    }
+
+    #[test]
+    fn a_stream_of_lock_outs_leaves_every_other_turn_to_the_rest() {
+        let gate = Gate::default();
+        let first = short(&gate, "flood", Cost::OpenEnded, true);
+        let enter = |name| match name {
+            "long" => (name, long(&gate)),
+            _ => (name, short(&gate, name, Cost::OpenEnded, true)),
+        };
+        let waiting = ["flood", "flood", "flood", "flood", "long", "long"].map(enter);
+        let expected = ["flood", "long", "flood", "long", "flood", "flood"];
+        assert_eq!(turns(first, waiting.into()), expected);
+    }
+
+    #[test]
+    fn a_newcomers_lock_out_passes_all_who_have_had_a_turn() {
+        let gate = Gate::default();
+        let lock_out = |name| (name, short(&gate, name, Cost::OpenEnded, true));
+        let first_round = ["a", "b", "c"].map(lock_out);
+        let (_, first) = lock_out("a");
+        let mut waiting = Vec::from(["b", "c"].map(lock_out));
+        drop(first_round);
+        waiting.extend([("long", long(&gate)), lock_out("x"), lock_out("y")]);
+        assert_eq!(turns(first, waiting), ["x", "y", "long", "b", "c"]);
+    }
+
+    /// The leader cannot tell beforehand which of them will be slow to apply.
+    #[test]
+    #[should_panic(expected = "it waits for 20 costly commands")]
+    fn known_issue_a_costly_lock_out_waits_for_one_of_each_other_caller() {
+        let gate = Gate::default();
+        let first = long(&gate);
+        let callers = Vec::from_iter((0..20).map(|n| n.to_string()));
+        let senders = callers.iter().map(String::as_str).chain(["root"]);
+        let waiting = senders.map(|it| (it, short(&gate, it, Cost::OpenEnded, true)));
+        let ahead = turns(first, waiting.collect()).iter().position(|it| it == "root").unwrap();
+        assert!(ahead <= 1, "it waits for {ahead} costly commands");
     }
 
     #[test]
