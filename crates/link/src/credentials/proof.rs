@@ -108,8 +108,7 @@ impl Prover {
         })?;
         let is_recent = unix_seconds.abs_diff(now.as_secs()) <= MAX_SKEW.as_secs();
         let chain = Vec::from_iter(signature.chain.iter().cloned().map(CertificateDer::from));
-        let (leaf, above) =
-            chain.split_first().filter(|_| is_recent && chain.len() <= MAX_CHAIN)?;
+        let (leaf, above) = chain.split_first().filter(|_| is_recent && is_plain(&chain))?;
         // The chain first, or a stranger could choose a key that is slow to check.
         self.dialers.verify_client_cert(leaf, above, now).ok()?;
         let hash = statement(listener, unix_seconds, nonce);
@@ -133,6 +132,15 @@ impl Spent {
         }
         !self.older.contains(&nonce) && self.newer.insert(nonce)
     }
+}
+
+/// Whether `chain` is short, and names no subject twice. Every order of the certificates that share
+/// a subject is a path to try, so 4 of them would cost 65 signatures.
+fn is_plain(chain: &[CertificateDer<'_>]) -> bool {
+    let mut subjects = HashSet::new();
+    let is_new =
+        |it| EndEntityCert::try_from(it).is_ok_and(|it| subjects.insert(it.subject().to_vec()));
+    chain.len() <= MAX_CHAIN && chain.iter().all(is_new)
 }
 
 fn statement(listener: &Identity, unix_seconds: u64, nonce: &Nonce) -> [u8; 32] {
@@ -160,6 +168,8 @@ fn leads_to(chain: &[CertificateDer<'_>], root: &CertificateDer<'static>) -> boo
 
 #[cfg(test)]
 mod tests {
+    use rustls::pki_types::pem::PemObject;
+
     use super::*;
     use crate::{Authority, CA_FILE, Credentials};
 
@@ -223,6 +233,22 @@ mod tests {
         assert!(honours(&node, &cache.prove(node.identity())));
         node.revoke(&[crate::Certificate::of(&cache.certificate()).unwrap().id]);
         assert!(!honours(&node, &cache.prove(node.identity())));
+    }
+
+    #[test]
+    fn a_chain_that_could_be_walked_in_many_orders_is_not_walked() {
+        let world = World::new();
+        let node = world.member("a.node.inforce", &[]);
+        let cache = world.member("web.cache.inforce", &[]).current();
+        let Prover { key, dialers, masks } = &cache.prover;
+        let root = CertificateDer::from_pem_file(node.dir().join(CA_FILE)).unwrap();
+        for (roots, is_honoured) in [(1, true), (2, false)] {
+            let chain = [key.cert.clone(), vec![root.clone(); roots]].concat();
+            let key = CertifiedKey::new(chain, key.key.clone()).into();
+            let prover = Prover { key, dialers: dialers.clone(), masks: masks.clone() };
+            let proof = prover.prove(node.identity(), UnixTime::now()).unwrap();
+            assert_eq!(honours(&node, &proof), is_honoured);
+        }
     }
 
     #[test]
