@@ -23,7 +23,8 @@ impl Ledger {
             return true;
         }
         let view = self.index.view();
-        let reverse = self.reverse.pin();
+        // As for the offboarding itself, since the pin waits while a restarted node loads that index.
+        let reverse = self.stores.are_offboarded_by(ops).then(|| self.reverse.pin());
         let ids = |name| covered(name).filter_map(|it| view.id(Space::Subject, &it));
         let mut left = FEW_FACTS / ops.len();
         let mut unvisited = Vec::new();
@@ -34,7 +35,8 @@ impl Ledger {
                     for id in ids(subject) {
                         let held = view.edges(Relation::Grants, id);
                         let held = held.chain(view.edges(Relation::Objects, id));
-                        let held = held.chain(reverse.view().edges(Relation::Shares, id));
+                        let shares = reverse.iter().map(|it| it.view().edges(Relation::Shares, id));
+                        let held = held.chain(shares.flatten());
                         let count = held.take(left + 1).count();
                         if !spend(&mut left, count) {
                             return false;
@@ -150,5 +152,24 @@ impl Draft<'_> {
         }
         self.locks.open.extend(seen);
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_protocol::Position;
+
+    use crate::{Ledger, Op, Request};
+
+    #[test]
+    fn without_a_store_an_offboarding_is_judged_without_waiting_for_the_reverse_index() {
+        let mut ledger = Ledger::new().unwrap();
+        let names = Vec::from_iter((0..1_000).map(|n: u32| n.to_string()));
+        let changes = names.iter().map(|subject| Op::Suspend { subject }).collect();
+        let request =
+            Request { id: "1", actor: "root", reason: None, preconditions: Vec::new(), changes };
+        ledger.apply(Position(1), 0, &request).unwrap();
+        assert!(ledger.offboards_briefly(&[Op::RevokeAll { subject: "ana" }]));
+        assert!(!ledger.reverse.pin_later().is_ready(), "it was brought up to date");
     }
 }
