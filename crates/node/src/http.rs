@@ -85,6 +85,8 @@ struct Api {
     watches: FairQueue,
     /// OpenFGA's checks, which must not queue behind its lists.
     checks: FairQueue,
+    /// The log's batches for archivers. One entry can take too long to hash on an async thread.
+    batches: FairQueue,
     last_survey: LastSurvey,
     metrics: Metrics,
     token_expiry: TokenExpiry,
@@ -123,6 +125,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         checks: FairQueue::new(QUEUE_TIMEOUT),
         searches: FairQueue::new(QUEUE_TIMEOUT),
         watches: FairQueue::new(QUEUE_TIMEOUT),
+        batches: FairQueue::new(QUEUE_TIMEOUT),
         last_survey: LastSurvey::default(),
         metrics: Metrics::new(),
         token_expiry: TokenExpiry::default(),

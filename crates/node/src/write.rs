@@ -243,18 +243,25 @@ impl Writer {
         mut proposal: Proposal,
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
-        let mut proposed = self.propose(&proposal).await?;
-        while proposed.reply.is_empty() && proposal.is_held_to_its_cost() {
-            drop(proposed);
-            proposal.raise_cost();
-            proposed = self.propose(&proposal).await?;
-        }
+        self.check_readiness(&proposal).await?;
+        let proposed = self.decide(&mut proposal).await?;
         let (position, reply) = decode((proposed.position, proposed.reply))?;
         if !committed(&reply, position) {
             return Ok((reply, position, Census::default()));
         }
         let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
         Ok((reply, position, census))
+    }
+
+    /// Proposes it until it is let in at a cost that it keeps to.
+    async fn decide(&self, proposal: &mut Proposal) -> Result<Proposed, WriteError> {
+        loop {
+            let proposed = self.propose(proposal).await?;
+            if !(proposed.reply.is_empty() && proposal.is_held_to_its_cost()) {
+                return Ok(proposed);
+            }
+            proposal.raise_cost();
+        }
     }
 
     /// Takes a proposal through admission control and the log. One that is taken for cheap gets an
@@ -300,14 +307,17 @@ impl Writer {
         Ok(())
     }
 
-    async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
-        let Proposal { demand, since, .. } = proposal;
+    async fn check_readiness(&self, Proposal { since, .. }: &Proposal) -> Result<(), WriteError> {
         self.await_start().await?;
         if *since > self.credentials.cluster_version() {
             return Err(WriteError::TooNew(*since));
         }
+        Ok(())
+    }
+
+    async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
         let caches = self.leases.leaseholders();
-        let permit = self.admission.acquire(demand, caches);
+        let permit = self.admission.acquire(&proposal.demand, caches);
         let permit = permit.await.ok_or(WriteError::Overloaded)?;
         // Last, so that the sender's requests that were ahead in the line have been charged.
         self.check_account(proposal)?;
@@ -330,10 +340,9 @@ impl Writer {
         actor: Actor,
         action: Administration,
     ) -> Result<Result<(), Refusal>, WriteError> {
-        let proposal = Proposal::act(self, Act::new(actor, action, None), None);
-        self.check_account(&proposal)?;
-        let decided = self.log.propose(proposal.command).await?;
-        let (_, outcome) = decode::<Result<Outcome, _>>(decided)?;
+        let mut proposal = Proposal::act(self, Act::new(actor, action, None), None);
+        let Proposed { position, reply, .. } = self.decide(&mut proposal).await?;
+        let (_, outcome) = decode::<Result<Outcome, _>>((position, reply))?;
         Ok(outcome.map(drop))
     }
 }

@@ -154,6 +154,23 @@ async fn a_request_that_costs_more_than_it_seemed_to_is_proposed_again_and_appli
 }
 
 #[tokio::test]
+async fn the_announcement_of_a_backup_is_held_to_its_cost_too() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let dean = cluster.appoint("dean", "--operate --read").await;
+    let join = |n: usize| Change::Join {
+        subject: "dean".parse().unwrap(),
+        group: format!("team-{n}").parse().unwrap(),
+    };
+    let before = cluster.write((0..3_000).map(join)).await.position.0;
+    let url = format!("{}/v1/backup", cluster.nodes()[0].url);
+    let backup = crate::harness::http(Method::GET, url).bearer_auth(&dean).send().await.unwrap();
+    assert_eq!(backup.status(), 200);
+    let announced = cluster.client.audit(&inforce_api::AuditQuery::default()).await.unwrap();
+    let announced = announced.entries.iter().map(|it| it.position.0).max().unwrap();
+    assert!(announced >= before + 2, "it was taken for cheap at {announced}, after {before}");
+}
+
+#[tokio::test]
 async fn a_new_holder_of_an_administrators_name_does_not_revive_their_token() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let fred = cluster.appoint("fred", "--read --change --operate --provision").await;

@@ -422,6 +422,36 @@ async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
     .await;
 }
 
+/// It counts batches and not seconds, so a busy machine only makes it try again.
+#[tokio::test]
+async fn a_lock_out_passes_the_many_who_wait_for_a_long_entry() {
+    const FETCHERS: usize = 200;
+    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let grants = (0..30_000).map(|nth| reader(format!("{nth:0200}")).grant());
+    let after = cluster.write(grants).await.position.previous();
+    let path = format!("/v1/log?after={after}&unix_ms=0&after_gap=false");
+    let fetched = Cell::new(0);
+    let fetch = async |_| {
+        loop {
+            let reply = cluster.http(0, Method::GET, &path).send().await;
+            fetched.set(fetched.get() + usize::from(reply.is_ok()));
+        }
+    };
+    let lock_out = async {
+        eventually("all are fetching", async || fetched.get() >= FETCHERS).await;
+        eventually("a lock-out passes most of them", async || {
+            let before = fetched.get();
+            cluster.write([Change::Suspend { subject: "ana".parse().unwrap() }]).await;
+            fetched.get() - before < FETCHERS / 4
+        })
+        .await;
+    };
+    tokio::select! {
+        _ = futures_util::future::join_all((0..FETCHERS).map(fetch)) => unreachable!(),
+        () = lock_out => {}
+    }
+}
+
 #[tokio::test]
 async fn every_restore_from_a_seal_is_held() {
     let cluster = Cluster::start(1).await;

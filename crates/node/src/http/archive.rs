@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, WriteReply};
 use inforce_archive::Batch;
-use inforce_http::{Failures, Query};
-use inforce_log::Phase;
+use inforce_http::{Charge, Failures, Query};
+use inforce_log::{Committed, Phase};
 use inforce_rights::{Act, Credential, Need, Refusal};
 use tokio::time::timeout;
 
@@ -64,11 +64,18 @@ pub(super) async fn log(
     for need in [Need::Operate, Need::Read] {
         api.judge(&caller, need)?;
     }
-    let entries = reader.log.committed_after(after, history.position(), BATCH_BYTES);
-    let gone = || Problem::new(ProblemKind::Gone, format!("the log does not go on from {after}"));
-    let mut batch = Batch::new(&history, entries).ok_or_else(gone)?;
-    batch.signature = api.node.credentials.sign(&batch.hash()).map_err(unavailable)?;
-    Ok(batch.encode())
+    let (log, credentials) = (reader.log.clone(), api.node.credentials.clone());
+    let build = move || {
+        let entries = log.committed_after(after, history.position(), BATCH_BYTES);
+        // For the copy that is hashed. The reply is charged like any other.
+        Charge::hold(entries.iter().map(Committed::command_bytes).sum())?;
+        let gone =
+            || Problem::new(ProblemKind::Gone, format!("the log does not go on from {after}"));
+        let mut batch = Batch::new(&history, entries).ok_or_else(gone)?;
+        batch.signature = credentials.sign(&batch.hash()).map_err(unavailable)?;
+        Ok(batch.encode())
+    };
+    api.batches.run(build).await?
 }
 
 /// Seal the cluster: it accepts no further change, ever

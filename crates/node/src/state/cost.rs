@@ -32,6 +32,7 @@ impl State {
         let sender = decoded.sender(rest);
         let is_judged_in = |steps| sender.as_ref().is_none_or(|it| self.judges_within(it, steps));
         let is_within = match cost {
+            Cost::Usual | Cost::Brief if self.renames_user(&decoded, rest) => false,
             Cost::Usual => is_judged_in(USUAL_STEPS),
             Cost::Brief => is_judged_in(BRIEF_STEPS) && self.offboards_briefly(&decoded, rest),
             Cost::Search | Cost::OpenEnded => true,
@@ -56,6 +57,14 @@ impl State {
             !is_enough.get()
         });
         is_enough.get()
+    }
+
+    /// A request that repeats a user's name is taken for cheap, but a rename may have overtaken it.
+    fn renames_user(&self, command: &Command, rest: &[u8]) -> bool {
+        let Command::Provision(_) = command else { return false };
+        Operation::decode(rest).is_ok_and(|operation| {
+            operation.user_name().is_some_and(|(id, name)| !self.directory.is_named(id, name))
+        })
     }
 
     fn offboards_briefly(&self, command: &Command, rest: &[u8]) -> bool {

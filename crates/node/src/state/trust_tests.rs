@@ -52,13 +52,17 @@ impl Node {
     }
 
     fn applies_within(&mut self, cost: Cost, entry: &[u8]) -> bool {
+        let (reply, consequences) = self.reply_within(cost, entry);
+        assert_eq!(reply.is_empty(), consequences.news.is_empty());
+        !reply.is_empty()
+    }
+
+    fn reply_within(&mut self, cost: Cost, entry: &[u8]) -> (bytes::Bytes, Consequences) {
         let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(command::within(cost, entry)) };
         let entry = Committed { position: self.state.ledger.position().next(), term: 1, body };
         let mut consequences = Consequences::default();
-        let reply = self.state.apply(&entry, &mut consequences).unwrap();
-        assert_eq!(reply.is_empty(), consequences.news.is_empty());
-        !reply.is_empty()
+        (self.state.apply(&entry, &mut consequences).unwrap(), consequences)
     }
 
     fn act(&mut self, actor: &Actor, id: &str, action: Administration) -> Reply {
@@ -422,5 +426,23 @@ fn a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed() {
         let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
         node.state.apply(&entry, &mut Consequences::default()).unwrap();
         assert_eq!(node.allows("locum"), allows);
+    }
+}
+
+#[test]
+fn a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived() {
+    let mut node = Node::new();
+    let id = Id::random(Kind::User);
+    let named = |name| {
+        Revision::of_document(Kind::User, json!({"userName": name}).as_object().unwrap()).unwrap()
+    };
+    assert!(node.provision(&Operation::Create(id, named("ana"))));
+    for cost in [Cost::Usual, Cost::Brief] {
+        for (name, applies) in [("bo", false), ("ana", true)] {
+            let (put, arrived) = (Operation::Revise(id, named(name)), node.state.ledger.position());
+            let entry = command::provision(&Actor::root(), &put, arrived, InForceStamp::default());
+            let reply = node.reply_within(cost, &entry).0;
+            assert_eq!(!reply.is_empty(), applies, "{name} at {cost:?}");
+        }
     }
 }
