@@ -211,6 +211,9 @@ A promise about time or recovery was broken.
 | [A leader that had lately handed over stayed for up to a minute, however congested it was](slow_leader_stays_for_a_minute.md) | mended |
 | [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
 | [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
+| [One caller's costly lock-outs kept every large request out of the log](costly_lockouts_starve_revocations.md) | mended |
+| [Fetching a long entry of the log many times held up lock-outs](fetching_the_log_stalls_lockouts.md) | mended |
+| [A costly lock-out can wait for one costly lock-out of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `test_c99_library_stays_in_memory_when_its_host_unloads_it` in `sdks/conformance/test_hosts.py`.
 
 **Cost.** `dlclose` no longer frees the library's memory.
+
+**Review.** A second reader ran the first case again on a release build, and the host ended cleanly. `readelf` shows the flag in the C, Java and Node libraries. Python's lacks it, but CPython never unloads an extension. Nothing was found.

@@ -15,6 +15,10 @@ A proof buys only a place: TLS still authenticates both ends as before. In all t
 
 **Test.** In the link's tests: `strangers_at_many_addresses_or_at_its_own_keep_no_node_out`, `strangers_that_never_finish_their_hello_keep_no_node_out` and `a_server_that_stalls_its_own_handshakes_keeps_no_node_out`. Those in `credentials/proof.rs` try forged and replayed proofs.
 
-**Cost.** A ClientHello is about 1 KB longer, and takes one more signature to make. A crowded listener checks 2 or 3 signatures for each hello, on the thread that accepts.
+**Cost.** A ClientHello is about 1 KB longer, and takes one more signature to make. A crowded listener checks 2 or 3 signatures for an honest hello, and a few more for a forged one, on the thread that accepts.
 The proof is masked with a key from the root's certificate, so only an eavesdropper who has `ca.pem` learns the dialer's name, which TLS alone would hide.
-At a crowded listener, a member must dial again if its name has 16 handshakes there already. One whose certificate is bad is not told why, and one whose clock is over 1 hour wrong stays out.
+At a crowded listener, a member must dial again if its name has 16 handshakes there already. One whose certificate is bad is not told why, and one whose clock is over 1 hour wrong, or whose chain names a subject twice, stays out while the crowd lasts.
+
+**Review.** By reading, whoever had `ca.pem` could send 4 certificates under the root's name, and have each hello cost 65 signatures on the thread that accepts. A proof whose chain names a subject twice is now dropped unchecked, as `a_chain_that_could_be_walked_in_many_orders_is_not_walked` shows.
+Also by reading: a proof that was overheard while there was no crowd, or before the listener restarted, buys one place once, and never a link. The mask only hides a name, and nothing else rests on it.
+120 honest agents redialed 3 restarted nodes that had 50 places each, and all served within 0.2 s of the nodes being ready, as before the fix. Each test of proofs was seen to fail with a check switched off.

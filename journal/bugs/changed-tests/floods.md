@@ -7,3 +7,13 @@
 | `known_issue_strangers_at_many_addresses_keep_a_node_out` | It is the first case of `strangers_at_many_addresses_or_at_its_own_keep_no_node_out`, with the same numbers. Its helper takes them as arguments. |
 | Both tests in the cluster's `strangers.rs` | Their strangers now have a node's key. Without one they would no longer make handshakes slow, which is what these tests need. |
 | Both tests in `budgets.rs` that attack every route | They have gained bodies of many values. The node's has also gained watches, SCIM's lists, an export's view and the directory's users, after its earlier attacks. |
+
+A second reader checked each of these, by reading.
+
+| test | verdict |
+| --- | --- |
+| `known_issue_costly_requests_of_several_callers_add_up` | The change was needed, and the new test is stricter. |
+| Admission's `a_client_that_has_used_its_quota_holds_up_only_itself` | The change was needed. It still shows that the quota holds up its own caller and no other. |
+| `known_issue_strangers_at_many_addresses_keep_a_node_out` | It is as strict. |
+| Both tests in the cluster's `strangers.rs` | The change was needed, and their limits are the same. |
+| Both tests in `budgets.rs` that attack every route | They only gained attacks. |

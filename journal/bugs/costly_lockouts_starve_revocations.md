@@ -1,0 +1,13 @@
+# One caller's costly lock-outs kept every large request out of the log
+
+State: mended.
+
+**How it showed.** A provider deactivated and renamed one user again and again, through each of 3 nodes. A request of 5,000 revocations had no reply after 20 s. It had taken 0.08 s before [costly requests shared the leader's window](costly_requests_add_up.md).
+
+**Cause.** The line of lock-outs always went first, and one caller could keep it from ever being empty. Large requests and SCIM's removals from groups wait in the other line.
+
+**Fix.** While both lines wait, they take turns. Only a lock-out from a caller who has had no turn of late goes first regardless, and it also passes those of the callers who have had one.
+
+**Test.** `a_stream_of_lock_outs_leaves_every_other_turn_to_the_rest` and `a_newcomers_lock_out_passes_all_who_have_had_a_turn`, in the log's `leader/gate.rs`.
+
+**Cost.** A burst of costly lock-outs gives every other turn to any other costly or large requests.
