@@ -161,13 +161,17 @@ async fn the_announcement_of_a_backup_is_held_to_its_cost_too() {
         subject: "dean".parse().unwrap(),
         group: format!("team-{n}").parse().unwrap(),
     };
-    let before = cluster.write((0..3_000).map(join)).await.position.0;
-    let url = format!("{}/v1/backup", cluster.nodes()[0].url);
-    let backup = crate::harness::http(Method::GET, url).bearer_auth(&dean).send().await.unwrap();
-    assert_eq!(backup.status(), 200);
-    let announced = cluster.client.audit(&inforce_api::AuditQuery::default()).await.unwrap();
-    let announced = announced.entries.iter().map(|it| it.position.0).max().unwrap();
-    assert!(announced >= before + 2, "it was taken for cheap at {announced}, after {before}");
+    let mut mentions = Vec::new();
+    for groups in [1, 3_000] {
+        let after = cluster.write((0..groups).map(join)).await.position;
+        let url = format!("{}/v1/backup", cluster.nodes()[0].url);
+        let backup = crate::harness::http(Method::GET, url).bearer_auth(&dean).send().await;
+        assert_eq!(backup.unwrap().status(), 200);
+        let path = format!("/v1/log?after={after}&unix_ms=0&after_gap=false");
+        let log = cluster.http(0, Method::GET, &path).send().await.unwrap().bytes().await.unwrap();
+        mentions.push(log.windows(4).filter(|it| it == b"dean").count());
+    }
+    assert!(mentions[1] > mentions[0], "it was not proposed again: {mentions:?}");
 }
 
 #[tokio::test]

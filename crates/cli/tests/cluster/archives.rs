@@ -439,10 +439,14 @@ async fn a_lock_out_passes_the_many_who_wait_for_a_long_entry() {
     };
     let lock_out = async {
         eventually("all are fetching", async || fetched.get() >= FETCHERS).await;
-        eventually("a lock-out passes most of them", async || {
-            let before = fetched.get();
-            cluster.write([Change::Suspend { subject: "ana".parse().unwrap() }]).await;
-            fetched.get() - before < FETCHERS / 4
+        eventually("10 lock-outs in a row pass most of them", async || {
+            let mut most = 0;
+            for _ in 0..10 {
+                let before = fetched.get();
+                cluster.write([Change::Suspend { subject: "ana".parse().unwrap() }]).await;
+                most = most.max(fetched.get() - before);
+            }
+            most < FETCHERS / 4
         })
         .await;
     };
