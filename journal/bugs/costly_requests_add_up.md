@@ -39,7 +39,7 @@ Bursts of 20,000 honest requests, one change each, over 900 connections to 3 nod
 | `suspend` | 1.6 s | 1.8 s |
 | SCIM's deactivations | 2.1 s | 1.8 s |
 | SCIM's deletions | 1.6 s | 2.6 s |
-| SCIM's removals from a group | 1,140 a second | 550 a second |
+| SCIM's removals from a group | 18 s | 32 s |
 
 **Review.** A second reader measured those bursts, and found five faults. [Costly lock-outs starved large revocations](costly_lockouts_starve_revocations.md), and [fetching the log held up lock-outs](fetching_the_log_stalls_lockouts.md). The other three were found by reading, and are mended:
 
@@ -47,5 +47,5 @@ Bursts of 20,000 honest requests, one change each, over 900 connections to 3 nod
 - The entry that announces a backup or a change of members passed admission and the window by. The test is `the_announcement_of_a_backup_is_held_to_its_cost_too`.
 - Judging an offboarding's cost waited for the reverse index, which a restarted node is still loading, even with no store. The test is `without_a_store_an_offboarding_is_judged_without_waiting_for_the_reverse_index`.
 
-By reading, every node judges a cost alike, a request that is held back uses up no key, and each room is given back when its request ends or its leader changes.
+With the leader killed amid the burst, all 20,000 `revoke_all`s applied. By reading, every node judges a cost alike, a request that is held back uses up no key, and each room is given back when its request ends or its leader changes.
 The log's `twenty_thousand_at_once_commit_through_each_node_without_an_election` had failed once beside this fix, though none of its commands meets a window. It passed 37 runs on a machine with about 4 busy threads to a core, and failed one of two at a low priority there, when the starved leader was voted out.

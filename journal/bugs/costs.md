@@ -35,7 +35,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | --- | --- | --- |
 | Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window | [pacing](large_requests_queue_up.md) |
 | Requests of 2 MiB or more get at most about half of the log's time. The audit trail and snapshots yield the CPU to the log. | no | [rests](one_request_holds_the_log.md) |
-| Costly short requests commit a few at a time in the whole cluster, and most take turns with large ones. SCIM's changes to groups and a scope's moves commit one at a time: 550 a second, where it was 1,140. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md) |
+| Costly short requests commit a few at a time in the whole cluster, and most take turns with large ones. SCIM's changes to groups and a scope's moves commit one at a time: 20,000 removals from groups took 32 s, where they had taken 18 s. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md) |
 | Each dial takes one more signature, and a crowded listener checks 2 or 3 more. | no | [handshakes](handshake_flood_keeps_a_node_out.md) |
 | A check that reads an expiring edge reads the clock again. | no | [expiry](expired_grant_outlives_leader.md) |
 | A request's fingerprint is BLAKE3, on the log's thread. | no | [keys](key_swallows_lockout.md) |

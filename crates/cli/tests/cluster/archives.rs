@@ -426,7 +426,11 @@ async fn a_node_that_is_replaying_its_log_does_not_say_that_the_log_is_gone() {
 #[tokio::test]
 async fn a_lock_out_passes_the_many_who_wait_for_a_long_entry() {
     const FETCHERS: usize = 200;
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
     let grants = (0..30_000).map(|nth| reader(format!("{nth:0200}")).grant());
     let after = cluster.write(grants).await.position.previous();
     let path = format!("/v1/log?after={after}&unix_ms=0&after_gap=false");

@@ -64,7 +64,8 @@ pub(super) async fn log(
     for need in [Need::Operate, Need::Read] {
         api.judge(&caller, need)?;
     }
-    let (log, credentials) = (reader.log.clone(), api.node.credentials.clone());
+    let log = reader.log.clone();
+    let credentials = api.node.credentials.clone();
     let build = move || {
         let entries = log.committed_after(after, history.position(), BATCH_BYTES);
         // For the copy that is hashed. The reply is charged like any other.

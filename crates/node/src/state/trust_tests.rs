@@ -439,7 +439,8 @@ fn a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived
     assert!(node.provision(&Operation::Create(id, named("ana"))));
     for cost in [Cost::Usual, Cost::Brief] {
         for (name, applies) in [("bo", false), ("ana", true)] {
-            let (put, arrived) = (Operation::Revise(id, named(name)), node.state.ledger.position());
+            let put = Operation::Revise(id, named(name));
+            let arrived = node.state.ledger.position();
             let entry = command::provision(&Actor::root(), &put, arrived, InForceStamp::default());
             let reply = node.reply_within(cost, &entry).0;
             assert_eq!(!reply.is_empty(), applies, "{name} at {cost:?}");
