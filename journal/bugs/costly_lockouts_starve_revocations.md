@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_stream_of_lock_outs_leaves_every_other_turn_to_the_rest` and `a_newcomers_lock_out_passes_all_who_have_had_a_turn`, in the log's `leader/gate.rs`.
 
 **Cost.** A burst of costly lock-outs gives every other turn to any other costly or large requests.
+
+**Review.** By reading, newcomers cannot starve the other line either: each passes once, and is new again only after another caller's turn has moved the line on. Nothing was found.

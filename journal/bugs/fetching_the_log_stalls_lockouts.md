@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `a_lock_out_passes_the_many_who_wait_for_a_long_entry`.
 
 **Cost.** A batch is charged twice its size until it is sent, and a request for one is refused if it has had no turn for 10 s.
+
+**Review.** By reading, twice the longest entry fits in a caller's budget, so no entry stops an archiver for good. The test passed 13 runs of 13 on a crowded machine, 6 of them with fixed leases.

@@ -13,3 +13,5 @@ Nothing can link the two if no server has reached the new nodes, and `init --for
 **Test.** `a_server_follows_a_forced_init_on_clocks_that_are_all_behind`, and `an_init_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow` in `inforce-log`.
 
 **Cost.** A lease request is 1 byte longer, or 6 while its cache refuses. A server that lies can date a new cluster up to a year ahead.
+
+**Review.** By reading, the date comes from the entry's term and stamp alone, so all nodes agree on it, and a first `init` that no server has spoken to is as before. The cluster test passed 13 runs of 13, and the log's 88 of 88.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** `restore` and `init` also wait until a majority of the nodes have loaded and know of the leader.
 
 **Test.** The log's `a_restore_does_not_return_before_a_majority_has_loaded`.
+
+**Review.** By reading, the wait has the same deadline as before, and ends whenever a write could be in force. The three `loading::` tests passed 88 runs of 88 on a crowded machine.

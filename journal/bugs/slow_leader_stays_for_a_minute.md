@@ -12,3 +12,5 @@ By reading, it would also have stayed behind [a link that lets no write through]
 **Test.** The node's `a_slow_leader_hands_over_once_a_minute_unless_it_can_commit_nothing`, on a simulated clock. No test congests a real link twice.
 
 **Cost.** Such a leader adds up to 10 empty entries a second.
+
+**Review.** By reading, the check can only end a term, which is always safe, and at most every 4 s. Nothing was found.

@@ -14,3 +14,5 @@ A grant that is written with less time left than the leader is ahead acts as a r
 **Test.** `a_clock_that_is_ahead_by_too_little_to_be_outvoted_ends_no_grant` in `inforce-log`, and `a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed` in `inforce-node`.
 
 **Cost.** An expiry is later by one way of the quickest link between nodes, or of the second quickest with 5 nodes. The log's entries changed.
+
+**Review.** By reading, the time is in the entry, so every node ends the same grants, and it can only make an expiry later. Servers still refuse by the latest time, so none allows a grant meanwhile. Nothing was found.

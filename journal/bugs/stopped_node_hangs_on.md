@@ -13,3 +13,4 @@ State: mended.
 **Cost.** Lines that the disk has not taken by then are lost. An application that closes a handle, flushes or exits still waits for its own decision log's disk.
 
 **Review.** A second reader found that an agent hung in the same way, on a real process, and mended that.
+By a further reading, the agent gives up its leases before it waits, so the 3 s delay no write. Its test passed 13 runs of 13, 6 of them with fixed leases.

@@ -15,4 +15,4 @@ Somebody who wrote none of these changes has checked each.
 | the log's `a_leader_that_resigns_ends_its_term_although_every_follower_answers` | It became `a_leader_that_reaches_no_successor_soon_resigns_…`, since `Log::resign` is now part of `Log::step_down`. It has 5 nodes, which accept no new connection. | It demands the same, and also the decision to resign, within 3 s. It is stricter, and the change was needed. It passed 12 runs of 12 on a crowded machine. |
 | `disks::histories::a_forced_excuse_ends_the_old_tokens_…` | Before it kills node 2, it waits until that node's log has the first grant. | It failed once on a busy machine, where the other two had committed the grant before node 2 wrote it. Its assertions are untouched. The wait forces an order that the test had assumed, so it is as strict. |
 | the log's `net::tests` | `engine::start` now stores the handle of Raft itself. | The same tests. |
-| `agents::no_signal_that_operators_send_ends_a_member_without_a_word` | Its second reader added SIGXFSZ. | It only demands more. Nobody else has checked it. |
+| `agents::no_signal_that_operators_send_ends_a_member_without_a_word` | Its second reader added SIGXFSZ. | It only demands more. Another reader agrees, and it passed 13 runs of 13. |
