@@ -10,8 +10,12 @@ State: mended.
 After a lapse only the former leader campaigns at once. In 24 runs a leader then came after 4.4 to 11.1 s.
 A first attempt let every node campaign at once. Their slow syncs end together, so they split the vote, and 2 of 21 runs took 20 and 31 s.
 
-**Test.** The log's `a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term`.
+On a crowded machine the vote still split, and 6 of 8 runs took 18 to 29 s. The lapsed vote names a peer, so the former leader granted that peer's pre-votes for the term that it was in already.
+The peer counted such a grant after it had synced that term, and campaigned together with the former leader. A node now grants a pre-vote only for a later term than its own. In 24 runs a leader then came after 8.4 to 11.2 s.
 
-**Cost.** None is known.
+**Test.** The log's `a_slow_vote_holds_up_the_next_election_only_if_somebody_campaigns_in_its_term`, and `a_pre_vote_is_granted_only_for_a_later_term`.
+
+**Cost.** The peer that a lapsed vote names can no longer win that term, which was the quickest case, at 2 syncs.
 
 **Review.** By reading, a node holds back for 3 syncs at most, so the others still campaign if the former leader is gone. It was not run with 5 slow disks.
+A later reader ran the case again, and found and mended the split above. Nobody else has reviewed that fix.

@@ -9,7 +9,7 @@ use inforce_link::{
 };
 use inforce_protocol::{NodeName, Position};
 use openraft::EntryPayload;
-use openraft::raft::AppendEntriesRequest;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -61,6 +61,7 @@ impl Follower {
         let members = Addresses::from([leader(), name].map(|it| (it, "127.0.0.1:1".into())));
         let payload = EntryPayload::Membership(Membership::from(members));
         let history = *run.history.get_or_init(|| HistoryId::after(0, 0));
+        *run.disk.lock() = Some(disk.clone());
         disk.write(Edit::Join(history));
         disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
         disk.vote(Vote::new(TERM, leader())).await.unwrap();
@@ -120,5 +121,17 @@ async fn a_heartbeat_just_behind_a_leaders_first_entry_does_not_wait_for_its_syn
         assert!(appended.as_mut().now_or_never().is_none(), "the entry is not synced yet");
         drop(hold);
         appended.await;
+    }
+}
+
+/// A leader whose term has lapsed holds such a vote for a peer that has not yet heard of it (D7).
+#[tokio::test]
+async fn a_pre_vote_is_granted_only_for_a_later_term() {
+    let follower = Follower::start().await;
+    for (term, is_granted) in [(TERM, false), (TERM + 1, true)] {
+        let request = VoteRequest::new(Vote::new(term, leader()), Some(log_id(0, 0)));
+        let reply = follower.from_leader.call(Request::PreVote(request)).await;
+        let Ok(Reply::Voted(response)) = reply else { panic!("{reply:?}") };
+        assert_eq!(response.vote_granted, is_granted, "in term {term}");
     }
 }
