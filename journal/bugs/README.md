@@ -213,6 +213,7 @@ A promise about time or recovery was broken.
 | [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
 | [One caller's costly lock-outs kept every large request out of the log](costly_lockouts_starve_revocations.md) | mended |
 | [Fetching a long entry of the log many times held up lock-outs](fetching_the_log_stalls_lockouts.md) | mended |
+| [Ordinary moves and roles committed a few at a time in the whole cluster](moves_and_roles_commit_singly.md) | mended |
 | [A costly lock-out can wait for one costly lock-out of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |

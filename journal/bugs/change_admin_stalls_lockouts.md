@@ -7,7 +7,7 @@ In `provider_renames_stall_lockouts`, a provider's 200 refused renames of a user
 
 **Cause.** An administrator with `change` had no quota, and neither a safeguard nor a user's rename counted as costly.
 
-**Fix.** Admission gives each request a cost, and every caller a quota for the costly ones, whatever their rights. In each lane of a node, one caller may have 62 requests with `revoke_all` waiting for the log, 8 with `set_parent` or a guarded `leave` or `resume`, or 1 that changes a `userName`.
+**Fix.** Admission gives each request a cost, and every caller a quota for the costly ones, whatever their rights. In each lane of a node, one caller may have 62 requests with `revoke_all` or `set_parent` waiting for the log, 8 with a guarded `leave` or `resume`, or 1 that changes a `userName`.
 A rename takes the whole quota because one that succeeds can cost as much as the largest request. Both lock-outs now take 0.1 s.
 
 **Test.** Admission's `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights`.

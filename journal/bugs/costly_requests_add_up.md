@@ -28,7 +28,7 @@ A node that is much slower than the majority replies late, which is among [the l
 **Test.** The cluster tests `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` and `a_request_that_costs_more_than_it_seemed_to_is_proposed_again_and_applies`.
 The log's `a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slow_to_apply` and `no_search_follows_a_slow_one_until_that_is_in_force`, and those in its `leader/gate.rs`. Admission's `costly_requests_that_wait_for_the_leader_keep_no_cheaper_lock_out_waiting`.
 
-**Cost.** The whole cluster commits one rename, SCIM change to a group, move by a scope, role or model at a time, and 64 offboardings, where each caller had as much at each node. All but the offboardings take turns with large requests.
+**Cost.** The whole cluster commits one rename, SCIM change to a group, move by a scope, long role or model at a time, and 64 offboardings, [other moves or roles](moves_and_roles_commit_singly.md), where each caller had as much at each node. All but those 64 take turns with large requests.
 A large offboarding takes 2 entries. The log has a new kind of command, and nodes have a new request to the leader.
 
 Bursts of 20,000 honest requests, one change each, over 900 connections to 3 nodes with 2 servers, on 8 cores, took this long. Lock-outs beside them waited for at most 0.33 s, before and after.

@@ -32,6 +32,7 @@ mod receipt;
 mod region;
 mod request;
 mod reverse;
+mod roles;
 mod search_cache;
 mod size;
 mod snapshot;

@@ -17,3 +17,10 @@ A second reader checked each of these, by reading.
 | `known_issue_strangers_at_many_addresses_keep_a_node_out` | It is as strict. |
 | Both tests in the cluster's `strangers.rs` | The change was needed, and their limits are the same. |
 | Both tests in `budgets.rs` that attack every route | They only gained attacks. |
+
+The second reader changed one row in each of two of admission's tests, since [ordinary moves and roles are now brief](../moves_and_roles_commit_singly.md). Nobody else has checked these.
+
+| test | change |
+| --- | --- |
+| `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights` | With the right `change`, 62 moves may wait where 8 might. Such a move searches nothing. |
+| `the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says` | A role is claimed as brief, and is held to that at its position. |

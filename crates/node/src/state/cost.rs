@@ -34,7 +34,7 @@ impl State {
         let is_within = match cost {
             Cost::Usual | Cost::Brief if self.renames_user(&decoded, rest) => false,
             Cost::Usual => is_judged_in(USUAL_STEPS),
-            Cost::Brief => is_judged_in(BRIEF_STEPS) && self.offboards_briefly(&decoded, rest),
+            Cost::Brief => is_judged_in(BRIEF_STEPS) && self.applies_briefly(&decoded, rest),
             Cost::Search | Cost::OpenEnded => true,
         };
         if is_within {
@@ -67,10 +67,14 @@ impl State {
         })
     }
 
-    fn offboards_briefly(&self, command: &Command, rest: &[u8]) -> bool {
+    fn applies_briefly(&self, command: &Command, rest: &[u8]) -> bool {
         match command {
-            Command::Write { .. } => postcard::from_bytes::<Write>(rest)
-                .is_ok_and(|it| self.ledger.offboards_briefly(&it.request.changes)),
+            Command::Write { .. } => {
+                postcard::from_bytes::<Write>(rest).is_ok_and(|Write { request, .. }| {
+                    self.ledger.offboards_briefly(&request.changes)
+                        && self.ledger.redefines_briefly(&request.changes)
+                })
+            }
             Command::Provision(_) => match Operation::decode(rest) {
                 Ok(Operation::Delete(id)) => self.directory.is_brief_to_delete(id, &self.ledger),
                 _ => true,

@@ -447,3 +447,19 @@ fn a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived
         }
     }
 }
+
+#[test]
+fn a_role_that_is_taken_for_brief_is_redefined_only_if_it_has_few_actions_to_lose() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let role = |role, actions: usize| {
+        let actions = Vec::from_iter((0..actions).map(|it| it.to_string()));
+        json!({"op": "define_role", "role": role, "actions": actions})
+    };
+    assert_eq!(node.write(&root, "roles", json!([role("long", 2_001), role("short", 5)])), APPLIED);
+    for (name, applies) in [("long", false), ("short", true), ("new", true)] {
+        let request = serde_json::from_value(json!({"id": name, "changes": [role(name, 1)]}));
+        let entry = command::write(&root, &request.unwrap(), InForceStamp::default());
+        assert_eq!(node.applies_within(Cost::Brief, &entry), applies, "{name}");
+    }
+}

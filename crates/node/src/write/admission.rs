@@ -89,8 +89,8 @@ impl Demand {
         };
         let is_guarded = request.refuse.contains(&Safeguard::LiftsLockout);
         let cost_beyond_size = |change: &Change| match change {
-            // Judging a new parent visits every resource under the one that moves.
-            Change::SetParent { .. } if may_change_all => Some(Cost::Search),
+            Change::SetParent { .. } if may_change_all => Some(Cost::Brief),
+            // Judging a scope's new parent visits every resource under the one that moves.
             Change::SetParent { .. } => Some(Cost::OpenEnded),
             // So does judging a scope's new userset or link.
             Change::WriteTuple { user, .. } if !may_change_all && may_move_many(user.as_str()) => {
@@ -100,9 +100,10 @@ impl Demand {
             // The safeguard visits every group above whoever leaves one, or is offboarded beside a `resume`.
             Change::Leave { .. } | Change::Resume { .. } if is_guarded => Some(Cost::Search),
             Change::RevokeAll { .. } => Some(Cost::Brief),
-            // A role loses the actions that it had, and a store's models are compiled or compared.
-            Change::DefineRole { .. }
-            | Change::WriteModel { .. }
+            // A role loses the actions that it had.
+            Change::DefineRole { .. } => Some(Cost::Brief),
+            // A store's models are compiled or compared.
+            Change::WriteModel { .. }
             | Change::RetireModel { .. }
             | Change::BindGroups { .. }
             | Change::DeleteStore { .. } => Some(Cost::OpenEnded),
@@ -124,6 +125,9 @@ impl Demand {
             Cost::Brief if bytes > SHORT_COMMAND_BYTES => Cost::Search,
             cost => cost,
         };
+        // A search is not held to its cost, and a long role costs more than one.
+        let defines_role = changes().any(|it| matches!(it, Change::DefineRole { .. }));
+        let cost = if cost == Cost::Search && defines_role { Cost::OpenEnded } else { cost };
         Self { purpose, changes: request.weight(), bytes, limited, cost }
     }
 
@@ -336,7 +340,7 @@ mod tests {
         };
         for (demand, at_once) in [
             (write(json!({"id": "1", "changes": leave, "refuse": ["lifts_lockout"]})), 8),
-            (write(json!({"id": "1", "changes": move_ward})), 8),
+            (write(json!({"id": "1", "changes": move_ward})), 62),
             (write(json!({"id": "1", "changes": offboard})), 62),
             (write(json!({"id": "1", "changes": leave})), BACKLOG),
             (patch("userName"), 1),
@@ -388,7 +392,7 @@ mod tests {
             (write(true, json!({"op": "revoke_all", "subject": "x"})), Some((Cost::Brief, true))),
             (write(true, json!({"op": "suspend", "subject": "x"})), None),
             (write(true, leave), Some((Cost::Search, false))),
-            (write(true, role), Some((Cost::OpenEnded, false))),
+            (write(true, role), Some((Cost::Brief, false))),
             (write(false, tuple.clone()), Some((Cost::Brief, false))),
             (write(true, tuple), None),
         ] {

@@ -1,0 +1,21 @@
+# Ordinary moves and roles committed a few at a time in the whole cluster
+
+State: mended.
+
+**How it showed.** On a very busy machine, `verify` found single `define_role`s and `set_parent`s waiting for up to 6 s, while grants were quick. Bursts of 20,000 single requests to 3 nodes took this long:
+
+| the burst | with no window, a release build | with the bug, a test build | now, a test build |
+| --- | --- | --- | --- |
+| `set_parent` | 2.8 s | 11.7 s | 9.4 s |
+| `set_parent` and `define_role` in turn | 1.9 s | 16 s for two thirds | 7.0 s |
+
+The last column was measured beside a build and other tests, so the columns compare only roughly.
+
+**Cause.** [The leader's window](costly_requests_add_up.md) let in 4 moves or 1 role at a time, however cheap they were.
+
+**Fix.** Both now count as brief, of which 64 are let in at once. A role is held to that at its position, and is proposed again if it has over 2,000 actions to lose.
+A move by somebody with the right `change` searches nothing. One by somebody who has only a scope still goes alone, and a move that was let in just before its sender was narrowed to a scope is judged as it comes.
+
+**Test.** Admission's `the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says`, and `a_role_that_is_taken_for_brief_is_redefined_only_if_it_has_few_actions_to_lose`.
+
+**Cost.** Redefining a long role takes 2 entries.
