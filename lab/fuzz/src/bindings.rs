@@ -1,5 +1,7 @@
 //! Random requests to stores that follow the directory, and a provider's changes to names with tuples.
 
+use std::time::Duration;
+
 use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
 use inforce_ledger::MAX_BOUND_STORES;
 use inforce_node::standalone::Entry;
@@ -83,10 +85,11 @@ fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value
     assert!(runner.write_patiently(what, &WriteRequest::new(changes.collect())), "{what}");
 }
 
-/// Whether it takes over 1 s depends on the machine. This shows why it can: all of its work is done at
-/// one position. The largest request has 25 times the changes of the other, so speed decides nothing.
+/// The promise is 1 s, but whether this misses it depends on the machine and the build. Where it does
+/// not, the second assertion shows the cause: all of a request's work is done at one position. The
+/// largest has 25 times the changes of the other, so speed decides nothing there.
 #[test]
-#[should_panic(expected = "held the log for all of its work")]
+#[should_panic(expected = "it held the log for too long")]
 fn known_issue_the_largest_request_holds_the_log_for_all_of_its_work() {
     let mut runner = Runner::new();
     (0..MAX_BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
@@ -109,5 +112,6 @@ fn known_issue_the_largest_request_holds_the_log_for_all_of_its_work() {
     };
     let small = (1..=3).map(|series| hold(series, MAX_CHANGES / 25)).min().unwrap();
     let largest = hold(0, MAX_CHANGES);
-    assert!(largest <= 4 * small, "it held the log for all of its work: {largest:?} to {small:?}");
+    assert!(largest <= Duration::from_secs(1), "it held the log for too long: {largest:?}");
+    assert!(largest <= 4 * small, "it held the log for too long: {largest:?} to {small:?}");
 }

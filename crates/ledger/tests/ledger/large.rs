@@ -1,8 +1,12 @@
-//! What a large request costs the log's thread, in bytes allocated, which no busy machine changes.
+//! What a large request does, and what it costs the log's thread. Costs are in bytes allocated, which
+//! no busy machine changes.
+
+use std::collections::BTreeMap;
 
 use inforce_api::{MAX_CHANGES, WriteRequest};
 use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
+use rand::prelude::*;
 
 const CHANGES: usize = MAX_CHANGES / 5;
 
@@ -51,4 +55,46 @@ fn taking_a_snapshot_leaves_the_reverse_index_to_another_thread() {
     snapshot.unwrap().write(&mut bytes).unwrap();
     let restored = Ledger::restore(&bytes[..]).unwrap();
     assert_eq!(restored.members_of("locums", usize::MAX).count(), names.len());
+}
+
+/// The random histories have too few grants to fill even one run of the sorted expiries.
+#[test]
+fn of_many_changes_to_the_same_grants_the_last_decides_when_each_expires() {
+    let mut random = StdRng::seed_from_u64(0);
+    let names = Vec::from_iter((0..30_000).map(|n| format!("locum-{n}")));
+    let grant = |nth: usize| Triple { subject: &names[nth], action: "read", resource: "ward" };
+    let mut expiries = BTreeMap::new();
+    let mut ledgers = [(); 2].map(|()| Ledger::new().unwrap());
+    for now in (0..1_000).step_by(100) {
+        let count = if now % 200 == 0 { CHANGES } else { 500 };
+        let change = |_| {
+            let nth = random.random_range(0..names.len());
+            if random.random_ratio(1, 4) {
+                expiries.remove(&nth);
+                return Op::Revoke { grant: grant(nth) };
+            }
+            let expiry = random.random_ratio(9, 10).then(|| now + random.random_range(1..300));
+            expiries.insert(nth, expiry);
+            Op::Grant { grant: grant(nth), expires_unix_ms: expiry }
+        };
+        let changes = (0..count).map(change).collect();
+        let request = WriteRequest::new(Vec::new());
+        let request = Request { changes, ..Request::new(&request, "root") };
+        let [deltas, again] = ledgers.each_mut().map(|ledger| {
+            let (outcome, applied) = ledger.apply(ledger.position().next(), now, &request).unwrap();
+            assert_eq!(outcome, Outcome::Applied);
+            let expired = ledger.expire(ledger.position().next(), now + 100).unwrap();
+            let swept = ledger.sweep(ledger.position().next()).unwrap();
+            [applied, expired, swept].map(|delta| delta.encode())
+        });
+        assert!(deltas == again, "a restored node went another way");
+
+        expiries.retain(|_, expiry| expiry.is_none_or(|it| it > now + 100));
+        let allowed = (0..names.len()).filter(|&nth| ledgers[0].allows(grant(nth)));
+        assert!(allowed.eq(expiries.keys().copied()), "wrong answers at {now}");
+        assert_eq!(ledgers[0].next_expiry(), expiries.values().flatten().min().copied());
+        let mut snapshot = Vec::new();
+        ledgers[1].snapshot().write(&mut snapshot).unwrap();
+        ledgers[1] = Ledger::restore(&snapshot[..]).unwrap();
+    }
 }
