@@ -54,7 +54,16 @@ Looking its names up beforehand would gain under half, by the profile. Only stag
 until a last entry judges rights, safeguards and preconditions again. That is a redesign, and neither it nor the lookup has been tried. Lower limits would refuse requests that are promised.
 
 **Test.** The node's `expiries_are_proposed_blindly_for_as_long_as_one_batch_hides_what_is_due`, the log's `a_very_long_command_is_followed_by_a_rest_as_long_as_it_took`,
-and the ledger's `a_large_request_copies_little` and `taking_a_snapshot_leaves_the_reverse_index_to_another_thread`. The index tests how a priority is given up, but no test checks which threads do that.
-The fuzzer's `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` is expected to fail. It compares two requests' CPU times, so it does not depend on the machine's speed.
+and the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, but no test checks which threads do that.
+The fuzzer's `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` is expected to fail. It holds 250,000 joins to 1 s of CPU time, and the tests' build, which is slower than a release, took 1.7 s.
+On a machine that keeps the 1 s, it fails on the cause instead: the request takes over 4 times as long as one with a 25th of its changes. No test shows the late expiries and writes themselves.
 
-**Cost.** Requests of 2 MiB or more get at most about half of the log's time. A busy leader logs up to 20 entries a second that may expire nothing. On a node without a spare core, the audit trail and snapshots lag further behind. No format has changed.
+**Cost.** Requests of 2 MiB or more get at most about half of the log's time. That includes an import's batches and bursts of 20,000 revocations, if their changes take 105 bytes each. A busy leader logs up to 20 entries a second that may expire nothing. On a node without a spare core, receipts, the audit trail and snapshots lag further behind. So they sooner fill their backlogs, at which a write gets no receipt, or waits for the trail. No format has changed.
+
+**Review.** A second reader found no wrong answer and no panic. By reading, no batch gives the expiries one grant twice, and a known label's key has all that the label is made of.
+The oracle agreed on 5,000 new histories, and the sorted map with a tree on batches of 150,000 keys. Each unit test of the sorted map, the fresh names, the rests, the blind expiries and the priority failed once its code was broken.
+The random histories passed with the expiries sorted wrongly, since they are too small, so the ledger has a new test that fails then.
+On a debug build, 45 requests of over 2 MiB at once were all applied within 15 s, lock-outs waited up to 0.5 s, and the log was idle afterwards. The trail's and the receipts' threads had the usual priority, and the log's kept its own.
+By reading, a blind expiry ends nothing that the median clock has not reached. `the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole` passed 8 of 8 times at a load average of 75 on 32 cores, with both kinds of lease.
+The fuzzer at the limits passed seed 100, and seed 101 with the node's allocator. With the C library's, which no node uses, seed 101 failed twice: a sweep took 169 and 181 ms of CPU time, where 150 are allowed.
+That allocator charges a request for tidying what earlier ones have freed. The same sweeps take up to 14 ms in a fresh process, and took up to 102 ms in this one without the ledger's changes.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 
-/// A burst of 20,000 revocations is shorter, and so waits for no rest.
+/// A burst of 20,000 revocations is shorter, and so waits for no rest, unless each takes 105 bytes.
 const VERY_LONG_BYTES: usize = 2 << 20;
 
 /// A command that took longer was held up by something else than its work, such as an election.
