@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 4 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 5 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 171 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
@@ -47,6 +47,7 @@ A check allowed what had been revoked, had expired, or was never so.
 
 | what went wrong | state |
 | --- | --- |
+| [After a restore or a forced `init` that is dated too early, servers follow old nodes that return](misdated_history_lets_old_nodes_return.md) | **open** |
 | [An expired grant went on allowing for as long as the nodes could not commit](expired_grant_outlives_leader.md) | mended |
 | [A node's own checks, and breaking the glass, went by grants whose expiry was overdue](node_answers_by_overdue_expiry.md) | mended |
 | [A cache could lose the time by which it judges expiries](slow_link_stops_the_overdue_clock.md) | mended |

@@ -1,8 +1,10 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
 use inforce_protocol::cache::{Effect, Reload, Replica};
+use inforce_protocol::node::Grantor;
 use inforce_protocol::{
-    Author, Grant, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Report, Withheld,
+    Author, Grant, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment, Position, Report,
+    Withheld,
 };
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
@@ -69,6 +71,72 @@ fn a_cache_leaves_for_a_later_history_that_is_ahead_and_then_loads_no_earlier_on
     stage.renew();
     assert!(has_reloaded(&stage));
     assert!(stage.cache.earliest() > stage.cache.head().history.generation());
+}
+
+/// The heads of a log that was restored at `unix_ms`, from a backup of position 1.
+fn restored_log(id: u64, unix_ms: u64) -> Vec<Head> {
+    let mut log = log_of(1, 7);
+    let mut head = log[1].clone();
+    head.history = head.history.restored(id, unix_ms);
+    for _ in 0..3 {
+        head.history.append(Author::Leader { term: 2, run_id: id });
+        log.push(head.clone());
+    }
+    log
+}
+
+/// Nodes that hold `log` take the others' place. Returns those others.
+fn replace_nodes(stage: &mut Stage, log: Vec<Head>) -> [Grantor; 3] {
+    stage.log = log;
+    let new = [(); 3].map(|()| Grantor::new(Moment::ZERO));
+    let old = std::mem::replace(&mut stage.nodes, new);
+    let read_index = stage.commit();
+    stage.nodes.iter_mut().for_each(|it| it.confirm_read_index(read_index));
+    old
+}
+
+/// The cache gets a new link to each node, and is answered on each.
+fn reconnect(stage: &mut Stage) {
+    for number in 0..3 {
+        stage.tell_cache(|cache, _| cache.disconnected(node(number)));
+        stage.tell_cache(|cache, now| cache.connected(now, node(number)));
+    }
+    stage.renew();
+}
+
+/// A cache follows a history that is dated 2,000. A restore that is dated `unix_ms` replaces it,
+/// answers the cache, and puts a change in force. Then the old nodes return, and a check is made.
+fn check_after_old_nodes_return(unix_ms: u64) -> Option<Position> {
+    let old_log = restored_log(5, 2_000);
+    let mut stage = Stage::with_cache(old_log[2].clone(), LeaseLength::DEFAULT);
+    replace_nodes(&mut stage, old_log);
+    stage.renew();
+    assert_eq!(stage.check(), Some(Position(2)));
+
+    stage.wait(MAX_LEASE);
+    let old_nodes = replace_nodes(&mut stage, restored_log(6, unix_ms));
+    reconnect(&mut stage);
+    let revocation = stage.commit();
+    stage.wait(MAX_LEASE);
+    assert_eq!(stage.in_force(), revocation);
+    assert_eq!(stage.check(), None);
+
+    stage.nodes = old_nodes;
+    reconnect(&mut stage);
+    stage.check()
+}
+
+#[test]
+fn old_nodes_that_return_after_a_restore_get_no_answer_from_a_cache_that_heard_the_new() {
+    assert_eq!(check_after_old_nodes_return(3_000), None);
+}
+
+/// Most clocks were wrong at one of the two foundings, and no server had reached the new nodes.
+#[test]
+#[should_panic(expected = "the cache answers from the old history")]
+fn known_issue_a_cache_follows_old_nodes_that_return_after_a_misdated_restore() {
+    let answer = check_after_old_nodes_return(1_000);
+    assert_eq!(answer, None, "the cache answers from the old history");
 }
 
 #[test]
