@@ -18,4 +18,4 @@ The peer counted such a grant after it had synced that term, and campaigned toge
 **Cost.** The peer that a lapsed vote names can no longer win that term, which was the quickest case, at 2 syncs.
 
 **Review.** By reading, a node holds back for 3 syncs at most, so the others still campaign if the former leader is gone. It was not run with 5 slow disks.
-A later reader ran the case again, and found and mended the split above. Nobody else has reviewed that fix.
+A later reader ran the case again, and found and mended the split above. By a further reading, it only withholds pre-votes, so it cannot cost safety, and a node that is refused for its term learns the later one from the refusal.

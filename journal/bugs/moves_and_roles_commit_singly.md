@@ -19,3 +19,5 @@ A move by somebody with the right `change` searches nothing. One by somebody who
 **Test.** Admission's `the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says`, and `a_role_that_is_taken_for_brief_is_redefined_only_if_it_has_few_actions_to_lose`.
 
 **Cost.** Redefining a long role takes 2 entries.
+
+**Review.** By reading, only a scope's request reaches the search of what it moves. A role's cost is a count of replicated facts, so every node judges it alike, and a role in a request that is not held to its cost still goes alone. Nothing was found.

@@ -18,7 +18,7 @@ A second reader checked each of these, by reading.
 | Both tests in the cluster's `strangers.rs` | The change was needed, and their limits are the same. |
 | Both tests in `budgets.rs` that attack every route | They only gained attacks. |
 
-The second reader changed one row in each of two of admission's tests, since [ordinary moves and roles are now brief](../moves_and_roles_commit_singly.md). Nobody else has checked these.
+The second reader changed one row in each of two of admission's tests, since [ordinary moves and roles are now brief](../moves_and_roles_commit_singly.md). Another reader found both needed, by reading. The first allows more moves to wait, which is right since only a scope's move is searched, and the cost of a long role is now held by a test of its own.
 
 | test | change |
 | --- | --- |

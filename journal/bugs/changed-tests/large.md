@@ -3,3 +3,5 @@
 | test | change | verdict of a second reader |
 | --- | --- | --- |
 | `known_issue_the_largest_request_holds_the_log_for_over_a_second` | It expected over 1 s of CPU time, which a fast machine might no longer take. `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` sends the same request, and expects it to take over 4 times as long as one with a 25th of its changes. It took 37 times as long. | The change was needed, but the ratio alone showed no broken promise. The assertion of 1 s is back, ahead of the ratio, and fails with 1.7 s. The test can now pass only if both hold. It times one such request, where the old one took the longest of three. |
+
+The second reader put that assertion back. Another found the test stricter for it, and no less sure to fail as expected, since either assertion suffices.

@@ -16,4 +16,4 @@ Somebody who wrote none of these changes has checked each.
 | `disks::histories::a_forced_excuse_ends_the_old_tokens_…` | Before it kills node 2, it waits until that node's log has the first grant. | It failed once on a busy machine, where the other two had committed the grant before node 2 wrote it. Its assertions are untouched. The wait forces an order that the test had assumed, so it is as strict. |
 | the log's `net::tests` | `engine::start` now stores the handle of Raft itself. | The same tests. |
 | `agents::no_signal_that_operators_send_ends_a_member_without_a_word` | Its second reader added SIGXFSZ. | It only demands more. Another reader agrees, and it passed 13 runs of 13. |
-| the follower of the log's `net::tests` | It is given its disk, which a pre-vote needs. | No assertion has changed. Nobody else has checked it. |
+| the follower of the log's `net::tests` | It is given its disk, which a pre-vote needs. | No assertion has changed, and another reader found it as strict. |
