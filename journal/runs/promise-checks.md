@@ -216,3 +216,24 @@ These have 3 nodes, and begin with [a forced excuse that stops once one node has
 
 Five earlier runs did not set their scene. In four (seed 7101) the other two nodes never went on, and only `founder-empty` broke rules, as above.
 In `founder-parked` with the seed 7103, the founder was emptied before the parked nodes tried again. That run broke `Recover` while they were parked, and `Inquiry` by listing a name that the model does not know.
+
+## 61b9121c
+
+Somebody who wrote none of the code ran all 19 scenarios once on a release build, with 5 nodes and the seed 316318. The run had 8 cores, beside the project's CI on the other 24.
+**Nothing was lost, stale or wrong**, in 3,320,340 decisions and 147,280 writes, under 312 faults. It **failed** in 2 scenarios, both behind [one large request](../bugs/one_request_holds_the_log.md):
+
+| rule | where | worst | answers that showed it |
+| --- | --- | --- | --- |
+| Expiry | `large` | 1.25 s late, where 1 s is promised | 508 |
+| Expiry | `replay` | 1.05 s late | 21 |
+
+No expired grant allowed beyond its bound. The other rules that earlier runs with 5 nodes had broken all held:
+
+| rule | where | this run | limit | an earlier run |
+| --- | --- | --- | --- | --- |
+| Wait | `large` and `replay` | A small write waited for up to 1.4 and 1.3 s. | 2 s | 4.0 and 3.4 s on d4696d62 |
+| Recover | `replay` | The last server answered 1.1 s after the restart amid grants, and 2.3 s after that amid tuples. | 5 s | 5.9 s on d4696d62 |
+| Progress | `limping` | The longest time without a write was 2.1 s. | 5 s | 5.8 s on 3b7f26cd |
+
+`offboard` and `mass-expiry` broke nothing. Each figure is of one run, and the machine was less busy than in the runs of 8ff21fac, so the differences may not all be due to the fixes.
+The run does not cover the commits after 61b9121c, among them the one that grants a pre-vote only for a later term. It had no wrong clocks, and neither the variants above nor the cases of known bugs were repeated with it.
