@@ -33,7 +33,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 
 | cost | measured | fix |
 | --- | --- | --- |
-| Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window | [pacing](large_requests_queue_up.md) |
+| Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window; [with all the fixes](#before-and-after), 2.9 s instead of 2.3 s for 1 million | [pacing](large_requests_queue_up.md) |
 | Requests of 2 MiB or more get at most about half of the log's time. The audit trail and snapshots yield the CPU to the log. | no | [rests](one_request_holds_the_log.md) |
 | Costly short requests commit a few at a time in the whole cluster, and most take turns with large ones. SCIM's changes to groups and a scope's moves commit one at a time: 20,000 removals from groups took 32 s, where they had taken 18 s. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md) |
 | Each dial takes one more signature, and a crowded listener checks 2 or 3 more. | no | [handshakes](handshake_flood_keeps_a_node_out.md) |
@@ -50,7 +50,7 @@ The figures of [the performance page](../../docs/performance.md) were all measur
 
 ### Before and after
 
-This compares 9aaba77 (before) with 414100c4 (after). The later commit also holds the other work of 2b091fcb, so a difference cannot be put down to the fixes alone.
+This compares 9aaba77 (before) with 36e2528f (after). The later commit also holds the other work of 2b091fcb, so a difference cannot be put down to the fixes alone.
 Release builds ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB. The fleet had 2,400 workers and made 500,000 checks a second:
 
 ```sh
@@ -61,21 +61,26 @@ Each cell gives the three runs in order. Times are in milliseconds.
 
 | | steady, before | steady, after | storm, before | storm, after |
 | --- | --- | --- | --- | --- |
-| wait, p50 | 8.52, 8.81, 8.00 | 10.4, 10.2, 9.87 | 9.39, 9.27, 10.1 | 10.8, 10.1, 10.4 |
-| wait, p99 | 12.2, 12.2, 10.9 | 13.8, 13.4, 13.1 | 92.0, 93.5, 92.4 | 91.6, 92.0, 92.5 |
-| wait, longest | 21.1, 20.6, 16.4 | 39.6, 24.3, 22.8 | 106, 109, 107 | 107, 105, 107 |
-| check's call, p99 | 0.0072, 0.0069, 0.0067 | 0.0067, 0.0067, 0.0067 | 0.0064, 0.0061, 0.0064 | 0.0064, 0.0061, 0.0064 |
-| check from due, p99 | 0.983, 0.983, 0.885 | 0.819, 0.786, 0.786 | 1.18, 1.11, 1.18 | 0.852, 0.754, 0.885 |
-| check from due, p99.9 | 1.51, 1.44, 1.31 | 2.23, 1.84, 1.84 | 1.64, 1.57, 1.70 | 1.84, 1.70, 1.84 |
-| check from due, longest | 4.98, 6.55, 4.72 | 22.0, 9.44, 7.34 | 4.98, 3.80, 5.24 | 6.03, 6.55, 3.80 |
+| wait, p50 | 9.01, 9.03, 9.52 | 9.92, 10.4, 10.3 | 9.55, 10.2, 9.49 | 10.1, 11.3, 10.4 |
+| wait, p99 | 12.3, 12.4, 13.8 | 13.5, 13.5, 13.4 | 93.7, 93.0, 92.6 | 91.6, 93.4, 91.8 |
+| wait, longest | 19.8, 20.7, 21.4 | 39.4, 25.2, 18.2 | 107, 107, 105 | 108, 108, 105 |
+| check's call, p99 | 0.0074, 0.0074, 0.0077 | 0.0072, 0.0072, 0.0069 | 0.0069, 0.0069, 0.0067 | 0.0067, 0.0069, 0.0064 |
+| check from due, p99 | 1.02, 0.983, 1.11 | 0.786, 0.819, 0.786 | 1.18, 1.25, 1.18 | 0.754, 1.25, 0.754 |
+| check from due, p99.9 | 1.51, 1.51, 1.70 | 2.23, 1.77, 1.97 | 1.64, 1.77, 1.64 | 1.77, 2.36, 1.84 |
+| check from due, longest | 5.24, 6.03, 8.91 | 21.0, 9.96, 9.44 | 5.24, 8.91, 4.46 | 9.44, 12.6, 3.41 |
 | refused on healthy servers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
-| refused on faulty servers | 0, 0, 0 | 0, 0, 0 | 35,920, 36,206, 35,785 | 32,091, 31,713, 31,801 |
+| refused on faulty servers | 0, 0, 0 | 0, 0, 0 | 36,046, 35,536, 36,418 | 32,042, 31,795, 31,744 |
 | stale or wrong answers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
-| agents' memory, MiB | 2,461, 2,518, 2,503 | 2,887, 2,889, 2,863 | 2,493, 2,504, 2,562 | 2,893, 2,911, 2,910 |
-| sent to caches, MB/s | 13.7, 13.5, 13.9 | 16.4, 17.1, 16.7 | 12.9, 13.0, 12.3 | 16.4, 17.0, 16.7 |
+| agents' memory, MiB | 2,451, 2,486, 2,513 | 2,924, 2,894, 2,849 | 2,470, 2,478, 2,506 | 2,951, 2,914, 2,908 |
+| sent to caches, MB/s | 13.7, 13.8, 13.0 | 16.8, 17.2, 16.9 | 13.1, 12.6, 13.0 | 16.8, 17.2, 16.8 |
 
-The steady median wait is about 20% longer, the slowest checks are slower, agents use about 15% more memory, and nodes send 20 to 30% more.
-The first run after the fixes waited longer for the host's processors than the others (8 s in all, against at most 1.4 s), which may explain its longest times. Bursts, expiries and the full size were not measured.
+By the medians, the steady median wait is 14% longer, agents use 16 to 18% more memory, and nodes send 23 to 29% more. The slowest checks are slower, and a storm's p99 is no longer.
+
+Each run ended with an `inforce import` of 1 million grants, for 50,000 users, into a new `inforce up` cluster of 3 nodes and 4 servers.
+It took 2.30, 2.57 and 2.35 s before, and 2.88, 3.32 and 2.86 s after, which is 23% longer by the medians.
+
+The second run after the fixes waited longer for the host's processors than the others (19 s in all, against at most 6 s), which may explain its slower storm and import. Bursts, expiries and the full size were not measured.
+An earlier comparison of 9aaba77 with 414100c4, which had only some of the fixes, found a steady median wait about 20% longer, about 15% more memory in agents, and 20 to 30% more sent.
 
 ## Capacity
 
