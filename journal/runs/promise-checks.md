@@ -237,3 +237,26 @@ No expired grant allowed beyond its bound. The other rules that earlier runs wit
 
 `offboard` and `mass-expiry` broke nothing. Each figure is of one run, and the machine was less busy than in the runs of 8ff21fac, so the differences may not all be due to the fixes.
 The run does not cover the commits after 61b9121c, among them the one that grants a pre-vote only for a later term. It had no wrong clocks, and neither the variants above nor the cases of known bugs were repeated with it.
+
+## The cases of known bugs, on 36e2528f
+
+Somebody who wrote none of the code ran all 164 cases on a release build, once each. They had 8 cores, which they shared with a run of the full CI, and the machine's load was between 8 and 32.
+The cases about time ran one after another, and the others 4 at a time. **160 passed, 1 failed, and 3 could not set their scene.**
+
+| kind | cases | passed | failed | could not set their scene |
+| --- | --- | --- | --- | --- |
+| lost changes | 14 | 14 | 0 | 0 |
+| stale answers | 14 | 14 | 0 | 0 |
+| security | 18 | 17 | 0 | 1 |
+| wrong reports | 27 | 26 | 0 | 1 |
+| crashes and hangs | 33 | 32 | 0 | 1 |
+| time and recovery | 18 | 17 | 1 | 0 |
+| mended earlier | 40 | 40 | 0 | 0 |
+
+- `one_request_holds_the_log` **failed**: a revocation waited 1.4 s, against a limit of 1.2 s. That is [the open bug](../bugs/one_request_holds_the_log.md). Three cases of large requests that passed saw lock-outs wait 1.4, 1.5 and 2.1 s.
+- `provider_is_stopped_in_silence` has an operator issue the provider's token, which [only root may now do](../bugs/provider_stops_with_its_issuer.md). A copy passed in which root issues it, and in which the next leaver must be locked out after the operator has left.
+- `console_says_offboarded` and `echoed_header_fills_memory` stopped as they did on 414100c4. Their adapted copies passed, the second at 146 and 762 MB.
+
+The two newer cases, `excuse_after_wrong_clock` and `restore_after_wrong_clock`, passed too.
+
+`c_write_dies_of_sigpipe` used a debug build of the C library from c99aca0a, since the release build lacked the feature `admin`. No control was run. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
