@@ -2,7 +2,7 @@
 
 State: open.
 
-It is mended in part. On a busy machine the request itself, and the expiries behind it, still miss their 1 s. Small writes now keep their 2 s, unless the nodes are starved of cores.
+It is mended in part. The request itself, and the expiries behind it, still miss their 1 s, and by more on a busy machine. Small writes now keep their 2 s, unless the nodes are starved of cores.
 
 **How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised.
 [Checks from outside](../runs/promise-checks.md), with all nodes and servers on 8 cores, saw a small write wait for 4.0 s behind requests of 250,000 changes, and an expiry arrive 3.0 s late.
@@ -48,6 +48,15 @@ The earlier figures are of the same load on other occasions, and the 3.9 and 5.6
 | an expiry in `offboard` and `mass-expiry`, with 5 nodes | 1 s | 2.1 and 1.7 s | kept, and **1.1 s** |
 
 No healthy server refused in those runs, but for overdue expiries. In an earlier run of nearly the same code, expiries were 1.1 s late in `mass-expiry` with 3 nodes and in `offboard` with 5, so those margins are thin.
+
+[Two later checks from outside](../runs/promise-checks.md) also had 8 cores, on a less busy machine. Expiries still missed their 1 s in both, and small writes kept their 2 s. Each cell gives the latest expiry of one run.
+
+| commit | nodes | `large` | `replay` | `offboard` | `mass-expiry` |
+| --- | --- | --- | --- | --- | --- |
+| 61b9121c | 5 | **1.25 s** | **1.05 s** | kept | kept |
+| 36e2528f | 3 | kept | **1.04 s** | kept | **1.15 s** |
+
+On 36e2528f, with cores that the full CI shared, a write waited **1.4 s** behind 250,000 joins on one node.
 
 The profile of applying is now flat, and no function in it takes over 6%. Holding a request back until the expiries are done cannot help, since under such a load some fall due in every second.
 Looking its names up beforehand would gain under half, by the profile. Only staging its application would make the wait independent of its size, with edges that stay invisible on nodes and caches

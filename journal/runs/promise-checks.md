@@ -260,3 +260,19 @@ The cases about time ran one after another, and the others 4 at a time. **160 pa
 The two newer cases, `excuse_after_wrong_clock` and `restore_after_wrong_clock`, passed too.
 
 `c_write_dies_of_sigpipe` used a debug build of the C library from c99aca0a, since the release build lacked the feature `admin`. No control was run. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
+
+## All 19 scenarios, on 36e2528f
+
+Somebody who wrote none of the code ran them once on a release build, with 3 nodes and the seed 747946. The run had 8 cores, beside the project's CI on the other 24, and the machine's load was between 7 and 13 when it was read.
+**Nothing was lost, stale or wrong**, in 3,551,332 decisions and 106,528 writes, under 272 faults. It **failed** in 2 scenarios, both amid [large requests](../bugs/one_request_holds_the_log.md):
+
+| rule | where | worst | answers that showed it |
+| --- | --- | --- | --- |
+| Expiry | `mass-expiry` | 1.15 s late, where 1 s is promised | 108 |
+| Expiry | `replay` | 1.04 s late | 23 |
+
+Every other rule held, so no expired grant allowed beyond its bound, and no small write waited over 2 s while the nodes were steady. `large` and `offboard` broke nothing.
+In `mass-expiry`, the worst answers came while the large requests that give the grants were applied, before those grants expired.
+On 61b9121c, `large` failed and `mass-expiry` passed, so one pass of such a scenario shows little.
+
+This run covers the fixes to pre-votes and to ordinary moves and roles, which that one lacked. It had no wrong clocks, and the variants above were not repeated with it.
