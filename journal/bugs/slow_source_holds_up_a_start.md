@@ -15,4 +15,4 @@ Each further hop adds 150 ms, so that the nearest caches go first, and the last 
 
 A source is still kept while the node is not twice as quick. That is no defect: loading takes the state's size over the speed of a link, so no design in which a server holds every permission can keep it within a fixed time.
 
-**Review.** By reading, a sample that is given up on is read off before anything else from the node, and no frame of a sample reaches the state. A node that fails while it is sampled now ends the load, which starts again at another node. Nothing else was found.
+**Review.** By reading, a sample that is given up on is read off before anything else from the node, and no frame of a sample reaches the state. A node that failed while it was sampled ended the load, [which is mended](failed_sample_ends_a_load.md). Nothing else was found.

@@ -59,4 +59,9 @@ impl Pace {
         self.patience = self.patience.filter(|_| self.samples < MOST_SAMPLES).map(|it| it * 2);
         (self.waits.iter().sum::<Duration>() + awaited) / RECENT_FRAMES / ADVANTAGE
     }
+
+    /// No further sample is to be taken.
+    pub(super) fn end_samples(&mut self) {
+        self.patience = None;
+    }
 }

@@ -138,8 +138,11 @@ impl SnapshotStream {
             if let Ok(received) = timeout_at(began + patience, &mut receiving).await {
                 break received;
             }
-            if self.is_node_within(pace.begin_sample(began.elapsed())).await? {
-                break Err(PeerError::Outrun);
+            match self.is_node_within(pace.begin_sample(began.elapsed())).await {
+                Ok(true) => break Err(PeerError::Outrun),
+                Ok(false) => {}
+                // A node that has failed is no quicker, and the source may yet finish without it.
+                Err(_) => pace.end_samples(),
             }
         };
         pace.note_frame(began.elapsed());

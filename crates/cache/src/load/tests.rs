@@ -98,6 +98,9 @@ struct Load {
     samples: u32,
 }
 
+/// A node that takes this long over a sample hangs up instead.
+const FOR_EVER: Duration = Duration::MAX;
+
 /// Loads 2,000 frames from a source that is `hops` from the node, and sends one each `interval`. The
 /// node takes `sample_takes` over a sample.
 async fn load(hops: u32, interval: Duration, sample_takes: Duration) -> Load {
@@ -151,6 +154,9 @@ async fn stand_by(mut link: Link, source: Source, all: Vec<Frame>, sample_takes:
             link.send_frames(&all[frames..]).await.unwrap();
         } else {
             load.samples += 1;
+            if sample_takes == FOR_EVER {
+                break;
+            }
             advance(sample_takes).await;
             link.send_frames(&all[..SAMPLE_FRAMES]).await.unwrap();
         }
@@ -178,6 +184,12 @@ async fn a_silent_source_far_from_the_node_holds_up_a_start_for_under_five_secon
 async fn a_slow_source_is_kept_if_the_node_is_no_quicker_and_the_node_is_seldom_asked() {
     let load = load(1, Duration::from_millis(15), Duration::from_millis(100)).await;
     assert_eq!((load.left_after, load.samples), (None, MOST_SAMPLES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_source_is_kept_if_the_node_fails_while_it_is_sampled() {
+    let load = load(1, Duration::from_millis(15), FOR_EVER).await;
+    assert_eq!((load.left_after, load.samples), (None, 1));
 }
 
 #[tokio::test(start_paused = true)]
