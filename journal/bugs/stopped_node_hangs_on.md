@@ -10,7 +10,7 @@ State: mended.
 
 **Test.** `a_node_whose_log_has_stopped_ends_and_says_why_although_its_decision_log_hangs`, and `an_agent_that_is_told_to_stop_ends_although_its_decision_log_hangs`.
 
-**Cost.** Lines that the disk has not taken by then are lost. An application that closes a handle, flushes or exits still waits for its own decision log's disk.
+**Cost.** Lines that the disk has not taken by then are lost. [Applications have the same limit](closing_a_handle_hangs_on_its_log.md).
 
 **Review.** A second reader found that an agent hung in the same way, on a real process, and mended that.
 By a further reading, the agent gives up its leases before it waits, so the 3 s delay no write. Its test passed 13 runs of 13, 6 of them with fixed leases.

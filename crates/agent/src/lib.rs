@@ -16,21 +16,16 @@ mod routes;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use inforce_cache::{CacheError, Layout, RunningCache};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::api::Api;
 pub use crate::probe_report::ProbeReport;
 pub use crate::routes::routing_table;
-
-/// The decision log's disk may hang, and an agent whose cache has stopped must end to be restarted.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An agent's settings.
 pub struct Config {
@@ -104,8 +99,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         never = serve => match never {},
     }
     let left = cache.leave();
-    let flushing = spawn_blocking(inforce_worker::flush_decision_logs);
-    _ = timeout(FLUSH_TIMEOUT, flushing).await;
+    _ = spawn_blocking(inforce_worker::flush_decision_logs).await;
     Ok(left?)
 }
 

@@ -17,7 +17,7 @@ use arc_swap::{ArcSwapOption, Guard};
 
 pub use crate::line::Line;
 use crate::rotation::{FILE_BYTES, Files};
-use crate::sink::Sink;
+use crate::sink::{Sink, flush_in_time};
 
 /// Every sink that was started, for [`flush_all`]. A mutex could be inherited locked by a fork.
 static SINKS: ArcSwapOption<Vec<Weak<Sink>>> = ArcSwapOption::const_empty();
@@ -85,7 +85,7 @@ impl DecisionLog {
 impl Drop for DecisionLog {
     fn drop(&mut self) {
         match self.sink.swap(None) {
-            Some(sink) if sink.is_ours() => sink.flush(),
+            Some(sink) if sink.is_ours() => flush_in_time(&[sink]),
             inherited => abandon(inherited),
         }
     }
@@ -97,7 +97,8 @@ fn abandon(inherited: Option<Arc<Sink>>) {
 }
 
 /// Writes out every log of this process, for a program that exits without dropping its handles.
+/// Like a drop, it waits at most 3 s for the disk.
 pub fn flush_all() {
     let all = SINKS.load_full().unwrap_or_default();
-    all.iter().filter_map(Weak::upgrade).filter(|it| it.is_ours()).for_each(|it| it.flush());
+    flush_in_time(&Vec::from_iter(all.iter().filter_map(Weak::upgrade).filter(|it| it.is_ours())));
 }

@@ -3,9 +3,9 @@
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_index::UnforkedFlag;
 
@@ -23,6 +23,9 @@ const SLACK_BYTES: usize = 32 << 10;
 /// a system call.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long a caller waits for a flush. The disk may hang, and the process must be able to end.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// How long the writer waits for standard error, which a stalled collector may never read.
 const COMPLAINT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -33,6 +36,55 @@ pub(crate) struct Sink {
     dropped: AtomicU64,
     writer: Mutex<Writer>,
     thread: OnceLock<Thread>,
+    rounds: Arc<Rounds>,
+}
+
+/// Counts the thread's flushes, so that a caller can wait for one without touching the disk.
+#[derive(Default)]
+struct Rounds {
+    counts: Mutex<Counts>,
+    one_has_ended: Condvar,
+}
+
+#[derive(Default)]
+struct Counts {
+    begun: u64,
+    ended: u64,
+}
+
+impl Rounds {
+    fn counts(&self) -> MutexGuard<'_, Counts> {
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn count<T>(&self, round: impl FnOnce() -> T) -> T {
+        self.counts().begun += 1;
+        let result = round();
+        self.counts().ended += 1;
+        self.one_has_ended.notify_all();
+        result
+    }
+
+    /// Whether the round of this number ends before the `deadline`.
+    fn wait_for(&self, round: u64, deadline: Instant) -> bool {
+        let left = deadline.saturating_duration_since(Instant::now());
+        let waited =
+            self.one_has_ended.wait_timeout_while(self.counts(), left, |it| it.ended < round);
+        waited.is_ok_and(|(counts, _)| counts.ended >= round)
+    }
+}
+
+/// Has every line so far written, but gives up on those that are not within [`FLUSH_TIMEOUT`].
+pub(crate) fn flush_in_time(sinks: &[Arc<Sink>]) {
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
+    let rounds = Vec::from_iter(sinks.iter().map(|it| it.ask_for_flush()));
+    let late =
+        sinks.iter().zip(rounds).filter(|(sink, round)| !sink.rounds.wait_for(*round, deadline));
+    if late.count() > 0 {
+        let error = format!("its disk has not taken them within {FLUSH_TIMEOUT:?}");
+        let message = complaint(&io::Error::other(error));
+        Complaints::default().make(move || write_to_stderr(&message));
+    }
 }
 
 /// Each has a cache line to itself, or threads would slow one another.
@@ -66,6 +118,7 @@ impl Sink {
                 complaints: Complaints::default(),
             }),
             thread: OnceLock::new(),
+            rounds: Arc::default(),
         })
     }
 
@@ -78,8 +131,10 @@ impl Sink {
     /// The thread ends with the sink. If none can be had, the buffers fill up and drops are counted.
     pub(crate) fn spawn_writer(self: &Arc<Self>) {
         let sink = Arc::downgrade(self);
+        let rounds = self.rounds.clone();
         let spawned = thread::Builder::new().name("inforce-log".into()).spawn(move || {
-            while sink.upgrade().map(|sink| sink.flush()).is_some() {
+            // A round lets go of the sink before it ends, so that closing a log frees its file.
+            while rounds.count(|| sink.upgrade().map(|sink| sink.flush())).is_some() {
                 thread::park_timeout(FLUSH_INTERVAL);
             }
         });
@@ -87,6 +142,17 @@ impl Sink {
             Ok(writer) => _ = self.thread.set(writer.thread().clone()),
             Err(error) => write_to_stderr(&complaint(&error)),
         }
+    }
+
+    /// Returns the round that will have written every line so far. Without a thread, this writes them.
+    fn ask_for_flush(&self) -> u64 {
+        let Some(thread) = self.thread.get() else {
+            self.flush();
+            return 0;
+        };
+        let round = self.rounds.counts().begun + 1;
+        thread.unpark();
+        round
     }
 
     pub(crate) fn record(&self, event: &str, fields: impl FnOnce(&mut Line)) {
@@ -176,6 +242,40 @@ impl Complaints {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::DecisionLog;
+
+    /// A write that hangs holds the writer's lock, as this does.
+    #[test]
+    fn a_disk_that_hangs_keeps_nobody_from_flushing_or_closing_and_gets_the_lines_afterwards() {
+        let directory = tempfile::tempdir().unwrap();
+        let [flushed, closed] =
+            ["flushed", "closed"].map(|it| DecisionLog::new(directory.path(), it));
+        // `flush_all` would meet these in other tests, so they are not registered.
+        let sinks = [&flushed, &closed].map(|log| {
+            let files = Files::new(log.directory.clone(), log.stream, 1 << 20);
+            let sink = Arc::new(Sink::new(files).unwrap());
+            sink.spawn_writer();
+            log.sink.store(Some(sink.clone()));
+            sink
+        });
+        let hanging = sinks.each_ref().map(|it| it.writer.lock().unwrap());
+        [&flushed, &closed].iter().for_each(|it| it.record("check", |_| {}));
+        let (done, returned) = mpsc::channel::<()>();
+        let first = (sinks[0].clone(), done.clone());
+        thread::spawn(move || {
+            flush_in_time(&[first.0]);
+            drop(first.1);
+        });
+        thread::spawn(move || drop((closed, done)));
+        let waited = returned.recv_timeout(10 * FLUSH_TIMEOUT);
+        drop(hanging);
+        assert_eq!(waited, Err(mpsc::RecvTimeoutError::Disconnected), "a caller hangs");
+
+        sinks.iter().for_each(|it| it.flush());
+        for file in ["flushed-0.jsonl", "closed-0.jsonl"] {
+            assert!(directory.path().join(file).metadata().unwrap().len() > 0);
+        }
+    }
 
     #[test]
     fn a_complaint_that_is_stuck_holds_up_nothing_and_is_not_joined_by_more() {

@@ -154,8 +154,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let ended = runtime.block_on(serve(args));
-    let flushing = runtime.spawn_blocking(inforce_worker::flush_decision_logs);
-    _ = runtime.block_on(async { timeout(FLUSH_TIMEOUT, flushing).await });
+    inforce_worker::flush_decision_logs();
     // Whatever is still running is cut short as a crash would, which the log is built for.
     std::mem::forget(runtime);
     ended
@@ -173,9 +172,6 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The log notes that this stop is no crash (S1), unless its disk hangs.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// The decision log's disk may hang too, and a node whose log has stopped must end to be restarted.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 async fn serve(args: Args) -> Result<()> {
     let Args {
