@@ -80,17 +80,21 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [An administrator whose `sub` was neither her `userName` nor her `externalId` escaped her deactivation](unrelated_sub_escapes_deactivation.md) | mended |
 | [Deactivating whoever had issued the provider's token ended all later deactivations](provider_stops_with_its_issuer.md) | mended |
 | [A person with the right `provision` could escape her deactivation](provisioner_escapes_her_deactivation.md) | mended |
+| [A person who was presumed to be the provider kept `provision` after her deactivation](presumed_provider_outlasts_deactivation.md) | mended |
 | [An administrator with `change` could prepare the provider's lock-out before its first write](provider_is_trapped_in_a_group.md) | mended |
 | [An administrator could make the directory forget her, so that her deactivation got a 404](admin_dodges_deactivation.md) | mended |
 | [An administrator who was appointed under her `sub` kept her rights after her deactivation](deactivated_admin_keeps_rights.md) | mended earlier |
 | [An administrator who was appointed under her `sub` could end her own suspension, and hide from her deactivation](locked_out_admin_acts_under_her_sub.md) | mended |
 | [A dismissed administrator and a revoked server were served while a restored cluster was held](dismissed_admin_acts_while_held.md) | mended |
 | [Deactivating whoever had issued the provider's token ended all later deactivations, and nothing said so](provider_is_stopped_in_silence.md) | mended |
+| [A provider that went on sending its old token deactivated nobody, and nothing said so](provider_sends_old_token_in_silence.md) | mended |
 | [`inforce check mallory read -h` exited with 0, which means allowed](check_of_dash_h_is_allowed.md) | mended |
 | [An edit on a stale page appointed a dismissed administrator again](stale_page_reappoints.md) | mended |
 | [A dismissed operator's enrolment token worked once somebody had issued another for that name](ended_enrolment_token_works.md) | mended |
 | [With a stolen issuer, one spent token's serial number enrolled any name](spent_token_enrols_any_name.md) | mended |
 | [Revoking a leaked token left those working that had been issued with it](revoked_token_lives_on.md) | mended |
+| [Replaced tokens kept new ones from being issued, and an expired token could not be revoked](replaced_tokens_block_issuing.md) | mended |
+| [An appointment that only took rights away could be refused](taking_rights_away_is_refused.md) | mended |
 | [`audit verify` called a trail intact from which a segment had been removed](verify_misses_removed_segment.md) | mended |
 | [One entry with many control characters stopped every watch and audit export](scoped_admin_blinds_watch.md) | mended |
 | [One SCIM request about very long names stopped every watch](scim_rename_blinds_watch.md) | mended |
@@ -197,6 +201,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A host that unloaded the C library died of `SIGSEGV` at its exit](c_library_crashes_after_unload.md) | mended |
 | [A running leader stopped if its snapshot had become too short to open](truncated_snapshot_stops_leader.md) | mended |
 | [A node whose log had stopped did not exit while its decision log's disk hung](stopped_node_hangs_on.md) | mended |
+| [An application could not close its handle, or exit, while its decision log's disk hung](closing_a_handle_hangs_on_its_log.md) | mended |
 | [A node or an agent could end without logging why](member_ends_without_a_word.md) | mended |
 
 ## Time and recovery

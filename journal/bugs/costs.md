@@ -20,13 +20,14 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |
 | An administrator of whom nothing says which user she is, or that she is none, has no rights from the provider's first deactivation on. | [unrelated names](unrelated_sub_escapes_deactivation.md) |
 | A provider needs `--outside-directory`, unless it is the only holder of `provision` and has no other right. | [people who provision](provisioner_escapes_her_deactivation.md) |
+| A provider that was appointed without `--outside-directory` stops at the first deactivation that an operator sends. | [no presumption](presumed_provider_outlasts_deactivation.md) |
 | Only the root token issues a provider's token, and revoking a token ends those that were issued with it. | [providers](provider_stops_with_its_issuer.md), [tokens](revoked_token_lives_on.md) |
 | An export that overlaps heavy writing can fail, and has to be repeated. | [exports](slow_export_fills_memory.md) |
 | A server's debt for snapshots can last 4 times as long while its caches are catching up. | [far behind](far_behind_server_answers_late.md) |
 | A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |
 | For up to 2 s after a node has started, a request of over 2 MiB waits there for servers that are behind. | [power cuts](power_cut_amid_large_requests.md) |
 | A slow leader causes an election if no successor answers within 500 ms. | [throttled leaders](throttled_leader_finds_no_successor.md) |
-| A node or an agent that is ending loses the lines of its decision log that the disk has not taken within 3 s. | [hung disks](stopped_node_hangs_on.md) |
+| A node, an agent or an application that is ending loses the lines of its decision log that the disk has not taken within 3 s. | [hung disks](stopped_node_hangs_on.md), [applications](closing_a_handle_hangs_on_its_log.md) |
 | Log lines are lost while nobody reads standard error. | [logging](blocked_log_stops_nodes.md) |
 
 ## Speed

@@ -6,10 +6,10 @@ State: mended.
 
 **Cause.** [The provider was protected](provider_stops_with_its_issuer.md) only once it was known to be outside the directory, and kept the groups that it had by then.
 
-**Fix.** A name that is in a group cannot be made a provider, and one that could be presumed to be the provider is protected from its appointment on.
+**Fix.** A name that is in a group cannot be made a provider, and one that could act as the provider without a flag is protected from its appointment on.
 
 **Test.** `nobody_prepares_a_providers_lock_out_before_its_first_write`.
 
 **Cost.** Suspending an unidentified administrator whose only right is `provision` needs `operate`.
 
-**Review.** By reading, the new refusal can also meet an appointment that takes rights away, if it leaves an unidentified member of a group with only `provision`. It is aloud, and neither a dismissal nor taking `provision` away is refused.
+**Review.** The new refusal could also meet an appointment that takes rights away, which [is mended](taking_rights_away_is_refused.md).

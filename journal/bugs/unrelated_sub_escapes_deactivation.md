@@ -9,7 +9,7 @@ State: mended.
 **Fix.** An appointment can name its user, or say that it is outside the directory. The user is kept by her SCIM id, so the link follows a rename, and ends with her deletion. Nobody can change what was said of themselves.
 An administrator of whom nothing was said, and whose name is not exactly one person's, is unidentified. While there are users, such an appointment is refused.
 Refusing alone would miss earlier appointments and changes of `externalId`, so the rule is also judged with every request: an unidentified administrator has no rights once any user has been deactivated or deleted.
-Ending her rights with the first user was rejected, since everybody whom the provider had not sent yet would have lost them. The provider itself [is presumed](provisioner_escapes_her_deactivation.md) to be outside the directory, since it must never stop.
+Ending her rights with the first user was rejected, since everybody whom the provider had not sent yet would have lost them. The provider's own deactivations [spare its tokens](presumed_provider_outlasts_deactivation.md), or it would stop itself.
 
 **Test.** `crates/node/src/state/trust_tests/departures.rs`, and the cluster test `an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another`.
 

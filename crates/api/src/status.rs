@@ -98,7 +98,8 @@ pub struct TokenWarning {
     pub refused_at: Option<Timestamp>,
 }
 
-/// An administrator with the right `provision` who is locked out, or whose last token was revoked.
+/// An administrator with the right `provision` who is locked out, whose last token was revoked, or who
+/// still sends one that is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoppedProvider {
     /// The administrator.

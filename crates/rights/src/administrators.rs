@@ -2,7 +2,6 @@
 //! the code reads no clock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +22,8 @@ const MAX_ADMINISTRATORS: usize = 10_000;
 const MAX_TOKENS: usize = 10_000;
 const MAX_TOKEN_DAYS: u64 = 366;
 const MAX_ISSUERS: usize = 8;
+const MAX_GONE: usize = 64;
+const MAX_FORMER_TOKENS: usize = 8;
 const DAY_MS: u64 = 86_400_000;
 
 static EVERY_RIGHT: Rights =
@@ -37,6 +38,9 @@ pub struct Administrators {
     /// For each holder of `provision`, the token that was revoked while it had no other, until it is
     /// issued another.
     lost_tokens: BTreeMap<Name, Position>,
+    /// For each holder of `provision`, the hashes of the newest tokens that are gone, since it may
+    /// still be sending one.
+    former_tokens: BTreeMap<Name, BTreeMap<Position, [u8; 32]>>,
     /// The idempotency keys of recent acts.
     pub attempts: Attempts,
     /// Who has broken the glass.
@@ -61,9 +65,27 @@ struct Issued {
     issuers: Arc<[Name]>,
     /// The token that it was issued with. If that is gone, the one before it in the chain.
     parent: Option<Position>,
-    /// Whether it was revoked with a token that descends from it. It then works no more, and is kept
-    /// until it expires, so that revoking it again ends that one, which may be a thief's.
-    is_replaced: bool,
+    /// The tokens of the chain between `parent` and this one, which are gone, the oldest first.
+    /// Revoking one still ends this token, since a thief may have replaced it, or let it expire.
+    /// Once the list is full, its first two stand for all that lie between them.
+    gone: Arc<[Position]>,
+}
+
+impl Issued {
+    /// Whether a token of `holder` with this `id`, which is gone, may be among those.
+    fn may_follow(&self, holder: &Name, id: Position) -> bool {
+        let is_left_out = self.gone.len() == MAX_GONE && (self.gone[0]..self.gone[1]).contains(&id);
+        (is_left_out || self.gone.contains(&id)) && self.issuers.contains(holder)
+    }
+
+    /// Takes the place in the chain of its parent, the token `id`, which is gone.
+    fn succeed(&mut self, id: Position, parent: &Self) {
+        let mut gone = [&parent.gone[..], &[id], &self.gone].concat();
+        let surplus = gone.len().saturating_sub(MAX_GONE);
+        gone.drain(1..1 + surplus);
+        self.gone = gone.into();
+        self.parent = parent.parent;
+    }
 }
 
 /// An API token, and whom it stands for.
@@ -114,17 +136,21 @@ impl Administrators {
     /// Whom a token was issued to, if it was.
     pub fn identify(&self, token: &Presented) -> Result<Actor, Refusal> {
         // `Hash` compares in constant time.
-        let issued = self.unrevoked(token.id).filter(|issued| token.hash == issued.hash);
+        let issued = self.tokens.get(&token.id).filter(|issued| token.hash == issued.hash);
         let name = issued.ok_or(Refusal::BadToken)?.to.clone();
         Ok(Actor { name, credential: Credential::Token(token.id) })
     }
 
-    fn unrevoked(&self, id: Position) -> Option<&Issued> {
-        self.tokens.get(&id).filter(|it| !it.is_replaced)
+    /// Whether `token` is one that a provider had, until it was revoked or had expired.
+    pub fn was_a_providers(&self, token: &Presented) -> bool {
+        let mut hashes = self.former_tokens.values().filter_map(|it| it.get(&token.id));
+        hashes.any(|hash| token.hash == *hash)
     }
 
-    fn all_unrevoked(&self) -> impl Iterator<Item = (&Position, &Issued)> {
-        self.tokens.iter().filter(|(_, it)| !it.is_replaced)
+    /// The holder of `provision` who had the token `id`, unless that has been revoked once more.
+    pub fn former_holder(&self, id: Position) -> Option<&Name> {
+        let (name, _) = self.former_tokens.iter().find(|(_, theirs)| theirs.contains_key(&id))?;
+        self.rights(name)?.provision.then_some(name)
     }
 
     /// The rights of `actor`, provided that they meet `need`.
@@ -146,7 +172,7 @@ impl Administrators {
     ) -> Result<&Rights, Refusal> {
         let expires_ms = match credential {
             Credential::Root => return Ok(&EVERY_RIGHT),
-            Credential::Token(id) => self.unrevoked(id).map_or(0, |it| unix_ms(it.expires_at)),
+            Credential::Token(id) => self.tokens.get(&id).map_or(0, |it| unix_ms(it.expires_at)),
             Credential::Provider { expires_unix_ms } => expires_unix_ms,
         };
         if expires_ms <= now_ms {
@@ -175,13 +201,13 @@ impl Administrators {
     /// Those who have seen the API token behind `credential`, and so could be using it.
     pub fn issuers_of(&self, credential: Credential) -> &[Name] {
         let Credential::Token(id) = credential else { return &[] };
-        self.unrevoked(id).map_or(&[], |token| &token.issuers)
+        self.tokens.get(&id).map_or(&[], |token| &token.issuers)
     }
 
     /// What is known of the API token behind `credential`, unless it has been revoked.
     pub fn token(&self, credential: Credential) -> Option<ApiToken> {
         let Credential::Token(id) = credential else { return None };
-        let expires_at = self.unrevoked(id)?.expires_at;
+        let expires_at = self.tokens.get(&id)?.expires_at;
         Some(ApiToken { id, expires_at, issued_by: self.issuers_of(credential).to_vec() })
     }
 
@@ -215,7 +241,7 @@ impl Administrators {
 
     /// Every token that has not been revoked or forgotten, even if it has expired.
     pub fn tokens(&self) -> impl Iterator<Item = HeldToken<'_>> {
-        self.all_unrevoked().filter_map(|(&id, Issued { to, expires_at, .. })| {
+        self.tokens.iter().filter_map(|(&id, Issued { to, expires_at, .. })| {
             Some(HeldToken {
                 id,
                 expires_at: *expires_at,
@@ -243,6 +269,18 @@ impl Administrators {
         theirs.filter_map(|(&id, _)| self.token(Credential::Token(id))).collect()
     }
 
+    /// Whether `action` leaves an administrator with fewer rights, and does nothing else.
+    pub fn only_takes_rights(&self, action: &Administration) -> bool {
+        let Administration::Rights(
+            RightsChange::Appoint { name, rights, directory: None }
+            | RightsChange::Amend { name, rights, directory: None, .. },
+        ) = action
+        else {
+            return false;
+        };
+        self.rights(name).is_some_and(|held| covers(held, rights) && !covers(rights, held))
+    }
+
     /// Judges and applies an act. No trim may reach into the last `min_retention`. What the rest of
     /// the state says, `allowed`, does not count for a repeat: the first attempt may have applied.
     pub fn apply(
@@ -261,7 +299,9 @@ impl Administrators {
             return first;
         }
         allowed?;
-        self.attempts.make_room(act)?;
+        if !self.only_takes_rights(&act.action) {
+            self.attempts.make_room(act)?;
+        }
         let result = self.perform(position, context, act).map(|()| position);
         self.attempts.remember(act, result.clone());
         result.map(|_| Done::Now)
@@ -285,7 +325,7 @@ impl Administrators {
                 let parent = self.token(act.actor.credential).map(|it| it.id);
                 let to = name.clone();
                 let expires_at = *expires_at;
-                let token = Issued { to, hash, expires_at, issuers, parent, is_replaced: false };
+                let token = Issued { to, hash, expires_at, issuers, parent, gone: Arc::default() };
                 self.issue(position, context.now_ms, token)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
@@ -334,60 +374,79 @@ impl Administrators {
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
                 self.lost_tokens.remove(name);
+                self.former_tokens.remove(name);
                 self.tokens.retain(|_, it| it.to != *name && !it.issuers.contains(name));
             }
-            RightsChange::RevokeToken { name, id } if self.lost_tokens.get(name) == Some(id) => {
-                self.revoke(*id, sender);
-                self.lost_tokens.remove(name);
-            }
             RightsChange::RevokeToken { name, id } => {
-                self.tokens.get(id).filter(|it| it.to == *name).ok_or_else(|| no_such("token"))?;
-                self.revoke(*id, sender);
-                let is_provider = self.rights.get(name).is_some_and(|it| it.provision);
-                if is_provider && self.all_unrevoked().all(|(_, it)| it.to != *name) {
-                    self.lost_tokens.insert(name.clone(), *id);
-                }
+                let is_known = match self.tokens.get(id) {
+                    Some(token) => token.to == *name,
+                    None => {
+                        self.end_warnings(name, *id)
+                            || self.tokens.values().any(|it| it.may_follow(name, *id))
+                    }
+                };
+                is_known.then(|| self.revoke(name, *id, sender)).ok_or_else(|| no_such("token"))?;
             }
         }
         Ok(())
     }
 
+    /// Forgets that the provider `name` had the token `id`, and says whether that was known.
+    fn end_warnings(&mut self, name: &Name, id: Position) -> bool {
+        let was_last = self.lost_tokens.get(name) == Some(&id);
+        if was_last {
+            self.lost_tokens.remove(name);
+        }
+        self.former_tokens.get_mut(name).and_then(|it| it.remove(&id)).is_some() || was_last
+    }
+
     /// A thief may have issued others with a token, so those end too. The `sender` is spared, since
     /// that is how a token is replaced.
-    fn revoke(&mut self, revoked: Position, sender: Credential) {
-        let parent = |id: &Position| self.tokens.get(id)?.parent;
-        let first = self.token(sender).and_then(|it| parent(&it.id));
-        let above_sender = BTreeSet::from_iter(iter::successors(first, parent));
+    fn revoke(&mut self, holder: &Name, revoked: Position, sender: Credential) {
+        let is_gone = !self.tokens.contains_key(&revoked);
         let mut ended = BTreeSet::new();
         self.remove_tokens(|id, token| {
-            let descends = token.parent.is_some_and(|it| ended.contains(&it));
+            let descends = token.parent.is_some_and(|it| ended.contains(&it))
+                || (is_gone && token.may_follow(holder, revoked));
             let ends = id == revoked || (descends && sender != Credential::Token(id));
             ended.extend(ends.then_some(id));
-            token.is_replaced |= ends;
-            ends && !above_sender.contains(&id)
+            ends
         });
+        let is_provider = self.rights.get(holder).is_some_and(|it| it.provision);
+        if !is_gone && is_provider && self.tokens.values().all(|it| it.to != *holder) {
+            self.lost_tokens.insert(holder.clone(), revoked);
+        }
     }
 
     /// Asks of each token whether it `ends`, the oldest first, and closes the gaps in the chains.
-    fn remove_tokens(&mut self, mut ends: impl FnMut(Position, &mut Issued) -> bool) {
-        let mut parents_of_ended = BTreeMap::new();
+    fn remove_tokens(&mut self, mut ends: impl FnMut(Position, &Issued) -> bool) {
+        let mut ended = BTreeMap::new();
         self.tokens.retain(|&id, token| {
             let ends = ends(id, token);
-            let parent = token.parent;
-            token.parent =
-                parent.and_then(|it| parents_of_ended.get(&it).copied().unwrap_or(parent));
+            if let Some((&id, parent)) = token.parent.and_then(|it| ended.get_key_value(&it)) {
+                token.succeed(id, parent);
+            }
             if ends {
-                parents_of_ended.insert(id, token.parent);
+                ended.insert(id, token.clone());
             }
             !ends
         });
+        for (id, Issued { to, hash, .. }) in ended {
+            if self.rights(&to).is_some_and(|it| it.provision) {
+                let theirs = self.former_tokens.entry(to).or_default();
+                if theirs.len() == MAX_FORMER_TOKENS {
+                    theirs.pop_first();
+                }
+                theirs.insert(id, hash);
+            }
+        }
     }
 
     /// A provider's token must outlast everybody's departure, so it can be from nobody but root.
     fn check_issuers(&self, name: &Name, rights: &Rights) -> Result<(), Refusal> {
         let is_from_root =
             |token: &Issued| token.issuers.iter().all(|it| it.as_str() == ROOT_ACTOR);
-        let mut tokens = self.all_unrevoked().take_while(|_| rights.provision);
+        let mut tokens = self.tokens.iter().take_while(|_| rights.provision);
         match tokens.find(|(_, token)| token.to == *name && !is_from_root(token)) {
             Some((id, _)) => Err(invalid(format!(
                 "a holder of `provision` may have only tokens that root issued: revoke token {id}"
@@ -428,6 +487,16 @@ impl Administrators {
         self.tokens.insert(id, token);
         Ok(())
     }
+}
+
+/// Whether `held` includes every one of `rights`.
+fn covers(held: &Rights, rights: &Rights) -> bool {
+    let Rights { read, change, change_under, operate, provision } = rights;
+    (held.read || !read)
+        && (held.change || !change)
+        && (held.change || change_under.iter().all(|it| held.change_under.contains(it)))
+        && (held.operate || !operate)
+        && (held.provision || !provision)
 }
 
 fn check_retention(before: Timestamp, minimum: Duration, now_ms: u64) -> Result<(), Refusal> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Act, Done, Refusal};
 
 /// About 200 bytes each. No key makes way before its time, so from here on new keys are refused.
-const MAX_KEPT: usize = 100_000;
+pub(crate) const MAX_KEPT: usize = 100_000;
 
 /// Eviction is amortized over acts, so that none pays for a whole burst of an hour ago.
 const FORGOTTEN_PER_ACT: usize = 8;

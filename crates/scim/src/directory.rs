@@ -45,6 +45,9 @@ pub struct Directory {
     administrators: OrdMap<Name, Stated>,
     /// Whether any user has ever been deactivated or deleted.
     has_had_leaver: bool,
+    /// The unidentified administrator who has written to the directory, and has sent every
+    /// deactivation and deletion so far.
+    sole_sender: Option<Name>,
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
     by_subject: OrdSet<(u64, Id)>,

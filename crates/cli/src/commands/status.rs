@@ -146,7 +146,7 @@ fn caches(status: &Status, all: bool) -> String {
 fn stopped_providers(status: &Status) -> Option<String> {
     let rows = status.stopped_providers.iter().map(|it| [harmless(&it.name), it.why.clone()]);
     let advice = "Whoever they deactivate keeps their access. Issue each a token with the root \
-                  token, or end its lock-out. Dismiss one that is no longer needed.";
+                  token and install that, or end its lock-out. Dismiss one that is no longer needed.";
     let providers = table(["STOPPED PROVIDER", "WHY"], rows);
     (!status.stopped_providers.is_empty()).then(|| format!("{providers}\n\n{advice}"))
 }
@@ -154,7 +154,8 @@ fn stopped_providers(status: &Status) -> Option<String> {
 fn unidentified(status: &Status) -> Option<String> {
     let names = &status.unidentified_administrators;
     let advice = "Each could be any user of the directory, and so has no rights from its first \
-                  deactivation on. Appoint them again, with --user or --outside-directory.";
+                  deactivation on, or a provider from the first that it does not send itself. \
+                  Appoint them again, with --user or --outside-directory.";
     let listed = table(["UNIDENTIFIED ADMINISTRATOR"], names.iter().map(|it| [harmless(it)]));
     (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
 }

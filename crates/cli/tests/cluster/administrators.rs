@@ -255,6 +255,26 @@ async fn status_warns_of_a_provider_that_is_locked_out_and_no_operator_issues_it
 }
 
 #[tokio::test]
+async fn status_warns_of_a_provider_that_still_sends_a_revoked_token_although_it_has_another() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let old = cluster.appoint("okta", "--provision --outside-directory").await;
+    let id = old.split('_').nth(1).unwrap();
+    let revoke = format!("admin revoke-token okta {id}");
+    cluster.run_all(&["admin issue-token okta", &revoke]).await;
+    let warns = async || {
+        let status = cluster.inforce("status").run().await.succeeded();
+        status.contains(&format!("it sent token {id}"))
+    };
+    for (token, is_its) in [(&format!("inforce_{id}_guessed"), false), (&old, true)] {
+        assert_eq!(cluster.status_for(token, Method::GET, "/scim/v2/Users").await, 401);
+        assert_eq!(warns().await, is_its);
+    }
+    eventually("the alert", async || cluster.metric("inforce_tokens_expired").await == [1.0]).await;
+    cluster.run_all(&[&revoke]).await;
+    assert!(!warns().await, "a thief could keep the alert on");
+}
+
+#[tokio::test]
 async fn an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let early = cluster.appoint("early", "--read").await;

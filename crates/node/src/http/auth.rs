@@ -16,14 +16,13 @@ use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights};
 use inforce_http::{Charge, Payer, Secret};
 use inforce_ledger::Pin;
-use inforce_rights::{Actor, Context, Credential, Need, Presented, Refusal};
+use inforce_rights::{Actor, Credential, Need, Presented, Refusal};
 use parking_lot::Mutex;
 
 use super::Api;
 use super::oidc::Provider;
 use super::problems::unavailable;
 use super::request_log;
-use crate::state::AppliedRights;
 
 /// An administrator may send this much of their allowance at once.
 const BURST: Duration = Duration::from_secs(10);
@@ -176,18 +175,7 @@ impl Api {
 
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        let applied @ AppliedRights { administrators, mode, .. } = &self.node.reader.rights.get();
-        let now_ms = self.leases.wall_clock.unix_ms();
-        let locked_out = &|it: &str| applied.locks_out(it);
-        let explain = |refusal| match refusal {
-            Refusal::LockedOut(name) if applied.directory.may_have_left(&name) => {
-                Refusal::Unidentified(name)
-            }
-            other => other,
-        };
-        let admitted = administrators.admit(actor, need, Context { now_ms, locked_out });
-        let rights = admitted.map_err(explain)?;
-        mode.admit_need(actor.credential, need).map(|()| rights.clone())
+        self.node.reader.rights.get().admit(actor, need, self.leases.wall_clock.unix_ms())
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {
@@ -195,8 +183,9 @@ impl Api {
         if applied < token.id {
             return Err(unavailable("the token is newer than this node's log"));
         }
-        let actor = administrators.identify(token)?;
         let now = inforce_api::time(self.leases.wall_clock.unix_ms());
+        let note_refusal = |_: &_| self.token_expiry.note_unknown(&administrators, token, now);
+        let actor = administrators.identify(token).inspect_err(note_refusal)?;
         self.token_expiry.note_use(&administrators, actor.credential, now);
         Ok(actor)
     }

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 
 use inforce_api::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status,
-    Waits,
+    StoppedProvider, Waits,
 };
 use inforce_log::{CachesSeen, Phase};
 use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
 
 use super::Api;
+use crate::state::AppliedRights;
 use crate::upgrade;
 
 /// How many of the caches that a position or an upgrade waits for are named.
@@ -70,16 +71,26 @@ impl Api {
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
             upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
-            stopped_providers: rights.administrators.stopped_providers(inforce_rights::Context {
-                now_ms: self.leases.wall_clock.unix_ms(),
-                locked_out: &|it| rights.locks_out(it),
-            }),
+            stopped_providers: self.stopped_providers(&rights),
             unidentified_administrators: rights.unidentified(),
             token_warnings: self.token_expiry.warnings(
                 &rights.administrators,
                 inforce_api::time(self.leases.wall_clock.unix_ms()),
             ),
         }
+    }
+
+    fn stopped_providers(&self, rights: &AppliedRights) -> Vec<StoppedProvider> {
+        let now_ms = self.leases.wall_clock.unix_ms();
+        let context = inforce_rights::Context { now_ms, locked_out: &|it| rights.locks_out(it) };
+        let mut stopped = rights.administrators.stopped_providers(context);
+        let refused = self.token_expiry.stopped(&rights.administrators, inforce_api::time(now_ms));
+        for provider in refused {
+            if stopped.iter().all(|it| it.name != provider.name) {
+                stopped.push(provider);
+            }
+        }
+        stopped
     }
 
     fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {

@@ -1,15 +1,20 @@
 //! Ties administrators to the directory's users, and keeps a provider's deactivations coming.
 
-use inforce_api::{Administration, InDirectory, Name, Rights, RightsChange};
+use std::cell::LazyCell;
+
+use inforce_api::{Administration, DEACTIVATED, InDirectory, Name, Rights, RightsChange};
 use inforce_ledger::{Op, Request, also_covered};
-use inforce_rights::{Act, Actor, Refusal};
+use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Directory;
 
 use super::State;
 
 impl State {
-    /// Refuses an appointment that a deactivation could miss.
+    /// Refuses an appointment that a deactivation could miss, but none that only takes rights away.
     pub(super) fn admit_appointment(&self, act: &Act) -> Result<(), Refusal> {
+        if self.administrators.only_takes_rights(&act.action) {
+            return Ok(());
+        }
         let Some(appointment) = Appointment::of(&act.action) else { return Ok(()) };
         self.admit_identity(appointment, &act.actor)?;
         self.admit_provider(appointment)
@@ -43,20 +48,21 @@ impl State {
         }
     }
 
-    /// A presumed provider may be a person. She stays the only holder of `provision`, and gains no
-    /// other right, until somebody says who she is.
+    /// An unidentified provider may be a person, whom her own deactivations spare. So she gains no
+    /// other right until somebody says who she is. Nor does a second provider come, whose first
+    /// deactivation would stop her.
     fn admit_provider(
         &self,
         Appointment { name, rights, stated }: Appointment<'_>,
     ) -> Result<(), Refusal> {
-        let presumed = self.provisioners().find(|it| self.directory.is_presumed(it));
+        let spared = self.provisioners().find(|it| self.directory.is_sole_sender(it));
         let gains = |it: &&Name| match *it == name {
             true => stated.is_none() && has_other_rights(rights),
             false => rights.provision,
         };
-        if let Some(presumed) = presumed.filter(gains) {
+        if let Some(spared) = spared.filter(gains) {
             return invalid(format!(
-                "{presumed:?} is only presumed to be the identity provider: first appoint it again, \
+                "nothing says who the identity provider {spared:?} is: first appoint it again, \
                  with --outside-directory, or with --user if it is a person"
             ));
         }
@@ -81,7 +87,7 @@ impl State {
         if let Some(Appointment { name, rights, stated }) = Appointment::of(action) {
             if let Some(stated) = stated {
                 self.directory.state(name, stated);
-            } else if !rights.provision && self.directory.is_presumed(name) {
+            } else if !rights.provision && self.directory.is_sole_sender(name) {
                 self.directory.dismiss(name);
             }
         } else if let Administration::Rights(RightsChange::Dismiss { name }) = action {
@@ -89,12 +95,15 @@ impl State {
         }
     }
 
-    /// An unidentified administrator writes to the directory only if she can be presumed to be the
-    /// provider: nobody else could send her deactivation, and she has no other right to keep.
-    pub(super) fn admit_provisioner(&self, name: &Name) -> Result<(), Refusal> {
-        let Some(rights) = self.administrators.rights(name) else { return Ok(()) };
-        let is_admitted = self.directory.identify(name).is_some()
-            || (!has_other_rights(rights) && self.provisioners().all(|it| it == name));
+    /// An unidentified administrator writes to the directory only as a provider does: with an API
+    /// token, which is from root, and as the only holder of `provision`.
+    pub(super) fn admit_provisioner(&self, actor: &Actor) -> Result<(), Refusal> {
+        let Actor { name, credential } = actor;
+        let is_admitted = !self.administrators.contains(name)
+            || self.directory.identify(name).is_some()
+            || (matches!(credential, Credential::Token(_))
+                && self.is_provider(name)
+                && self.provisioners().all(|it| it == name));
         is_admitted.then_some(()).ok_or_else(|| Refusal::Unidentified(name.to_string()))
     }
 
@@ -107,27 +116,38 @@ impl State {
     }
 
     /// Only an operator may lock a provider out, or put it in a group, whose lock-out it would
-    /// share. Anybody with `change` could otherwise stop her own deactivation.
+    /// share, or deactivate a user who could be it. Anybody with `change` could otherwise stop her
+    /// own deactivation.
     pub(super) fn spare_providers(&self, request: &Request<'_>) -> Result<(), Refusal> {
         if self.administrators.rights(request.actor).is_none_or(|it| it.operate) {
             return Ok(());
         }
         let is_provider = |name: &str| self.is_provider(name);
+        let one_is_unidentified = LazyCell::new(|| {
+            self.provisioners().any(|it| is_provider(it) && self.directory.identify(it).is_none())
+        });
         let stops_one = |change: &Op<'_>| match *change {
             Op::Suspend { subject } => {
                 is_provider(subject) || also_covered(subject).is_some_and(|it| is_provider(&it))
             }
-            Op::Join { subject, .. } => is_provider(subject),
+            Op::Join { subject, group } => {
+                let is_departure = group == DEACTIVATED && self.directory.has_user(subject);
+                is_provider(subject) || (is_departure && *one_is_unidentified)
+            }
             _ => false,
         };
         let index = request.changes.iter().position(stops_one);
         index.map_or(Ok(()), |index| Err(Refusal::StopsProvider(index)))
     }
 
+    /// One who has not yet acted as a provider cannot begin from within a group. She may have been
+    /// put there while she had other rights.
     fn is_provider(&self, name: &str) -> bool {
-        self.administrators.rights(name).is_some_and(|rights| {
-            rights.provision
-                && is_provider(rights, self.directory.identify(name))
+        self.administrators.rights(name).filter(|it| it.provision).is_some_and(|rights| {
+            let is = self.directory.identify(name);
+            let has_begun = is.is_some() || self.directory.is_sole_sender(name);
+            is_provider(rights, is)
+                && (has_begun || self.ledger.groups_of(name).next().is_none())
                 && !self.directory.may_have_left(name)
         })
     }
@@ -138,7 +158,7 @@ impl State {
     }
 }
 
-/// Whether an administrator who `is` so, and has these rights, is a provider or could be presumed one.
+/// Whether an administrator who `is` so, and has these rights, is a provider or could act as one.
 fn is_provider(rights: &Rights, is: Option<InDirectory>) -> bool {
     rights.provision && is.map_or(!has_other_rights(rights), |it| it == InDirectory::Outside)
 }

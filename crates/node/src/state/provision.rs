@@ -40,7 +40,7 @@ impl State {
         let is_administrator = &|it: &str| self.administrators.contains(it);
         let judged =
             self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
-                self.admit_provisioner(&actor.name)?;
+                self.admit_provisioner(actor)?;
                 let part = self.mode.admit_operation(actor.credential, operation)?;
                 let arrived = *arrived;
                 let sender_may_change = rights.change;

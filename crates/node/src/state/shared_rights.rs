@@ -5,7 +5,7 @@ use std::sync::Arc;
 use inforce_api::{Administrator, Name, Rights, StateSize};
 use inforce_ledger::Suspensions;
 use inforce_protocol::Position;
-use inforce_rights::Administrators;
+use inforce_rights::{Actor, Administrators, Context, Credential, Need, Refusal};
 use inforce_scim::Directory;
 use tokio::sync::watch;
 
@@ -30,6 +30,29 @@ impl AppliedRights {
     /// Whether the administrator of this name is locked out.
     pub(crate) fn locks_out(&self, name: &str) -> bool {
         self.directory.locks_out(name, |it| self.suspensions.lock_out(it))
+    }
+
+    /// The rights of `actor`, provided that they meet `need`.
+    pub(crate) fn admit(&self, actor: &Actor, need: Need, now_ms: u64) -> Result<Rights, Refusal> {
+        let locked_out = &|it: &str| self.locks_out(it);
+        let explain = |refusal| match refusal {
+            Refusal::LockedOut(name) if self.directory.may_have_left(&name) => {
+                Refusal::Unidentified(name)
+            }
+            other => other,
+        };
+        let admitted = self.administrators.admit(actor, need, Context { now_ms, locked_out });
+        let rights = admitted.map_err(explain)?;
+        // A provider's own deactivations spare its API tokens, and no person who signs in as it.
+        let has_signed_in = matches!(actor.credential, Credential::Provider { .. });
+        let name = &actor.name;
+        if has_signed_in
+            && self.directory.is_sole_sender(name)
+            && self.directory.identify(name).is_none()
+        {
+            return Err(Refusal::Unidentified(name.to_string()));
+        }
+        self.mode.admit_need(actor.credential, need).map(|()| rights.clone())
     }
 
     /// One administrator, with their user and their tokens.

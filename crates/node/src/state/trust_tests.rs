@@ -333,7 +333,7 @@ fn a_held_cluster_gives_no_server_a_certificate() {
 #[test]
 fn during_a_hold_a_provider_locks_users_out_and_lets_nobody_back_in() {
     let mut node = Node::new();
-    let okta = node.appoint("okta", json!({"provision": true}));
+    let okta = node.appoint_unidentified_provider("okta");
     let [ana, bo] = ["ana", "bo"].map(|name| node.hire(json!({"userName": name})));
     let (Operation::Revise(anas_id, _), Operation::Revise(bos_id, _)) = (&ana, bo) else {
         panic!("a deactivation is a revision");

@@ -2,7 +2,8 @@
 //!
 //! An administrator is the user whom her appointment names, or else the one whose `userName` or
 //! `externalId` is her name. One who is neither, and was not said to be outside the directory, is
-//! *unidentified*. She could be any user, so the first deactivation locks her out.
+//! *unidentified*. She could be any user, so the first deactivation locks her out, unless she sent
+//! it herself: a provider must not stop itself.
 
 use inforce_api::{InDirectory, Name};
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,6 @@ pub(super) enum Stated {
     /// By the id, which follows a rename, and never passes to the next holder of a name.
     User(Id),
     Outside,
-    /// Outside too, but only because it acts as the provider. Nobody has said so.
-    Presumed,
 }
 
 impl Directory {
@@ -35,7 +34,7 @@ impl Directory {
             Some(&Stated::User(id)) => self.subject(id),
             _ => self.only_user_called(name),
         };
-        let is_outside = matches!(stated, Some(Stated::Outside | Stated::Presumed));
+        let is_outside = stated == Some(&Stated::Outside);
         user.cloned().map(InDirectory::User).or(is_outside.then_some(InDirectory::Outside))
     }
 
@@ -56,30 +55,39 @@ impl Directory {
     }
 
     /// Keeps the administrator `sender` who she was `before` her request, or she could hand her
-    /// `externalId` to a decoy. One who was unidentified is presumed to be the provider, whose own
-    /// first deactivation must not lock it out.
+    /// `externalId` to a decoy. One who was unidentified is spared by her own request.
     pub fn note_sender(&mut self, sender: &Name, before: &Self) {
-        if !before.administrators.contains_key(sender) {
-            let user = before.only_user_called(sender).and_then(|it| before.user(it));
-            let was = user.map_or(Stated::Presumed, |(id, _)| Stated::User(id));
-            self.administrators.insert(sender.clone(), was);
+        if before.administrators.contains_key(sender) {
+            return;
+        }
+        match before.only_user_called(sender).and_then(|it| before.user(it)) {
+            Some((id, _)) => _ = self.administrators.insert(sender.clone(), Stated::User(id)),
+            None => self.sole_sender = Some(sender.clone()),
         }
     }
 
-    /// Whether the administrator `name` is outside the directory only by that presumption.
-    pub fn is_presumed(&self, name: &str) -> bool {
-        self.administrators.get(name) == Some(&Stated::Presumed)
+    /// Whether nothing was said of the administrator `name`, and every departure so far has been at
+    /// her own request.
+    pub fn is_sole_sender(&self, name: &str) -> bool {
+        self.sole_sender.as_deref() == Some(name) && !self.administrators.contains_key(name)
     }
 
     /// Forgets who an administrator is, as when she is dismissed.
     pub fn dismiss(&mut self, name: &str) {
         self.administrators.remove(name);
+        self.sole_sender.take_if(|it| it.as_str() == name);
+    }
+
+    /// Notes that somebody is deactivated or deleted, who could be any unidentified administrator.
+    pub(super) fn note_departure(&mut self) {
+        self.has_had_leaver = true;
+        self.sole_sender = None;
     }
 
     /// Notes that the user `id`, who `was` so until now, is deactivated or deleted. An administrator
     /// who could be her or another is taken for her, or would be the other once she was gone.
     pub(super) fn note_leaver(&mut self, id: Id, was: Option<&Record>, access: &Access<'_>) {
-        self.has_had_leaver = true;
+        self.note_departure();
         let attributes = was.map(Record::attributes).unwrap_or_default();
         if let Some(name) = attributes.get(EXTERNAL_ID).and_then(|it| it.as_str())
             && access.is_administrator(name)
@@ -93,7 +101,8 @@ impl Directory {
     /// Whether the administrator `name` is locked out because she may be a user who has left.
     pub fn may_have_left(&self, name: &str) -> bool {
         let is_stated = matches!(self.administrators.get(name), Some(Stated::User(_)));
-        (self.has_had_leaver || is_stated) && self.identify(name).is_none()
+        let could_be_a_leaver = self.has_had_leaver && !self.is_sole_sender(name);
+        (could_be_a_leaver || is_stated) && self.identify(name).is_none()
     }
 
     /// Whether the administrator `name` is locked out: under that name, or as any user whom she is

@@ -33,7 +33,7 @@ impl Directory {
                 && vacated == subject
                 && let Some((id, _)) = self.user(subject)
             {
-                self.has_had_leaver = true;
+                self.note_departure();
                 self.take(id);
                 self.unlink(id);
             }
@@ -54,7 +54,7 @@ impl Directory {
                 let record = record.with_active(false);
                 self.store(id, record);
                 self.deactivated_by_hand.insert(id);
-                self.has_had_leaver = true;
+                self.note_departure();
             }
         }
     }

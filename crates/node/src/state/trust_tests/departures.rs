@@ -1,6 +1,7 @@
 //! Tests that a deactivation ends its user's rights under any name, and that nobody's ends the next.
 
 use inforce_audit::Trail;
+use inforce_rights::Need;
 
 use super::*;
 
@@ -20,6 +21,17 @@ impl Node {
         let rights = json!({"provision": true});
         assert_eq!(self.appoint_as(&Actor::root(), who, rights, json!("outside")), APPLIED);
         signed_in(who)
+    }
+
+    /// Appoints `who` with nothing but `provision` and no flag, and has root issue a token.
+    pub(super) fn appoint_unidentified_provider(&mut self, who: &str) -> Actor {
+        self.appoint(who, json!({"provision": true}));
+        self.issue(&Actor::root(), who).unwrap()
+    }
+
+    /// Whether a node would let `actor` read the directory.
+    fn may_provision(&self, actor: &Actor) -> bool {
+        self.state.applied_rights().admit(actor, Need::Provision, self.now_ms).is_ok()
     }
 
     fn issue(&mut self, issuer: &Actor, holder: &str) -> Result<Actor, Refusal> {
@@ -222,21 +234,22 @@ fn a_person_from_before_the_directory_does_not_pass_for_the_provider() {
         [(json!({"change": true, "provision": true}), false), (only, true)]
     {
         let mut node = Node::new();
-        let maria = node.appoint("sub-of-maria", rights);
+        node.appoint("sub-of-maria", rights);
+        let maria = node.issue(&Actor::root(), "sub-of-maria").unwrap();
         let provider = if has_provider { node.appoint_provider("okta") } else { Actor::root() };
         let leaves = node.hire(json!({"userName": "maria"}));
-        node.provision_as(&maria, &creation(json!({"userName": "anybody"})));
+        assert!(!node.provision_as(&maria, &creation(json!({"userName": "anybody"}))));
         assert!(node.provision_as(&provider, &leaves));
         assert!(node.state.applied_rights().locks_out(&maria.name), "she has kept her rights");
     }
 }
 
 #[test]
-fn whoever_is_presumed_to_be_the_provider_stays_alone_and_gains_nothing_until_that_is_confirmed() {
+fn an_unidentified_provider_stays_alone_and_gains_nothing_until_it_is_identified() {
     let mut node = Node::new();
     let root = Actor::root();
     let only = json!({"provision": true});
-    let first = node.appoint("first", only.clone());
+    let first = node.appoint_unidentified_provider("first");
     let leaver = |name: &str| creation(json!({"userName": name, "active": false}));
     assert!(node.provision_as(&first, &leaver("ana")));
     node.restart();
@@ -246,12 +259,96 @@ fn whoever_is_presumed_to_be_the_provider_stays_alone_and_gains_nothing_until_th
     node.appoint_as(&root, "first", more, Value::Null).unwrap_err();
     node.appoint_as(&root, "second", only.clone(), json!("outside")).unwrap_err();
 
-    // Taking the right away is never refused, and ends the presumption.
+    // Taking the right away is never refused, and its own deactivations spare it no more.
     assert_eq!(node.appoint_as(&root, "first", json!({}), Value::Null), APPLIED);
     assert_eq!(node.state.applied_rights().unidentified(), [name("first")]);
+    assert!(node.state.applied_rights().locks_out("first"));
     for provider in ["first", "second"].map(|it| node.appoint_provider(it)) {
         assert!(node.provision_as(&provider, &leaver(&format!("user-of-{}", provider.name))));
     }
+}
+
+#[test]
+fn an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends() {
+    let join = json!({"op": "join", "subject": "maria", "group": "scim/deactivated"});
+    let suspend = json!({"op": "suspend", "subject": "scim/deactivated"});
+    let offboard = json!({"op": "revoke_all", "subject": "maria"});
+    for way in ["deactivation", "deletion", "by hand", "deletion by hand"] {
+        let mut node = Node::new();
+        let root = Actor::root();
+        let maria = node.appoint_unidentified_provider("sub-of-maria");
+        let leaves = node.hire(json!({"userName": "maria"}));
+        assert!(node.provision_as(&maria, &creation(json!({"userName": "bo", "active": false}))));
+        assert!(node.may_provision(&maria));
+        assert!(match way {
+            "deactivation" => node.provision(&leaves),
+            "deletion" => node.provision(&Operation::Delete(id_of(&leaves))),
+            "by hand" => node.write(&root, way, json!([suspend, join])) == APPLIED,
+            _ => node.write(&root, way, json!([offboard, suspend, join])) == APPLIED,
+        });
+        node.restart();
+        assert!(!node.may_provision(&maria), "{way}: she has kept her right");
+        assert!(!node.provision_as(&maria, &creation(json!({"userName": "maria.again"}))));
+
+        // Had she been the provider, an operator's word is all that it needs.
+        node.appoint_provider("sub-of-maria");
+        assert!(node.provision_as(&maria, &creation(json!({"userName": "cy", "active": false}))));
+    }
+}
+
+#[test]
+fn an_unidentified_provider_is_listed_and_nobody_can_sign_in_as_it() {
+    let mut node = Node::new();
+    let program = node.appoint_unidentified_provider("sub-of-maria");
+    let maria = signed_in("sub-of-maria");
+    let leaves = node.hire(json!({"userName": "maria"}));
+    assert!(!node.provision_as(&maria, &leaves), "a person has become the provider");
+    assert!(node.provision_as(&program, &leaves));
+    assert!(!node.provision_as(&maria, &revision(&leaves, json!({"active": true}))));
+    assert!(node.may_provision(&program) && !node.may_provision(&maria));
+    assert_eq!(node.state.applied_rights().unidentified(), [maria.name]);
+}
+
+#[test]
+fn an_unidentified_provider_who_turns_out_to_be_a_user_cannot_shed_that_user() {
+    let mut node = Node::new();
+    let maria = node.appoint_unidentified_provider("00u17");
+    let hired = creation(json!({"userName": "maria", "externalId": "00u17"}));
+    for operation in [&hired, &revision(&hired, json!({"externalId": "other"}))] {
+        assert!(node.provision_as(&maria, operation));
+    }
+    assert!(node.provision_as(&maria, &revision(&hired, json!({"active": false}))));
+    assert!(!node.may_provision(&maria), "she has kept her right");
+}
+
+#[test]
+fn only_an_operator_stops_an_unidentified_provider_with_a_deactivation_by_hand() {
+    let mut node = Node::new();
+    let okta = node.appoint_unidentified_provider("okta");
+    let [leaves, _] = ["maria", "bo"].map(|it| node.hire(json!({"userName": it})));
+    let maria = node.appoint("maria", json!({"change": true}));
+    let by_hand = json!([{"op": "join", "subject": "bo", "group": "scim/deactivated"}]);
+    assert_eq!(node.write(&maria, "dodge", by_hand.clone()), Err(Refusal::StopsProvider(0)));
+    assert_eq!(node.write(&maria, "out", json!([{"op": "suspend", "subject": "bo"}])), APPLIED);
+    node.appoint_provider("okta");
+    assert_eq!(node.write(&maria, "again", by_hand), APPLIED);
+    assert!(node.provision_as(&okta, &leaves));
+}
+
+#[test]
+fn a_member_of_a_group_can_be_left_with_only_provision_and_does_not_become_the_provider_by_that() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let only = json!({"provision": true});
+    node.appoint("maria", json!({"change": true, "provision": true}));
+    let maria = node.issue(&root, "maria").unwrap();
+    let join = json!([{"op": "join", "subject": "maria", "group": "staff"}]);
+    assert_eq!(node.write(&root, "join", join), APPLIED);
+    assert_eq!(node.appoint_as(&root, "maria", only.clone(), Value::Null), APPLIED);
+    assert_eq!(node.write(&maria, "late", json!([])), Err(Refusal::Lacks("change".into())));
+
+    assert!(!node.provision_as(&maria, &creation(json!({"userName": "bo"}))));
+    node.appoint_as(&root, "maria", only, json!("outside")).unwrap_err();
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# A person who was presumed to be the provider kept `provision` after her deactivation
+
+State: mended.
+
+**How it showed.** The only holder of `provision` had been appointed without a flag, and had written to the directory once. She counted as outside the directory from then on. Root deactivated or deleted her user, through SCIM or by hand, and she could reactivate it.
+She also kept the right if she signed in through OpenID Connect, after a program under her name had sent her deactivation. And if her name turned out to be her user's `externalId`, she could change that and be outside again.
+
+**Cause.** Her first write was taken for proof that she was no person.
+
+**Fix.** Nothing is presumed of her. She stays unidentified, and `status` lists her. The directory only records that she has sent every deactivation and deletion so far, and the first that anybody else sends locks her out like every other unidentified administrator.
+Only her API tokens are spared by her own requests, and only root issues those. Each write ties her to her user, once she has one.
+Anybody with `change` could now have stopped a real provider by joining a user to `scim/deactivated`, so that needs `operate` while the provider is unidentified. `suspend` does not.
+
+Demanding a flag of every provider was rejected, because the shortest set-up is sound as long as the provider sends all deactivations. The token that sends them cannot also be ended by them.
+Refusing root's deactivation was rejected too, since it would leave her with her charts.
+
+**Test.** `an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends` and the three tests after it, in `crates/node/src/state/trust_tests/departures.rs`.
+
+**Cost.** A real provider that was appointed without `--outside-directory` stops at the first deactivation that an operator sends, also when she repeats one after a restore. `status` warns beforehand, the critical alert fires then, and appointing it with the flag mends it.
+A provider that signs in through OpenID Connect needs the flag from the start. Snapshots and the log have new formats.
