@@ -14,7 +14,7 @@ fn awaits_the_third(phase: &Phase) -> bool {
 }
 
 /// Restores a cluster whose servers have seen a term a day ahead of the clock, and returns that.
-async fn restored_behind_its_servers() -> (Cluster, u64) {
+pub(crate) async fn restored_behind_its_servers() -> (Cluster, u64) {
     let cluster = Cluster::start(3, None).await;
     let backup = cluster.log(0).backup().await.unwrap();
     for node in 0..3 {
@@ -78,6 +78,25 @@ async fn an_excused_member_undoes_nothing_though_the_terms_are_ahead_of_the_cloc
         cluster.reboot(node);
     }
     (0..3).for_each(|node| cluster.boot(node));
+    cluster.agree(0..3).await;
+}
+
+/// The clock alone would date the new history in a term in which the voters have voted already.
+#[tokio::test]
+async fn a_forced_excuse_founds_a_history_though_the_terms_are_ahead_of_the_clock() {
+    let (cluster, _) = restored_behind_its_servers().await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+        cluster.reboot(node);
+    }
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, awaits_the_third).await;
+    let excused = excuse(&cluster.operator, &cluster.seeds(), name(2), true).await.unwrap();
+    assert!(excused.founder.is_some());
+    cluster.write(0, 5).await;
+    cluster.boot(2);
     cluster.agree(0..3).await;
 }
 

@@ -7,6 +7,7 @@ use inforce_log::{OperateError, Phase, Skip, Skipped, Stopped};
 use inforce_protocol::Position;
 use tokio::time::{sleep, timeout};
 
+use crate::foundings::restored_behind_its_servers;
 use crate::harness::{Cluster, copy_dir, name, unique_command, until};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -137,4 +138,23 @@ async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
         skip(&cluster, &request).await
     });
     assert_eq!(outcome.await, Err(OperateError::MaybeAcknowledged(position)));
+}
+
+/// The clock alone would date the new history in a term in which the voters have voted already.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_skip_founds_a_history_though_the_terms_are_ahead_of_the_clock() {
+    let (cluster, _) = restored_behind_its_servers().await;
+    let (position, _) = poison(&cluster).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    (0..3).for_each(|node| cluster.boot(node));
+    let request = Skip { positions: [position].into(), without: [].into(), accept_loss: true };
+    let skipped = supervised(&cluster, &[0, 1, 2], async {
+        until("a parked node", || (0..3).any(|node| is_parked(&cluster, node))).await;
+        skip(&cluster, &request).await.unwrap()
+    });
+    assert_eq!(skipped.await.len(), 1);
+    cluster.agree(0..3).await;
+    assert_eq!(cluster.list(0).len(), 10);
 }

@@ -1,10 +1,14 @@
 //! Snapshot files that go bad under a node that is running.
 
 use std::fs;
+use std::future::poll_fn;
+use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
-use inforce_log::ProposeError;
+use inforce_log::{Backup, ProposeError};
 use tokio::time::timeout;
 
 use crate::harness::{Cluster, files, unique_command, until};
@@ -83,6 +87,36 @@ async fn a_snapshot_is_taken_anew_without_a_majority() {
     cluster.runs([1]).await;
     assert_eq!(cluster.log(1).status().snapshot, position);
     cluster.agree(0..2).await;
+}
+
+/// The node would otherwise sign the damage, which nobody would see before the restore.
+#[tokio::test]
+async fn no_backup_is_made_of_a_snapshot_that_has_gone_bad_since_it_was_written() {
+    const CHECKSUM_BYTES: usize = 16;
+    let cluster = Cluster::start(1, None).await;
+    cluster.write(0, 5).await;
+    let log = cluster.log(0);
+    let mut backup = pin!(log.backup());
+    // The file is looked for before each step of the backup.
+    let is_written = || files(&cluster.data(0)).iter().any(|file| file.ends_with("snapshot"));
+    tokio::select! {
+        biased;
+        () = poll_fn(|_| if is_written() { Poll::Ready(()) } else { Poll::Pending }) => {}
+        ended = &mut backup => panic!("{ended:?}"),
+    }
+    let file = snapshot_file(&cluster, 0);
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.iter_mut().nth_back(CHECKSUM_BYTES).unwrap() ^= 1;
+    // By a rename, so that a backup which has opened the file already is sound.
+    inforce_files::write(&file, bytes).unwrap();
+
+    let is_sound = |backup: Backup| {
+        let mut state = Vec::new();
+        backup.state().0.read_to_end(&mut state).unwrap();
+        state == postcard::to_stdvec(&cluster.list(0)).unwrap()
+    };
+    assert_ne!(backup.await.ok().map(is_sound), Some(false), "the backup is damaged");
+    assert!(is_sound(log.backup().await.unwrap()));
 }
 
 /// A caller would otherwise wait for a leader, or for a snapshot, that can no longer come.
