@@ -1,10 +1,13 @@
 //! Conditions and contextual tuples, case by case.
 
-use inforce_api::{Change, time};
+use std::process::Command;
+
+use inforce_api::{Change, ProblemKind, time};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, Writer};
 use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, type_check};
 use inforce_model::Parameter;
+use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -320,6 +323,27 @@ fn a_model_is_vetted_for_the_types_of_its_conditions() {
     assert!(vetted(&model).unwrap_err().contains("`low`"));
     model["conditions"]["low"]["parameters"]["x"]["type_name"] = "TYPE_NAME_LIST".into();
     assert_eq!(Node::new().try_model(&model), Err(Hazard::InvalidModel));
+}
+
+/// The limit belongs to the whole process, so the test runs itself as a child.
+#[test]
+fn a_model_that_cannot_be_vetted_for_want_of_a_thread_is_not_called_invalid() {
+    const CHILD: &str = "INFORCE_TEST_STARVES";
+    /// Less than the stack of the thread that checks conditions.
+    const SPARE_BYTES: u64 = 32 << 20;
+    if std::env::var_os(CHILD).is_none() {
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let child = child.arg("for_want_of_a_thread").env(CHILD, "1").output().unwrap();
+        let said = String::from_utf8_lossy(&child.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let change = json!({"op": "write_model", "store": "s", "definition": model()});
+    let changes = [serde_json::from_value::<Change>(change).unwrap()];
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap();
+    let pages: u64 = sizes.split(' ').next().unwrap().parse().unwrap();
+    let limit = Some(pages * rustix::param::page_size() as u64 + SPARE_BYTES);
+    setrlimit(Resource::As, Rlimit { current: limit, maximum: limit }).unwrap();
+    assert_eq!(type_check(&changes).map_err(|it| it.kind), Err(ProblemKind::Unavailable));
 }
 
 #[test]
