@@ -187,6 +187,18 @@ fn an_appointment_is_remembered_however_many_follow_it() {
 }
 
 #[test]
+fn the_keys_clock_does_not_follow_a_leaders_wall_clock() {
+    let mut node = Node::new();
+    for entry in 1..=100 {
+        let stamp = Stamp { run_id: 1, unix_ms: entry * 1_000, steady_ms: entry * 50 };
+        let body = Body::Proposed { stamp, command: None };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        node.state.apply(&entry, &mut Consequences::default()).unwrap();
+    }
+    assert_eq!(node.state.ledger.log_seconds(), 4);
+}
+
+#[test]
 fn an_emergency_access_is_remembered_when_the_review_list_has_dropped_it() {
     let mut node = Node::new();
     let ana = node.appoint("ana", json!({}));

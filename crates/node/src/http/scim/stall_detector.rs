@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_log::Log;
+use inforce_log::ProposeError;
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -70,18 +70,21 @@ impl Tick {
         Self { applied, at: Instant::now() }
     }
 
-    /// The position for a request that may also have arrived before a long pause, at `applied`.
-    /// A short pause just before the long one is known only to the ticks.
-    pub(super) fn or_before(self, applied: Position) -> Position {
-        self.applied.min(applied)
-    }
-
     /// The last position that no later request can have, for a request that arrived at this tick.
     ///
     /// What this node had applied is always safe. But it may lack what another node has just
-    /// acknowledged, so a barrier takes its place if one comes promptly.
-    pub(super) async fn position(self, log: &Log) -> Position {
-        match timeout(PROMPT, log.barrier()).await {
+    /// acknowledged, so a barrier takes its place if one comes promptly. It does not if the request
+    /// may also have arrived before a long pause, when the node had applied `before_pause`.
+    pub(super) async fn position(
+        self,
+        before_pause: Option<Position>,
+        barrier: impl Future<Output = Result<Position, ProposeError>>,
+    ) -> Position {
+        if let Some(applied) = before_pause {
+            // A short pause just before the long one is known only to the ticks.
+            return self.applied.min(applied);
+        }
+        match timeout(PROMPT, barrier).await {
             Ok(Ok(barrier)) if self.at.elapsed() <= PROMPT => barrier,
             _ => self.applied,
         }
@@ -92,14 +95,15 @@ impl Tick {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_long_pause_does_not_hide_a_short_one_just_before_it() {
+    #[tokio::test]
+    async fn a_long_pause_does_not_hide_a_short_one_just_before_it() {
         let start = Instant::now();
         let tick = |ms, at| Tick { at: start + Duration::from_millis(ms), applied: Position(at) };
         let detector = StallDetector::default();
         [tick(0, 1), tick(1_900, 1), tick(1_950, 5)].into_iter().for_each(|it| detector.note(it));
-        assert_eq!(detector.earliest_arrival(tick(20_000, 5)).or_before(Position(5)), Position(1));
-        assert_eq!(tick(22_000, 9).or_before(Position(5)), Position(5));
+        let after_pause = |it: Tick| it.position(Some(Position(5)), async { Ok(Position(10)) });
+        assert_eq!(after_pause(detector.earliest_arrival(tick(20_000, 5))).await, Position(1));
+        assert_eq!(after_pause(tick(22_000, 9)).await, Position(5));
     }
 
     #[test]

@@ -84,10 +84,7 @@ async fn submit(
     body: Body,
     read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
 ) -> Reply {
-    let arrived = match scim.before_pause {
-        Some(applied) => scim.arrival.or_before(applied),
-        None => scim.arrival.position(api.node.log()).await,
-    };
+    let arrived = scim.arrival.position(scim.before_pause, api.node.log().barrier()).await;
     let writer = api.node.writer.clone();
     let actor = scim.caller.0.clone();
     let encode = move |operation: Operation| {
