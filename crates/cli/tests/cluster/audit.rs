@@ -10,6 +10,7 @@ use inforce_faults::Wipe;
 use inforce_local::Node;
 use inforce_protocol::Position;
 use reqwest::Method;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
@@ -213,6 +214,42 @@ async fn the_trail_outlives_compaction_and_the_loss_of_every_disk_in_turn() {
         .await
         .ended(0, "intact on 3 nodes");
     cluster.inforce(&format!("audit verify --anchor {anchor}0")).run().await.ended(1, "rewritten");
+}
+
+#[tokio::test]
+async fn a_node_is_not_replaced_by_one_that_still_lacks_a_segment() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 2;
+        config.spare_nodes = 1;
+        config.servers = 0;
+        config.node_args = vec!["--snapshot-every=10".into()];
+    })
+    .await;
+    cluster.seal_a_segment().await;
+    let [old, _, new] = cluster.nodes() else { unreachable!() };
+    for (index, node) in cluster.nodes()[..2].iter().enumerate() {
+        eventually("a segment is sealed", async || !files(node, "volume").is_empty()).await;
+        let start = "/v1/log?after=1&unix_ms=0&after_gap=false";
+        eventually("the new node cannot make it from the log", async || {
+            cluster.http(index, Method::GET, start).send().await.unwrap().status() == 410
+        })
+        .await;
+        // Opening a pipe that has no writer hangs, like a disk.
+        let pipe = node.data.with_extension("pipe");
+        mkfifoat(CWD, &pipe, Mode::RUSR).unwrap();
+        fs::rename(pipe, &files(node, "volume")[0]).unwrap();
+    }
+
+    new.start().unwrap();
+    let replace = format!("roster replace {} {} --wait-up-to 1s", old.name, new.address);
+    eventually("only the trail is missing", async || {
+        let ran = cluster.inforce(&replace).run().await;
+        assert_ne!(ran.code, Some(0), "no majority has the trail");
+        ["to fetch the audit trail", "to get audit segments"]
+            .iter()
+            .any(|it| ran.stderr.contains(it))
+    })
+    .await;
 }
 
 #[tokio::test]

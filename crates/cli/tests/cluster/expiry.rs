@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use inforce_api::{AuditQuery, Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_faults::Flow;
+use inforce_local::Node;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -44,14 +45,18 @@ async fn with_false_clocks() -> Cluster {
     let cluster = Cluster::start(0).await;
     let library = build_false_clock(cluster.dir());
     for (index, node) in cluster.nodes().iter().enumerate() {
-        let preload = format!("LD_PRELOAD={}", library.display());
-        let switch = format!("AHEAD={}", node.data.with_extension("ahead").display());
-        node.edit_argv(|argv| drop(argv.splice(..0, ["env".to_owned(), preload, switch])));
-        node.kill();
-        node.start().unwrap();
+        restart_with_false_clock(node, &library);
         cluster.wait_for_node(index).await.unwrap();
     }
     cluster
+}
+
+fn restart_with_false_clock(node: &Node, library: &Path) {
+    let preload = format!("LD_PRELOAD={}", library.display());
+    let switch = format!("AHEAD={}", node.data.with_extension("ahead").display());
+    node.edit_argv(|argv| drop(argv.splice(..0, ["env".to_owned(), preload, switch])));
+    node.kill();
+    node.start().unwrap();
 }
 
 /// Returns which node that is.
@@ -188,6 +193,37 @@ async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no
     assert!(metric(&cluster, leader, "inforce_wall_clock_skew_seconds ").await > 9e8);
 }
 
+/// With 5 nodes, any majority that the leader hears outvotes it, however slow the others are.
+#[tokio::test]
+async fn a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 5;
+        config.servers = 0;
+    })
+    .await;
+    let library = build_false_clock(cluster.dir());
+    cluster.nodes().iter().for_each(|node| restart_with_false_clock(node, &library));
+    cluster.wait_for_node(0).await.unwrap();
+
+    let end = Timestamp::now() + LIFETIME;
+    cluster.write([until(end, reader("locum"))]).await;
+    let leader = move_leaders_clock(&cluster, 4).await;
+    eventually("it expires", async || cluster.export().await.is_empty()).await;
+    assert!(Timestamp::now() >= end, "it expired early");
+
+    std::fs::write(cluster.nodes()[leader].data.with_extension("ahead"), "-4").unwrap();
+    let client = cluster.client.only(leader);
+    let sent = Timestamp::now();
+    let written = client.write(&WriteRequest::new(vec![reader("ana").grant()])).await.unwrap();
+    let in_force_by = async || {
+        let entries = client.audit(&AuditQuery::default()).await.unwrap().entries;
+        entries.iter().find(|it| it.position == written.position)?.in_force_by
+    };
+    eventually("the change is dated", async || in_force_by().await.is_some()).await;
+    // On a crowded machine, the other clocks' readings may be delayed by more than a node allows for.
+    assert!(in_force_by().await.unwrap() > sent - Duration::from_secs(3), "it is dated early");
+}
+
 /// After an election, a read's barrier can commit before the new leader's first expiry. A leader
 /// whose clock is behind, by too little to be outvoted, holds that order for seconds.
 #[tokio::test]
@@ -265,4 +301,14 @@ async fn nor_does_a_node_go_by_the_earlier_of_two_clocks() {
         reply(http(Method::POST, url).bearer_auth(&ana).json(&open)),
     );
     assert!(explained["decision"] != "allow" && status != 200, "{explained} {opened}");
+
+    // The leases carry the later time too.
+    cluster.add_servers(1).await.unwrap();
+    let mut worker = cluster.worker(0);
+    eventually("a server refuses for the expiry", async || {
+        let reply = worker.ask(&json!(reader("locum")).to_string()).await;
+        assert_eq!(reply["decision"], "refused");
+        reply["reason"] == "expiry_overdue"
+    })
+    .await;
 }

@@ -1,7 +1,11 @@
 //! Idempotency keys: a request that is sent again applies once.
 
 use futures_util::future::join_all;
-use inforce_api::{AGE_HEADER, ProblemKind, WriteRequest};
+use inforce_api::{AGE_HEADER, LogQuery, ProblemKind, WriteRequest};
+use inforce_archive::Batch;
+use inforce_ledger::KEPT_SECONDS;
+use inforce_log::{Body, WallClock};
+use inforce_node::standalone::{Entry, Standalone};
 use reqwest::Method;
 use serde_json::json;
 
@@ -104,6 +108,41 @@ async fn every_route_with_a_key_refuses_a_request_that_is_an_hour_old() {
     assert_eq!(post("/stores/any/write", 3_600).await.1["code"], "outcome_unknown");
     assert!(cluster.export().await.is_empty());
     assert_eq!(post("/v1/changes", 3_599).await.0, 200);
+}
+
+/// No test can wait that long, so a state machine whose clock the test moves gets a node's entries.
+#[tokio::test]
+async fn a_node_dates_an_act_without_a_key_so_that_it_is_dropped_if_it_is_held_up() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
+    cluster.inforce("admin appoint ana --change").run().await.succeeded();
+    let issued = cluster.inforce("admin issue-token ana --json").run().await.json();
+    let issued_at = issued["id"].as_u64().unwrap();
+    let mut entries = Vec::new();
+    let mut query = LogQuery::default();
+    while query.after.0 < issued_at {
+        let batch = Batch::decode(&cluster.client.log_once(0, &query).await.unwrap()).unwrap();
+        query.after = batch.upto.mark.position;
+        entries.extend(batch.entries);
+    }
+
+    let tokens_if_held_up_for = |seconds| {
+        let mut node = Standalone::new(WallClock::local_ms());
+        for entry in &entries {
+            let Body::Proposed { command: Some(command), .. } = &entry.body else { continue };
+            for _ in (0..seconds).filter(|_| entry.position.0 == issued_at) {
+                node.now_ms += 1_000;
+                node.apply(&Entry::Sweep.encode());
+            }
+            node.apply(command);
+        }
+        node.administrators().tokens_of(&"ana".parse().unwrap()).len()
+    };
+    assert_eq!(tokens_if_held_up_for(3_000), 1);
+    assert_eq!(tokens_if_held_up_for(2 * KEPT_SECONDS), 0);
 }
 
 /// A command that reaches no node.

@@ -190,3 +190,38 @@ async fn an_agent_that_is_told_to_stop_ends_although_its_decision_log_hangs() {
     eventually("the agent ends", async || server.exit_status().is_some()).await;
     assert!(server.exit_status().unwrap().success());
 }
+
+/// The name and the nice value of each thread of a process, the main one first.
+fn threads(pid: u32) -> Vec<(String, i32)> {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    let stats = tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("stat")).ok());
+    let parse = |stat: String| {
+        let (name, from_the_third) = stat.split_once(" (").unwrap().1.rsplit_once(") ").unwrap();
+        (name.to_owned(), from_the_third.split(' ').nth(19 - 3).unwrap().parse().unwrap())
+    };
+    stats.map(parse).collect()
+}
+
+/// A node that may not raise its priority has none to give up, and passes in any case.
+#[tokio::test]
+async fn receipts_the_trail_and_a_snapshot_do_without_the_nodes_priority() {
+    let cluster = Cluster::start(0).await;
+    let node = &cluster.nodes()[0];
+    syncs::build(&cluster);
+    syncs::restart_watched(&cluster, node, &node.data);
+    cluster.wait_for_node(0).await.unwrap();
+    let pid = node.pid().unwrap();
+    let usual = threads(pid)[0].1.max(0);
+    let give_way = async |kind: &str| {
+        let does = |(name, nice): &(String, i32)| name == kind && *nice == usual;
+        let what = format!("a thread called {kind} has the usual priority");
+        eventually(&what, async || threads(pid).iter().any(does)).await;
+    };
+    give_way("receipts").await;
+    give_way("audit").await;
+
+    // The last part of a snapshot goes there, so its thread stays at that work.
+    syncs::set_hanging(node, Some(&node.data.join("feed")));
+    tokio::spawn(cluster.http(0, Method::GET, "/v1/backup").send());
+    give_way("log-bulk").await;
+}
