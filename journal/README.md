@@ -177,6 +177,9 @@ These pages decide nothing. They record what was run and what happened, failures
 | `skip`'s hold | parking |
 | the host *withheld* or *stole* time | a virtual machine was ready to run and got no CPU (steal time) |
 
+Some pages name commits that `git show` does not find, such as `2444e9e1` and `a39bf572`. Those came after `9aaba775`, and were joined into the one commit `2b091fcb`.
+The nearest code that you can check out is that commit's, which lacks any variant that was tried and dropped on the way.
+
 Some pages cite tools that have since been deleted, because nothing ran them. `a6aca4c` is the last commit that has them.
 
 | deleted | what measures the same today |

@@ -249,6 +249,7 @@ A promise about time or recovery was broken.
 ## Changed tests
 
 Some fixes changed or replaced an existing test. These pages list the changes, with the verdict of a second reader where there has been one.
+They name a test as it was called then, so a replaced one is no longer in the tree.
 
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
@@ -262,6 +263,7 @@ Some fixes changed or replaced an existing test. These pages list the changes, w
 - [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)
 - [Changed tests: expiry, admission and elections](changed-tests/time.md)
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
+- [Tests that were added for earlier fixes](changed-tests/added.md)
 
 ## Adding a page
 

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `no_user_has_a_name_that_their_deactivation_would_miss`, in the `scim` crate.
 
 **Cost.** A provider whose names have slashes must map them to others.
+
+**Review.** By reading, a creation and a rename get their subject from the one function that refuses a slash. Nothing was found.

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** While the cluster is held, only root may read or act. Others may still send `suspend` and `revoke_all` without preconditions, and the provider may delete or deactivate a user. No other removal counts as a lock-out, since it can end a block. Changes are judged at their own position. No server gets a snapshot, a range or a certificate.
 
 **Test.** The cluster test `holds::a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server`.
+It fails with each of 5 parts of the hold switched off in turn: those for reads, writes, acts, SCIM and the feed.
 
 **Cost.** Servers load the state only after the release, so they refuse for that much longer, and during the hold their reason is that of a cache which is loading, and not `held`. The archiver, the provider's other requests and other administrators get a 503 until the release.
 

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** The description lists all three.
 
 **Test.** `outside::schemathesis_finds_no_server_error`, which failed before the fix and passes with it.
+
+**Review.** By reading, the route replies with no other type than those three. Nothing was found.

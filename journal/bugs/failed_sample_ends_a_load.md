@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cache's `a_slow_source_is_kept_if_the_node_fails_while_it_is_sampled` failed without the fix.
 
 **Cost.** None is known.
+
+**Review.** By reading, the count of unread frames stays right after a failed sample, so none of a sample passes for the snapshot if the cache turns to the node later. Each frame of the source must still match the node's digest. Nothing was found.

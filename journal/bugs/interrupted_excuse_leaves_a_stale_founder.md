@@ -17,6 +17,8 @@ Two other designs were considered. If the voters left the old history for good, 
 **Test.** `a_parked_node_does_not_follow_a_history_that_never_ran` and `a_history_that_never_ran_does_not_replace_one_that_went_on` lost an acknowledged change without the fix.
 `a_node_that_has_restarted_since_its_vote_is_not_made_to_join`, 3 tests in `witnesses.rs` and 1 in `memory.rs` hold the other clauses.
 The repair's simulation now interrupts skips and forced excuses at any step, among nodes that die, return, are cut off and are parked, and disks that go back. Without the fix it finds this bug at seed 3. It also demands a way out of every state, and found [one more bug](sibling_history_wins.md).
+`a_forced_excuse_founds_a_history_though_the_terms_are_ahead_of_the_clock` and `a_skip_founds_a_history_though_the_terms_are_ahead_of_the_clock` fail unless a founding's generation is raised above the voters' terms.
+Without the skip's refusal, `a_history_that_never_ran_does_not_replace_one_that_went_on` fails too.
 
 **Cost.** A founding takes one more round and one sync on each voter. Messages between nodes changed.
 A forced excuse that was interrupted after the founding cannot simply be repeated: the operator must first move the earlier logs away. A stale founder takes no part until it is emptied.

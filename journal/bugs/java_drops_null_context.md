@@ -9,3 +9,5 @@ State: mended.
 **Fix.** The SDK sends nulls, in writes and in checks, so the node or the cache judges them as it does for the other SDKs.
 
 **Test.** `test_java_does_not_drop_a_null_from_a_context` in `sdks/conformance/test_hosts.py`.
+
+**Review.** By reading, the SDK makes JSON in two places, for writes and for checks, and both keep nulls. Nothing was found.

@@ -14,8 +14,8 @@ The kernel's log shows no crash and no lack of memory. The likeliest cause is SI
 **Fix.** Members log and ignore the first three signals, both kinds catch SIGXFSZ, and a stop names its signal. Before a fatal message is queued, a backlog that is not written within 0.5 s is dropped and counted.
 SIGKILL and a crash of the process can still leave no line. A node's next start says that the last run ended abruptly.
 
-**Test.** `no_signal_that_operators_send_ends_a_member_without_a_word`, and `the_reason_for_an_exit_is_not_dropped_behind_a_backlog`. A panic makes room in the same way, but has no test of that.
+**Test.** `no_signal_that_operators_send_ends_a_member_without_a_word`, `the_reason_for_an_exit_is_not_dropped_behind_a_backlog`, and `the_message_of_a_panic_is_not_dropped_behind_a_backlog`.
 
 **Cost.** Closing its terminal no longer stops a node or an agent. With a stalled standard error, an exit takes 0.5 s longer.
 
-**Review.** A second reader added SIGXFSZ to the first test, and saw both tests fail without their fixes. By reading, the members that `inforce up` starts still end with it when its terminal closes.
+**Review.** A second reader added SIGXFSZ to the first test, and saw the first two fail without their fixes. By reading, the members that `inforce up` starts still end with it when its terminal closes.

@@ -10,6 +10,7 @@ Those two were mended earlier, by the window. But on a busy machine Python still
 **Fix.** Every client has a window of 1,024 writes, one probe for each node, and [a budget of retries](../retry-budgets.md). Python's window now gives its places in order, as the others do.
 
 **Test.** `test_a_burst_waits_in_the_client_for_a_place_in_its_window` in `sdks/conformance/test_retries.py`, and `test_python_gives_the_places_in_its_window_in_order` in `sdks/conformance/test_python_client.py`.
+The first fails if Node's client has no window.
 
 **Cost.** A write's timeout includes its time in the queue. So a client that is given more at once than it can send in 30 s fails the rest.
 

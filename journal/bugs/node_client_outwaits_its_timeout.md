@@ -9,5 +9,6 @@ State: mended earlier.
 **Fix.** The client now uses `node:http`, and destroys the request at the timeout.
 
 **Test.** `test_no_write_outlasts_the_timeout_that_its_caller_gave` in `sdks/conformance/test_retries.py`, in its case `trickling`.
+It fails if the timeout spares a reply that has begun.
 
 **Review.** A second reader ran the first case again, and the write ended in time. By reading, an ordinary timer, which no collection can remove, runs until the whole reply has been read, and never past the caller's deadline. Nothing was found.

@@ -12,4 +12,4 @@ State: mended earlier.
 
 **Cost.** A sweep reclaims the space later, and checks under a model are slower until then.
 
-**Review.** The cases were not run again.
+**Review.** A second reader saw the test fail without the limit on removals. Both cases passed in [a later run of all the cases](../runs/promise-checks.md).

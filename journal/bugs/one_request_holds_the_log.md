@@ -63,7 +63,7 @@ Looking its names up beforehand would gain under half, by the profile. Only stag
 until a last entry judges rights, safeguards and preconditions again. That is a redesign, and neither it nor the lookup has been tried. Lower limits would refuse requests that are promised.
 
 **Test.** The node's `expiries_are_proposed_blindly_for_as_long_as_one_batch_hides_what_is_due`, the log's `a_very_long_command_is_followed_by_a_rest_as_long_as_it_took`,
-and the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, but no test checks which threads do that.
+and the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, and the cluster test `receipts_the_trail_and_a_snapshot_do_without_the_nodes_priority` that each of those threads does so. The latter can fail only where a node may raise its priority.
 The fuzzer's `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` is expected to fail. It holds 250,000 joins to 1 s of CPU time, and the tests' build, which is slower than a release, took 1.7 s.
 On a machine that keeps the 1 s, it fails on the cause instead: the request takes over 4 times as long as one with a 25th of its changes. No test shows the late expiries and writes themselves.
 

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** A parked node follows only a later history of its own lineage (D8). Both commands refuse while the voters hold more than one lineage, and tell the operator to move the wrong data directory away.
 
 **Test.** `witnesses::parked_nodes_do_not_take_a_rehearsal_for_a_skip` and `histories::neither_a_forced_excuse_nor_a_skip_chooses_between_two_clusters` in `inforce-log`.
+The second also fails if only the skip's refusal is switched off.
 
 **Cost.** The disk of an earlier trial must be moved away too before either command runs, since it looks the same.
 

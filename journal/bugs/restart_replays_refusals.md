@@ -12,4 +12,4 @@ State: mended earlier.
 
 **Cost.** There are more snapshots under heavy requests. The bound has not been measured at 60 million grants.
 
-**Review.** The cases were not run again.
+**Review.** A second reader saw the test fail without the snapshot for heavy entries. Both cases passed in [a later run of all the cases](../runs/promise-checks.md).

@@ -9,5 +9,6 @@ State: mended earlier.
 **Fix.** A node writes it only once it has caught up with the log, and grants leases.
 
 **Test.** The cluster test `a_node_that_restarts_does_not_log_an_old_access_again`.
+It fails if a node writes the line while it replays.
 
 **Review.** By reading, a node that is replaying grants no leases, and so logs nothing. Nothing was found.

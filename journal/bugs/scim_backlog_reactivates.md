@@ -9,6 +9,7 @@ State: mended.
 **Fix.** After a pause of over 2 s, SCIM follows the rule that [other writes](abandoned_attempt_grants_again.md) have: all that is read counts as having arrived before the pause, until the node has run for as long as it had paused, or for 1 minute. The rule of 500 ms stays for shorter pauses, which a busy machine has often.
 
 **Test.** The cluster test `an_activation_that_is_read_long_after_a_longer_pause_does_not_undo_a_deactivation`.
+It fails if a request does not heed the pause, and the unit test below fails if the short pause is forgotten.
 
 **Cost.** For up to 1 minute after such a pause, that node answers 503 to a request that would restore what was removed since the pause began. A node cannot see how much it has yet to read, so this remains a bound on time.
 

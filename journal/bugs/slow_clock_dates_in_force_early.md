@@ -9,6 +9,7 @@ State: mended.
 **Fix.** A node whose clock is behind the median uses the median. Since readings are delayed on their way, it adds as much as it is behind, up to 0.5 s.
 
 **Test.** `one_clock_that_is_behind_dates_nothing_too_early`, in `inforce-log`.
+The cluster test `a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early` fails if a real node dates by its own clock.
 
 **Cost.** Such a node's times are up to 0.5 s later than they need be. With only 2 clocks, the later one counts.
 

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** In that case a lease carries the later time. The grant is not ended, and the checks that depend on it are refused (rule C8).
 
 **Test.** `a_clock_that_is_behind_from_the_start_delays_an_expiry_but_not_its_being_overdue`, in `inforce-log`.
+The end of `expiry::nor_does_a_node_go_by_the_earlier_of_two_clocks` fails if a real node's leases carry the earlier time.
 
 **Cost.** If the later clock is the wrong one, checks that depend on a grant which expires between the two times are refused, until that clock is set or the third node is back. Tokens still go by the earlier time.
 

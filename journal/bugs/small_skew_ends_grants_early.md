@@ -12,6 +12,7 @@ Three cases remain [assumed](../../docs/guarantees.md#assumed). Of only 2 clocks
 A grant that is written with less time left than the leader is ahead acts as a revocation. A leader that is behind expires late, and the checks that depend on that are refused meanwhile.
 
 **Test.** `a_clock_that_is_ahead_by_too_little_to_be_outvoted_ends_no_grant` in `inforce-log`, and `a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed` in `inforce-node`.
+The cluster test `a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early` fails if a real leader expires by its own clock.
 
 **Cost.** An expiry is later by one way of the quickest link between nodes, or of the second quickest with 5 nodes. The log's entries changed.
 

@@ -14,8 +14,9 @@ Otherwise the node takes a new one, at the same position if need be, which needs
 
 **Test.** The log's `snapshots::` tests empty the file, delete it, replace it by an older one, and empty it where there is no majority.
 `a_founding_snapshot_that_is_taken_anew_founds_nothing_a_second_time` covers a new snapshot at the first position of a restored history.
+`no_backup_is_made_of_a_snapshot_that_has_gone_bad_since_it_was_written` fails if a backup does not verify the file.
 
 **Cost.** A backup reads its snapshot once more. A node that is still loading or repairing has no state to take a snapshot from, so for it a damaged file is still a damaged disk.
 
 **Review.** By reading, the log is purged only up to a snapshot that was synced, and a new file replaces the old by a rename. A node that crashes before it has replaced a lost file finds its disk damaged, and copies the log from a peer (D3).
-The `snapshots::` tests passed 12 runs of 12 on a crowded machine. No test covers the verification for a backup, which nearly always has a snapshot of its own that was just written.
+The `snapshots::` tests passed 12 runs of 12 on a crowded machine.

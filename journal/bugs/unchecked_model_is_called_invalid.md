@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** That failure is now `unavailable`, so the client tries another node.
 
-**Test.** `a_thread_that_cannot_start_makes_no_condition_invalid` in `crates/condition` holds the checker's half, and fails if that failure is called invalid. No test starves a real node of threads.
+**Test.** `a_thread_that_cannot_start_makes_no_condition_invalid` in `crates/condition` holds the checker's half, and fails if that failure is called invalid. The ledger's `a_model_that_cannot_be_vetted_for_want_of_a_thread_is_not_called_invalid` holds the other half, in a process that has no memory for the thread's stack.
 
 **Review.** A second reader found nothing, by reading.

@@ -9,6 +9,7 @@ State: mended.
 **Fix.** Exports and watches name their origin, and a watch that is given another origin gets a 410. The client passes it whenever it reconnects, and the command's advice includes it. A position that is given with no origin is refused too, in any history but the first, unless it is 0.
 
 **Test.** The end of the cluster test `holds::a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server`.
+It fails if another origin is believed, and also if only an early position with no origin is.
 
 **Cost.** The API has a new header, `Inforce-Origin`, and a new parameter, `origin`, which a watch from a given position needs on a cluster that has ever begun a new history.
 
