@@ -343,6 +343,27 @@ async fn every_change_to_a_tuple_is_read_once_whoever_made_it() {
 }
 
 #[tokio::test]
+async fn a_token_for_changes_from_before_a_restore_is_refused_however_far_the_log_has_come() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    store.change("writes", [TREATS]).await;
+    cluster.inforce("backup monday.backup").run().await.succeeded();
+    store.change("writes", ["user:bo treats patient:1"]).await;
+    let mut token = String::new();
+    assert_eq!(store.changes("", &mut token).await.len(), 2);
+    let read = cluster.write([]).await.position;
+
+    cluster.restore_from(0, "").await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    store.change("deletes", [TREATS]).await;
+    while cluster.write([]).await.position <= read {}
+    let (status, reply) = store.get(&format!("changes?continuation_token={token}")).await;
+    assert_eq!((status, &reply["code"]), (400, &json!("invalid_continuation_token")), "{reply}");
+    let anew = store.changes("", &mut String::new()).await;
+    assert_eq!(anew, [format!("+{TREATS}"), format!("-{TREATS}")]);
+}
+
+#[tokio::test]
 async fn batches_and_lists_see_blocks_suspensions_and_conditions() {
     let cluster = Cluster::start(1).await;
     let store = Store::on(&cluster).await;

@@ -10,7 +10,7 @@ use inforce_api::{
 use inforce_audit::{ReadError, Reader};
 use inforce_model::Tuple;
 use inforce_openfga::{Changes, Code, Failure, Operation, ReadChanges, TupleChange, TupleKey};
-use inforce_protocol::Position;
+use inforce_protocol::{Origin, Position};
 
 use super::{Call, Reply};
 
@@ -26,15 +26,15 @@ struct Cursor {
 }
 
 impl Cursor {
-    /// A token holds its filter, since it counts the changes that pass it.
-    fn parse(token: &str, kind: &str) -> Option<Self> {
+    /// A token holds its `scope`, outside which it would count other changes.
+    fn parse(token: &str, scope: &str) -> Option<Self> {
         let (position, rest) = token.split_once('-')?;
-        let (listed, _) = rest.split_once('-').filter(|&(_, its_kind)| its_kind == kind)?;
+        let (listed, _) = rest.split_once('-').filter(|&(_, its_scope)| its_scope == scope)?;
         Some(Self { position: Position(position.parse().ok()?), listed: listed.parse().ok()? })
     }
 
-    fn token(self, kind: &str) -> String {
-        format!("{}-{}-{kind}", self.position.0, self.listed)
+    fn token(self, scope: &str) -> String {
+        format!("{}-{}-{scope}", self.position.0, self.listed)
     }
 }
 
@@ -44,7 +44,8 @@ pub(super) async fn read(call: Call) -> Reply<Changes> {
     let store = call.path.find(&pin)?.info();
     let through = pin.position();
     drop(pin);
-    let search = move |trail: &Reader| Ok(Search { trail, store, query, through }.page());
+    let origin = call.api.leases.origin();
+    let search = move |trail: &Reader| Ok(Search { trail, store, query, origin, through }.page());
     call.api.consult(through, search).await?.map(Json)
 }
 
@@ -52,6 +53,7 @@ struct Search<'a> {
     trail: &'a Reader,
     store: StoreInfo,
     query: ReadChanges,
+    origin: Origin,
     /// Later entries may not be in force yet.
     through: Position,
 }
@@ -59,8 +61,9 @@ struct Search<'a> {
 impl Search<'_> {
     fn page(&self) -> Result<Changes, Failure> {
         let began = Instant::now();
-        let kind = self.query.kind.as_deref().unwrap_or_default();
-        let mut cursor = self.start(kind)?;
+        // Another history has other entries at the same positions, and another filter other counts.
+        let scope = format!("{}-{}", self.origin, self.query.kind.as_deref().unwrap_or_default());
+        let mut cursor = self.start(&scope)?;
         let mut changes = Vec::new();
         let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
         while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
@@ -77,15 +80,15 @@ impl Search<'_> {
                 cursor = Cursor { position, listed: 0 };
             }
         }
-        Ok(Changes { changes, continuation_token: cursor.token(kind) })
+        Ok(Changes { changes, continuation_token: cursor.token(&scope) })
     }
 
-    fn start(&self, kind: &str) -> Result<Cursor, Failure> {
+    fn start(&self, scope: &str) -> Result<Cursor, Failure> {
         let Some(token) = &self.query.continuation_token else { return Ok(Cursor::default()) };
-        let bad = || Code::InvalidContinuationToken.because("pass the last token, with its `type`");
-        // A token from the future is of a history that a restore has ended.
+        let advice = "pass the last token, with its `type`, or start again after a restore";
+        let bad = || Code::InvalidContinuationToken.because(advice);
         let cursor =
-            Cursor::parse(token, kind).filter(|it| it.position <= self.through).ok_or_else(bad)?;
+            Cursor::parse(token, scope).filter(|it| it.position <= self.through).ok_or_else(bad)?;
         if cursor.position < self.trail.trimmed() {
             return Err(Problem::from(ReadError::Trimmed(self.trail.trimmed())).into());
         }
