@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use inforce_api::{Given, Grant};
 use inforce_index::relate::Scope;
-use inforce_index::{Delta, Id, Question, Space, Verdict, Writer, boottime};
+use inforce_index::{Delta, Id, Question, ReadError, Space, Verdict, Writer, boottime};
 use inforce_ledger::Pin;
-use inforce_protocol::{Incarnation, Origin, Position};
+use inforce_protocol::{Incarnation, Origin, Position, WallTime};
 
 pub(crate) struct Replica(Writer);
 
@@ -36,13 +36,25 @@ impl Replica {
     }
 
     /// What a worker answers under the model of the store `s`.
-    pub(crate) fn relates(&self, [user, relation, object]: [&str; 3], given: &Given) -> bool {
+    pub(crate) fn relates(&self, tuple: [&str; 3], given: &Given) -> bool {
+        self.try_relates(tuple, given).unwrap()
+    }
+
+    /// From now on, the expiries up to this time are overdue.
+    pub(crate) fn set_overdue(&self, unix_ms: u64) {
+        self.0.gate().set_overdue(WallTime::showing(unix_ms, boottime()));
+    }
+
+    pub(crate) fn try_relates(
+        &self,
+        [user, relation, object]: [&str; 3],
+        given: &Given,
+    ) -> Result<bool, ReadError> {
         let scope = Some(Scope { given: Some(given), ..Scope::new("s") });
         let question = Question { scope, ..Question::new(user, relation, object) };
         let mut allowed = [false];
         self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));
-        self.0.reader().check(&[question], &mut allowed).unwrap();
-        allowed[0]
+        self.0.reader().check(&[question], &mut allowed).map(|_| allowed[0])
     }
 
     pub(crate) fn names(&self) -> usize {

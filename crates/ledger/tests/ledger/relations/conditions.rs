@@ -4,7 +4,7 @@ use std::process::Command;
 
 use inforce_api::{Change, ProblemKind, time};
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_index::{Space, Writer};
+use inforce_index::{ReadError, Space, Writer};
 use inforce_ledger::{Hazard, MAX_CONDITION_BYTES, type_check};
 use inforce_model::Parameter;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::naive::Model;
 use super::{Node, change, given, tuple};
+use crate::replica::Replica;
 
 const NONE: [&str; 0] = [];
 
@@ -71,6 +72,33 @@ fn a_block_whose_condition_fails_is_never_lifted() {
     assert_eq!(ask(&node, "user:ana sees doc:1", json!({"x": 2})), Ok(true));
     assert_eq!(node.check("user:ana sees doc:1"), missing("x"));
     assert_eq!(node.check("user:bo sees doc:1"), Ok(false));
+}
+
+#[test]
+fn a_condition_that_fails_on_an_overdue_tuple_is_blamed_on_the_expiry() {
+    const DUE_MS: u64 = 1_800_000_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+    let mut node = node(&["user:ana reads doc:1", "user:bo reads doc:2+low"]);
+    for tuple in ["user:ana blocked doc:1+low", "user:* reads doc:2+low"] {
+        let mut change = change("write_tuple", tuple);
+        change["expires_at"] = json!(time(DUE_MS));
+        node.send(json!([change])).unwrap();
+    }
+    let replica = Replica::of(&node.ledger.pin());
+    let sees = |user, doc| {
+        replica.try_relates([user, "sees", doc], &given(&json!({}), NONE)).map_err(|it| match it {
+            ReadError::Unanswerable(_, why) => Some(why),
+            ReadError::ExpiryOverdue => None,
+            other => panic!("{other}"),
+        })
+    };
+    let lacks_x = missing("x").map_err(Some);
+    replica.set_overdue(DUE_MS - HOUR_MS);
+    assert_eq!([sees("user:ana", "doc:1"), sees("user:ana", "doc:2")], [lacks_x; 2]);
+    replica.set_overdue(DUE_MS + HOUR_MS);
+    assert_eq!([sees("user:ana", "doc:1"), sees("user:ana", "doc:2")], [Err(None); 2]);
+    // The expiry will not mend this one.
+    assert_eq!(sees("user:bo", "doc:2"), lacks_x);
 }
 
 #[test]
