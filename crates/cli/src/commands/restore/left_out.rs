@@ -1,6 +1,6 @@
 //! `--left-out`: what the archive holds after `--until`, and how much of that could be read.
 
-use std::io::{BufWriter, IntoInnerError, Write};
+use std::io::{self, BufWriter, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -18,7 +18,8 @@ pub(super) struct LeftOut {
     file: PathBuf,
     /// Where the file ends. It has a gap only if the archive could not be read to its end.
     pub(super) reach: Reach,
-    /// The requests that `apply` cannot repeat, which concern administrators and certificates.
+    /// The requests that `apply` cannot repeat, which concern administrators and certificates, or
+    /// are too large for the audit trail to list.
     pub(super) others: Vec<AuditEntry>,
 }
 
@@ -38,10 +39,7 @@ impl LeftOut {
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
         state.requests_after(position, |entry| {
-            for change in &entry.changes {
-                writeln!(out, "{}", serde_json::to_string(change)?)?;
-            }
-            others.extend(entry.administration.is_some().then_some(entry));
+            others.extend(write_changes(entry, &mut out)?);
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
@@ -64,5 +62,35 @@ impl LeftOut {
             lines.extend(self.others.iter().map(|entry| describe(entry, 1)));
         }
         lines
+    }
+}
+
+/// Writes the changes of `entry`, and gives it back if those do not repeat it.
+fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<AuditEntry>> {
+    for change in &entry.changes {
+        writeln!(out, "{}", serde_json::to_string(change)?)?;
+    }
+    let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
+    Ok((!is_repeated).then_some(entry))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_request_whose_changes_are_only_counted_is_named() {
+        let leave = json!({"op": "leave", "subject": "ana", "group": "staff"});
+        for (changes, change_count, is_named) in
+            [(vec![leave], 1, false), (vec![], 2_000_000, true)]
+        {
+            let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "provider",
+                "outcome": "applied", "changes": changes, "change_count": change_count, "hash": ""});
+            let mut file = Vec::new();
+            let named = write_changes(serde_json::from_value(entry).unwrap(), &mut file).unwrap();
+            assert_eq!((named.is_some(), file.is_empty()), (is_named, is_named));
+        }
     }
 }
