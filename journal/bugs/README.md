@@ -136,6 +136,10 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A result that could not be printed changed the exit code](failed_output_changes_exit_code.md) | mended |
 | [`excuse` exited with 0 although the nodes went on waiting](excuse_succeeds_without_majority.md) | mended |
 | [A watch that was resumed after a restore left out changes without a word](watch_goes_on_after_restore.md) | mended |
+| [ReadChanges went on from a token of a lost history](read_changes_goes_on_after_restore.md) | mended |
+| [An import or a migration went on after a restore, and said that all of it was in force](import_goes_on_after_restore.md) | mended |
+| [`restore --left-out` passed over a very large SCIM request without a word](left_out_omits_huge_request.md) | mended |
+| [A tuple that was past its time could still make a check an error](overdue_tuple_fails_a_check.md) | mended |
 | [A watch on a node whose disk hung got heartbeats for ever, and no entries](watch_waits_on_hung_disk.md) | mended |
 | [ReadChanges left out a new condition on a tuple that existed](read_changes_misses_condition.md) | mended |
 | [ReadChanges could never get past a position that changed too many tuples](read_changes_stops_at_mass_expiry.md) | mended |

@@ -10,6 +10,7 @@ mod commands;
 mod connection;
 mod download;
 mod failure;
+mod history;
 mod https;
 mod key;
 mod member;

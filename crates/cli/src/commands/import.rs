@@ -24,6 +24,7 @@ pub(super) use self::source::Source;
 use super::change::receipt::warnings;
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED, Unfinished};
+use crate::history::History;
 use crate::output::{Output, count, warn};
 use crate::times::system_time;
 
@@ -92,6 +93,8 @@ pub(super) async fn send(
 ) -> Result<Imported> {
     // An empty write names the cluster's history, which a bookmark is only good for.
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
+    let history = History::default();
+    history.follow(&last)?;
     let sender = client.whoami().await?.name;
     let bookmark = Bookmark::open(source.digest, last.token.origin, sender, resume)?;
     let grants = source.grants;
@@ -115,6 +118,7 @@ pub(super) async fn send(
                 "stopped with the first {done} of {grants} grants in force; go on with --resume"
             ))
         })?;
+        history.follow(&reply.write).inspect_err(|_| bookmark.discard())?;
         bookmark.fell_short |= is_judged && reply.verdict != WriteVerdict::Verified;
         bookmark.advance(end);
         bar.set_position(end);

@@ -3,10 +3,16 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::routing::get;
+use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
-use inforce_api::{Grant, GrantsReader, GrantsWriter, Timestamp};
+use inforce_api::{Grant, GrantsReader, GrantsWriter, Timestamp, WriteReply};
+use inforce_protocol::{Origin, Position, Token};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::process::Child;
@@ -188,6 +194,38 @@ async fn a_stores_export_carries_what_denies_from_outside_it() {
     }
 }
 
+/// The URL of a stand-in for a cluster that is restored from a backup after its first `writes`.
+pub(crate) async fn restored_after(writes: u64) -> String {
+    let written = Arc::new(AtomicU64::new(0));
+    let write = move || async move {
+        let origin = Origin(u64::from(written.fetch_add(1, Relaxed) >= writes));
+        let token = Token { origin, position: Position(1) };
+        let write =
+            WriteReply { position: token.position, token, waited_ms: 0, caches: 0, fenced: 0 };
+        let mut reply = json!(write);
+        reply["verdict"] = "verified".into();
+        Json(reply)
+    };
+    let root = Json(json!({"name": "root", "rights": {}, "tokens": []}));
+    let routes = Router::new().route("/v1/whoami", get(root)).fallback(write);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+#[tokio::test]
+async fn an_import_does_not_go_on_in_a_history_that_may_lack_its_start() {
+    let state = tempfile::tempdir().unwrap();
+    let grants = lines((0..20_001).map(|it| json!(reader(it).grant())));
+    // An empty write comes before the two batches.
+    for (writes, code, words) in [(2, 1, "has begun a new history"), (3, 0, "in force")] {
+        let import = inforce(&format!("import - --url {}", restored_after(writes).await));
+        let import = import.env("INFORCE_TOKEN", "t").env("XDG_STATE_HOME", state.path());
+        import.feed(&grants).await.ended(code, words);
+    }
+}
+
 const HEADER: &str = "subject,action,resource";
 const HALF: &str = "subject,action,resource\nana,read,ward";
 
@@ -196,7 +234,7 @@ async fn stalled_export(start: &'static str) -> (Inforce, Sender<io::Result<&'st
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let export = format!("export --url http://{}", listener.local_addr().unwrap());
     let (chunks, body) = tokio::sync::mpsc::channel(1);
-    let body = std::sync::Arc::new(tokio::sync::Mutex::new(body));
+    let body = Arc::new(tokio::sync::Mutex::new(body));
     let reply = move || async move {
         let next = async |mut body: tokio::sync::OwnedMutexGuard<
             tokio::sync::mpsc::Receiver<_>,
@@ -205,7 +243,7 @@ async fn stalled_export(start: &'static str) -> (Inforce, Sender<io::Result<&'st
         let chunks = stream::iter([Ok(start)]).chain(rest);
         ([(inforce_api::POSITION_HEADER, "1")], axum::body::Body::from_stream(chunks))
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(reply)).into_future());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
     (inforce(&export).env("INFORCE_TOKEN", "t"), chunks)
 }
 

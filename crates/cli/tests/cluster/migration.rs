@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
-use crate::harness::{Cluster, Ran};
+use crate::harness::{Cluster, Ran, inforce};
+use crate::import::restored_after;
 use crate::openfga::key;
 use crate::stores::model;
 
@@ -118,6 +119,17 @@ async fn a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block(
         assert!(!cluster.reads(user, patient).await, "{user}");
     }
     assert!(cluster.reads("ana", 2).await);
+}
+
+#[tokio::test]
+async fn a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caught_up() {
+    let tuples = vec!["user:ana treats patient:1", "user:ana blocked patient:1"];
+    let migrate = Arc::new(Source { tuples, ..Source::default() }).serve().await;
+    // The store and its model are written before the tuples.
+    let migrate = inforce(&format!("{migrate} --url {}", restored_after(2).await));
+    let ran = migrate.env("INFORCE_TOKEN", "t").run().await;
+    ran.ended(1, "has begun a new history");
+    ran.ended(1, "the unfinished copy has been deleted");
 }
 
 /// What is written for a blocked nurse, in order. A command that is killed may stop anywhere in it.

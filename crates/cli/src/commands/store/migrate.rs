@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::client::Client;
-use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteRequest};
+use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteReply, WriteRequest};
 use inforce_model::{Plan, Tuple};
 use inforce_openfga::{Model, Operation, ReadChanges, TupleKey};
 use serde::Serialize;
@@ -25,6 +25,7 @@ use self::source::{Current, Source, changes_from, names};
 use self::spool::Spool;
 use crate::connection::Connection;
 use crate::failure::BadInput;
+use crate::history::History;
 use crate::output::{Output, count, warn};
 use crate::runtime::interrupted;
 
@@ -80,6 +81,7 @@ struct Migration {
     /// How far the source's changes have been followed.
     place: ReadChanges,
     client: Client,
+    history: History,
     store: StoreName,
     /// The models that have been copied, the oldest first.
     plans: Vec<(Ulid, Plan)>,
@@ -104,6 +106,7 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         source,
         place: changes_from(Some(now - CLOCK_MARGIN))?,
         client,
+        history: History::default(),
         store,
         plans: Vec::new(),
         newest: None,
@@ -124,7 +127,7 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     };
     if let Err(error) = copied {
         let undone =
-            migration.send(vec![Change::DeleteStore { store: migration.store.clone() }]).await;
+            migration.write(vec![Change::DeleteStore { store: migration.store.clone() }]).await;
         let fate = if undone.is_ok() { "has been deleted" } else { "must be deleted" };
         return Err(error.context(format!("the unfinished copy {fate}")));
     }
@@ -331,9 +334,12 @@ impl Migration {
     }
 
     async fn send(&self, changes: Vec<Change>) -> Result<()> {
+        self.history.follow(&self.write(changes).await?)
+    }
+
+    async fn write(&self, changes: Vec<Change>) -> Result<WriteReply> {
         let reason = Some("migrated from OpenFGA".parse()?);
-        self.client.write(&WriteRequest { reason, ..WriteRequest::new(changes) }).await?;
-        Ok(())
+        Ok(self.client.write(&WriteRequest { reason, ..WriteRequest::new(changes) }).await?)
     }
 }
 
