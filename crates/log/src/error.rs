@@ -69,7 +69,10 @@ pub enum OperateError {
     )]
     NotFormed(String),
     /// A node of the cluster that was backed up may still be granting leases.
-    #[error("{0} of the old cluster is still running with its log; stop every old node first")]
+    #[error(
+        "{0} of the old cluster is still running with its log, or an earlier restore has given it \
+         one. Stop every old node first. To repeat a restore that failed, empty every new node"
+    )]
     StillRunning(NodeName),
     /// A disk failed, for this reason.
     #[error("{0}")]
