@@ -135,6 +135,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A node that could not start a thread called a model invalid](unchecked_model_is_called_invalid.md) | mended |
 | [A result that could not be printed changed the exit code](failed_output_changes_exit_code.md) | mended |
 | [`excuse` exited with 0 although the nodes went on waiting](excuse_succeeds_without_majority.md) | mended |
+| [The repeat of a restore that had failed blamed a node of the old cluster](failed_restore_blames_old_node.md) | mended |
 | [A watch that was resumed after a restore left out changes without a word](watch_goes_on_after_restore.md) | mended |
 | [ReadChanges went on from a token of a lost history](read_changes_goes_on_after_restore.md) | mended |
 | [An import or a migration went on after a restore, and said that all of it was in force](import_goes_on_after_restore.md) | mended |
@@ -227,6 +228,7 @@ A promise about time or recovery was broken.
 | [A costly lock-out can wait for one costly lock-out of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
+| [A power cut amid one sync of several entries made nodes discard their logs](torn_group_discards_the_log.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
@@ -262,6 +264,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
 - [The fixes to backups, the trail and the clocks](changed-tests/log.md)
 - [The fixes to the repair](changed-tests/repair.md)
+- [The fix to tears within one sync](changed-tests/tears.md)
 - [The fixes to deactivations, tokens and expiries](changed-tests/rights.md)
 - [The fixes to the SDKs' clients](changed-tests/sdks.md)
 - [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)

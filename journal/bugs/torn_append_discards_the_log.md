@@ -8,8 +8,8 @@ State: mended.
 
 **Fix.** Rule D9: a bad record that has a sector of zeroes, and no entry behind it, is dropped, and the log is marked torn until its repair ends. A torn log is a witness while every voter answers, so the cluster comes back unaided. A bad record before an entry is now always damage; a damaged length used to cut off the rest of the log in silence.
 
-**Test.** `repairs::two_torn_logs_need_no_operator_and_lose_nothing`, `disk::tests::a_torn_last_record_…` and `…a_hole_before_an_entry_…`, and the simulation's `disasters`, all in `inforce-log`.
+**Test.** `repairs::two_torn_logs_need_no_operator_and_lose_nothing`, `disk::tests::a_torn_last_record_…` and `…a_hole_is_a_tear_unless_…`, and the simulation's `disasters`, all in `inforce-log`.
 
-**Cost.** A hole in one unsynced entry with a whole unsynced entry behind it cannot be told from lost synced data. It counts as a corrupt disk, and on a majority of the nodes the cluster waits for an operator.
+**Cost.** A hole in one unsynced entry with a whole unsynced entry behind it still counted as a corrupt disk. [That has been mended since](torn_group_discards_the_log.md).
 
 **Review.** A second reader cut the last record at every byte and flipped each of its bits, and found that [a flipped length passed for a cut](flipped_length_passes_for_a_cut.md). A synced last record that later reads as zeroes cannot be told from a torn one, which [the limits](../../docs/limits.md#failures) now say.

@@ -2,16 +2,16 @@
 
 use inforce_golden::Golden;
 
-use crate::disk::{Header, Watermark};
+use crate::disk::{Header, Stored, Watermark};
 use crate::net::message::{Reply, Request};
 use crate::poison::marker::Note;
-use crate::types::{Entry, Vote};
+use crate::types::{LogId, Vote};
 
 #[test]
 fn messages_and_files() {
     Golden::default()
         .shape::<(Request, Reply)>("a link between nodes, or from an operator")
-        .shape::<(Entry, Vote)>("the write-ahead log")
+        .shape::<(LogId, Stored, Vote)>("the write-ahead log")
         .shape::<Header>("the start of a snapshot or a backup")
         .shape::<Watermark>("the watermark")
         .shape::<Note>("the note of a crash")

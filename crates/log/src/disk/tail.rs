@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use raft_log::codeq::Decode;
-use raft_log::{RaftLogAction, RaftLogRecord, WALRecord};
+use raft_log::{RaftLogAction, RaftLogRecord, WALRecord, chunked_wal};
 
 use super::damaged;
 use super::wal::Schema;
@@ -18,8 +18,8 @@ const SECTOR_BYTES: usize = 512;
 /// How raft-log begins the record of an entry. Every record begins with the same 3 zeroes.
 const ENTRY_TAG: [u8; 4] = [0, 0, 0, 1];
 
-/// Writes the valid records of the last file anew. If a torn record follows them, it is first kept
-/// in the file `torn`. Blocks.
+/// Writes the valid records of the last file anew. If a torn record follows them, the rest is first
+/// kept in the file `torn`. Blocks.
 ///
 /// After a failed sync the page cache shows bytes that the disk lacks, and the kernel never writes
 /// them again. Syncing the old file would succeed, and leave a hole before every later entry.
@@ -27,10 +27,10 @@ pub(super) fn rewrite(wal: &Path, torn: &Path) -> io::Result<()> {
     inforce_files::remove_drafts(wal)?;
     let Some(file) = last_written(wal)? else { return Ok(()) };
     let bytes = fs::read(&file)?;
-    let valid = match examine(&bytes) {
+    let valid = match examine(&bytes, offset_of(&file)?) {
         End::Whole(valid) => valid,
         End::Torn(valid) => {
-            tracing::warn!("the log's last record is torn, and is kept in {}", torn.display());
+            tracing::warn!("the log's last write is torn, and is kept in {}", torn.display());
             inforce_files::write(torn, &bytes[valid..])?;
             valid
         }
@@ -52,24 +52,32 @@ fn last_written(wal: &Path) -> io::Result<Option<PathBuf>> {
     Ok(last)
 }
 
+/// Where `file` begins, among the bytes of all the files that there have ever been.
+fn offset_of(file: &Path) -> io::Result<u64> {
+    let name = file.file_name().unwrap_or_default().to_string_lossy();
+    chunked_wal::Config::parse_chunk_file_name(&name).map_err(damaged)
+}
+
 /// What follows a file's valid records, and where those end.
 enum End {
     /// Nothing, or a write that stopped short, as any crash leaves it.
     Whole(usize),
-    /// A last record of which some sector never reached the disk.
+    /// A record of the last sync, of which some sector never reached the disk.
     Torn(usize),
     Damaged(usize),
 }
 
-fn examine(bytes: &[u8]) -> End {
+fn examine(bytes: &[u8], offset: u64) -> End {
     let mut rest = bytes;
     loop {
         let start = bytes.len() - rest.len();
         let Err(error) = RaftLogRecord::<Schema>::decode(&mut rest) else { continue };
         let read = bytes.len() - rest.len();
-        return if has_entry(&bytes[start..]) {
+        let synced = latest_sync(&bytes[start..]);
+        let is_short = error.kind() == io::ErrorKind::UnexpectedEof || is_blank(&bytes[start..]);
+        return if synced > Some(offset + start as u64) {
             End::Damaged(start)
-        } else if error.kind() == io::ErrorKind::UnexpectedEof || is_blank(&bytes[start..]) {
+        } else if is_short && synced.is_none() {
             End::Whole(start)
         } else if has_blank_sector(bytes, start + ENTRY_TAG.len() - 1, read) {
             End::Torn(start)
@@ -79,11 +87,15 @@ fn examine(bytes: &[u8]) -> End {
     }
 }
 
-/// An entry behind a bad record may have been acknowledged, and so may the bad one.
-fn has_entry(bytes: &[u8]) -> bool {
+/// How far the entries in `bytes`, if there are any, knew the files to be synced. No crash harms a
+/// record before that offset. After it, a disk keeps sectors in any order.
+fn latest_sync(bytes: &[u8]) -> Option<u64> {
     let tags = bytes.windows(ENTRY_TAG.len()).enumerate().filter(|(_, tag)| *tag == ENTRY_TAG);
-    tags.map(|(at, _)| RaftLogRecord::<Schema>::decode(&bytes[at..]))
-        .any(|record| matches!(record, Ok(WALRecord::Action(RaftLogAction::Append(..)))))
+    let synced = |(at, _)| match RaftLogRecord::<Schema>::decode(&bytes[at..]) {
+        Ok(WALRecord::Action(RaftLogAction::Append(_, stored))) => Some(stored.0.synced),
+        _ => None,
+    };
+    tags.filter_map(synced).max()
 }
 
 /// Whether a sector that begins before `end` holds only zeroes from `start` on.

@@ -205,7 +205,11 @@ fn append(dir: &Path, entries: Vec<Entry>) {
 
 /// An entry of 4 pages.
 fn long_entry(index: u64) -> Entry {
-    let command = Some(vec![b'x'; 4 * PAGE].into());
+    entry_of(index, 4 * PAGE)
+}
+
+fn entry_of(index: u64, bytes: usize) -> Entry {
+    let command = Some(vec![b'x'; bytes].into());
     let proposal = Proposal { stamp: Stamp { run_id: 1, unix_ms: 0, steady_ms: 0 }, command };
     Entry { log_id: log_id(1, index), payload: EntryPayload::Normal(proposal) }
 }
@@ -229,9 +233,46 @@ fn a_torn_last_record_leaves_the_rest_and_is_remembered_until_a_repair_ends() {
     }
 }
 
+/// Appends `entries`, and waits for their sync.
+fn append_durably(disk: &Disk, entries: Vec<Entry>) {
+    let (done, synced) = mpsc::channel();
+    disk.write_then(Edit::Append(entries), Some(Box::new(move || done.send(()).unwrap())));
+    synced.recv().unwrap();
+}
+
+/// A power cut keeps the pages of one sync in any order, and its entries may be many.
 #[test]
-fn a_hole_before_an_entry_and_a_flipped_bit_are_no_tears() {
-    let hole = |file: &Path| zero(file, PAGE..2 * PAGE);
+fn a_hole_is_a_tear_unless_an_entry_behind_it_was_written_after_its_sync() {
+    let huge = |index| entry_of(index, 9 << 20);
+    for (fillers, restarts) in [(0, false), (0, true), (2, false)] {
+        for is_synced in [false, true] {
+            let (dir, _) = written();
+            let mut disk = open(dir.path());
+            let first = 10 + fillers;
+            append_durably(&disk, (10..first).map(huge).collect());
+            append_durably(&disk, vec![long_entry(first)]);
+            if restarts {
+                disk.close();
+                disk = open(dir.path());
+            }
+            let file = files(dir.path()).into_iter().filter(|it| it.extension().is_some()).max();
+            let file = file.unwrap();
+            assert_eq!(files(dir.path()).len() > 3, fillers > 0, "a new file has begun");
+            let end = fs::read(&file).unwrap().len();
+            append_durably(&disk, vec![long_entry(first + 1), entry(1, first + 2)]);
+            disk.close();
+
+            let hole = (if is_synced { end - 3 * PAGE } else { end }).next_multiple_of(PAGE);
+            zero(&file, hole..hole + PAGE);
+            let log = open(dir.path()).contents().clone();
+            let expected = if is_synced { (None, false) } else { (Some(log_id(1, first)), true) };
+            assert_eq!((log.last(), log.is_torn()), expected, "{fillers} {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_no_tear() {
     let edit = |file: &Path, at: fn(&[u8]) -> usize| {
         let mut bytes = fs::read(file).unwrap();
         let at = at(&bytes);
@@ -246,7 +287,7 @@ fn a_hole_before_an_entry_and_a_flipped_bit_are_no_tears() {
             (0..command).rfind(|at| bytes[*at..].starts_with(&[0x40, 0, 0])).unwrap() + 1
         });
     };
-    for harm in [&hole as &dyn Fn(&Path), &last_entry, &length] {
+    for harm in [&last_entry as &dyn Fn(&Path), &length] {
         let (dir, _) = written();
         append(dir.path(), vec![long_entry(10), long_entry(11)]);
         harm(&wal_file(dir.path()));

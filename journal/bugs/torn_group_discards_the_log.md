@@ -1,0 +1,13 @@
+# A power cut amid one sync of several entries made nodes discard their logs
+
+State: mended.
+
+**How it showed.** Power failed on all 3 nodes while an entry of 2 MB and a short one behind it were unsynced, and the disks kept some of those sectors. In 1 of 4 such cuts, 2 nodes called their logs damaged, and every server refused until an operator forced an excuse. Nothing was lost. The case is `torn-pages`.
+
+**Cause.** Rule D9 took any entry behind a bad record as proof that the record had been synced. But entries share a sync, and until that ends a disk keeps their sectors in any order. [The earlier fix](torn_append_discards_the_log.md) had listed this as its cost.
+
+**Fix.** Each entry's record says up to which offset the files had been synced when it was written. A record with a sector of zeroes is damage only if an entry behind it says that it had been synced. Otherwise the log is torn there. Any other bad record is damage, as before.
+
+**Test.** `disk::tests::a_hole_is_a_tear_unless_an_entry_behind_it_was_written_after_its_sync` in `inforce-log`.
+
+**Cost.** An entry takes about 5 more bytes on disk, and the log's format is now 6. A sector that turns to zeroes later, anywhere in the last sync of entries, now passes for a tear, where only one in the last entry did. The log is then torn, and so counts only while every voter answers.
