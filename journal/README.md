@@ -158,6 +158,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Checks of the promises](runs/promise-checks.md) | every check from outside, by somebody who wrote none of the code, and each promise that it found broken |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
+| [A search among the fixes](runs/second-search.md) | what a reader of the fixes tried against them, what that found, and what held |
 | [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |
 | [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
 
