@@ -33,5 +33,6 @@ nodes were killed, frozen, wiped and replaced, all were killed at once, and 2 ag
 - Overdue expiries at neighbours, and on the routes for AuthZEN, OpenFGA and proxies.
 - Loading a cache in pieces or from a peer, spare links, and checkpoints.
 - The repair, excuses and foundings, the audit trail, the archive, and watches across a restore.
+- Changes of the roster, the HTTP server's budgets, and OpenID Connect.
 
-Nobody read the budgets of the HTTP server, OpenID Connect or Java's client for this.
+Nobody read Java's client for this. No full disk or failed sync was injected: [the checks of the promises](promise-checks.md) have those.
