@@ -276,3 +276,113 @@ In `mass-expiry`, the worst answers came while the large requests that give the 
 On 61b9121c, `large` failed and `mass-expiry` passed, so one pass of such a scenario shows little.
 
 This run covers the fixes to pre-votes and to ordinary moves and roles, which that one lacked. It had no wrong clocks, and the variants above were not repeated with it.
+
+## d33be3b7
+
+Somebody who wrote none of the code made these runs on a release build. **No acknowledged write was lost, and no check was answered stale or wrong.** The variants found 5 faults, of which 2 put a wrong time into the audit trail.
+No later commit is covered.
+
+### All 19 scenarios, with 5 nodes
+
+The run had the seed 116652, and 8 cores, beside builds and tests on the other 24. The machine's load was between 39 and 123 when it was read. It judged 3,125,937 decisions and 140,539 writes, under 284 faults.
+It **failed** in 3 scenarios, all behind [one large request](../bugs/one_request_holds_the_log.md). Every other rule held.
+
+| rule | where | worst | answers that showed it |
+| --- | --- | --- | --- |
+| Expiry | `replay` | 1.32 s late, where 1 s is promised | 184 |
+| Expiry | `mass-expiry` | 1.22 s late | 55 |
+| Expiry | `large` | 1.20 s late | 124 |
+
+### What the variants found
+
+| broken promise | variant | what happened |
+| --- | --- | --- |
+| `in_force_by` is never early | `clock-and-power`, 5 nodes | After a power cut, 2 nodes booted 12 hours behind. 3 requests from before the cut were dated in force 12 hours before they were sent. The time is that at which the nodes began to run, so one of them had probably not yet heard the others' clocks. |
+| the same | `clock-drifts`, 3 nodes | One node was dead, and a follower's clock drifted. As it passed 5 s behind, 3 entries were dated in force 5 s before they were sent. |
+| 18: the nodes recover from a power cut unaided | `torn-pages`, 3 and 5 nodes | Power failed while an append of 2 MB was unsynced, and its pages had reached the disks out of order. Most nodes [set their logs aside as damaged](../bugs/torn_group_discards_the_log.md), and all waited for an operator. That happened in 1 of the 6 cuts of each run. [The fix for torn appends](../bugs/torn_append_discards_the_log.md) had named this as its cost. |
+| none, but the error is misleading | `restore-interrupted` and `restore-failing-syncs`, 3 nodes | Two new nodes died during their first copy of the log. All then waited for an operator, and a second `restore` [took the first new node for one of the old cluster](../bugs/failed_restore_blames_old_node.md). Emptying all three and restoring again worked. |
+| A server is suppressed only after 3 faults | `thawed-leader`, 5 nodes | Servers that had never failed refused as `suppressed`, once a frozen leader woke without a majority. They answered again as soon as a new leader was elected. |
+
+The wrong clocks also delayed expiries, by 8.0 s in `clock-drifts` and 2.3 s in `clock-behind`, both with 3 nodes. That breaks the 1 s of promise 15, but no expired grant allowed beyond its bound.
+
+### The variants
+
+The earlier variants were repeated, except for `torn`, `torn-large`, `hung-disks` and `bad-majority`, whose scripts are gone. These are new, and give each member an ext4 file system of its own:
+
+| variant | fault |
+| --- | --- |
+| `torn-tails` | Power fails everywhere while a large append is being synced. Each file keeps only the first of its unsynced sectors, and may have grown without the rest. |
+| `torn-pages` | The same, but any 30% of the unsynced pages are lost. |
+| `torn-roster` | Appends are torn on every member while a node is removed, and while it is added again. |
+| `full-roster` | A majority's disks are full during those changes of the roster. Then power fails. |
+| `full-in-repair` | An empty or old disk fills up during its repair, and the leader dies. |
+| `hung-leaders` | Each leader's disk hangs in turn, and it is cut off or not. The pending syncs then succeed or fail, and the last leader loses power. |
+| `restore-failing-syncs` | Syncs fail on all members during a restore and its release. Then power fails. |
+| `clock-and-power` | Power fails 6 times. Each time another minority boots 2 days ahead or 12 hours behind, while grants have a day left. |
+
+The runs with 3 nodes have the seed 8101, and those with 5 have 8102. Most shared 24 cores with builds, at a load of 60 to 330. Each cell gives the decisions and the writes, and then any verdict but a pass.
+Three artefacts of the checker are not counted, as above: an entry that is dated early under a wrong clock but is right by its position, a retry that gets a new history's token, and a request that the seal rejected. Checks that deny a grant with a day left were searched for, and there were none.
+
+| variant | 3 nodes | 5 nodes |
+| --- | --- | --- |
+| `real-power` | 73,255 and 2,175 | 51,259 and 2,786 |
+| `failed-syncs` | 83,684 and 1,860 | 30,179 and 1,572 |
+| `deaths-at-syncs` | 82,991 and 1,850 | 27,177 and 1,357 |
+| `full-disks` | 112,969 and 2,532 | 109,728 and 3,547 |
+| `hung-then-power` | 121,732 and 2,843 | 118,101 and 3,845 |
+| `power-in-repair` | 96,794 and 2,994 | 44,763 and 3,064 |
+| `thawed-leader` | 135,950 and 3,684 | 139,821 and 5,987: **failed** `Suppress` |
+| `roster-interrupted` | 67,354 and 1,562 | 53,653 and 1,828 |
+| `excuse-interrupted` | 130,374 and 3,846, with an operator's steps | 73,892 and 4,091 |
+| `skip-interrupted` | 34,960 and 1,563 | 53,493 and 3,110 |
+| `restore-interrupted` | 147,662 and 4,506, with an operator's steps | 41,410 and 2,629 |
+| `founder-parked` | 75,300 and 2,320 | |
+| `founder-power` | 48,058 and 1,648 | |
+| `founder-excused` | 41,022 and 1,504 | |
+| `founder-empty` | 38,408 and 1,374, with a forced excuse | |
+| `clocks` | 83,316 and 3,025 | 122,200 and 6,352 |
+| `clocks-no-leader` | 60,655 and 1,737 | 46,358 and 2,205 |
+| `clocks-far` | 63,148 and 543 | 103,317 and 484 |
+| `far` | 79,121 and 581 | 102,134 and 443 |
+| `clock-behind` | 82,192 and 2,065: **failed** `Expiry` | 74,756 and 2,689 |
+| `clock-drifts` | 81,829 and 2,991: **failed** `InForce` and `Expiry` | 78,678 and 3,478 |
+| `clock-at-start` | 98,974 and 2,537 | 97,218 and 3,175 |
+| `one-wrong-at-a-time` | 51,909 and 1,854 | 45,169 and 2,273 |
+| `frozen-readings` | 121,642 and 5,162 | 109,066 and 7,035 |
+| `torn-tails` | 71,336 and 2,093 | 96,126 and 3,438 |
+| `torn-pages` | 89,098 and 2,723: **failed** `Recover` | 117,139 and 4,688: **failed** `Recover` |
+| `torn-roster` | 63,022 and 1,433 | 65,992 and 2,236 |
+| `full-roster` | 78,844 and 1,681 | 80,959 and 2,968 |
+| `full-in-repair` | 145,098 and 3,882 | 167,256 and 7,437 |
+| `hung-leaders` | 221,050 and 5,171 | 204,030 and 9,156 |
+| `restore-failing-syncs` | 105,410 and 2,966 | 93,922 and 3,783 |
+| `clock-and-power` | 71,000 and 2,730 | 84,773 and 4,164: **failed** `InForce` |
+| the control, whose syncs do nothing | 198 lost writes, as it must have | 194 lost writes |
+
+The cases `excuse_after_wrong_clock` and `restore_after_wrong_clock`, which have no load, passed. The other cases of known bugs were not run.
+
+These variants ran twice, and the table has the second run. Nobody else has checked the changes to their scenes.
+
+| variant | the first run | what changed |
+| --- | --- | --- |
+| `torn-tails`, `torn-pages` and `torn-roster`, 3 nodes | They passed, but the appends that they tore were only a few sectors long. | Power now fails while a large append is pending. |
+| `clock-and-power`, 3 nodes | **Failed** to recover twice. A clock that was 2 days behind made the certificates not yet valid, so the rebooted nodes waited as for a dead one. | That clock is now 12 hours behind. |
+| `restore-interrupted` and `restore-failing-syncs`, 3 nodes | Neither finished, because of the interrupted restore above. | If that happens, the scene empties the nodes and restores again. |
+| `excuse-interrupted` and `founder-empty`, 3 nodes | Both **failed** to recover, and so left no log to judge by. The nodes waited for an operator, as [nodes.md](../../docs/nodes.md#excusing-a-dead-node) says. | The scenes now do what `inforce status` says. |
+| `skip-interrupted`, 5 nodes | It did not set its scene, since one node was not parked with the other four. | Nothing, but it ran on 8 cores of its own. |
+| `far` and `clocks-far`, 5 nodes | Both **failed** `Wait`, `Lease` and `Expiry`, with only 63 and 80 writes, at a load of about 300. | The same. |
+| `clocks`, 5 nodes | **Failed** `Lease` once, with a write of 0.71 s, at that load. | The same. |
+| `thawed-leader`, 5 nodes | **Failed** `Suppress`, as the second run did. | The same. |
+
+### `verify` at a quarter of its full size
+
+[The failure of `Wait` with 1,200 servers](fault-test-runs.md#why-verify-failed-at-full-size) needs 32 idle cores to repeat. With 8, this ran twice:
+`verify --servers 300 --workers 8 --checks 500000 --round 32 --writes 500 --duration 120s --seed 43375345`. The second run was made to find the cause of the first one's failure. **Both failed `Wait`**, and broke no other rule.
+
+| its files were | answers | acknowledged writes | breaches, of the waits judged | the 8 that the report shows |
+| --- | --- | --- | --- | --- |
+| on a disk that builds shared | 92 million | 76,236 | 523 of 43,175 | 0.6 to 1.7 s, within 3 s of the end of a frozen majority, while the disk stalled again and again |
+| in memory | 85 million | 71,918 | 239 of 41,340 | 0.4 to 0.6 s, within 1 s of the nodes' return after all were killed |
+
+The administrator goes on making up writes during an outage. In those two windows, the nodes were still working through backlogs that had reached 2,000 and 2,400 open attempts, while `Wait` allows a write only 250 ms for itself.
+The failure at full size came at the same point of this seed's faults as the second one, so a backlog may have had a part in it too. These runs do not show that, since they had the full rate of writes on a quarter of the cores.
