@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A node that fails its sample counts as no quicker, and is not sampled again. The cache stays with its source for as long as it has the node's digests. The rule of `verify` is unchanged.
 
-**Test.** The cache's `a_slow_source_is_kept_if_the_node_fails_while_it_is_sampled` failed without the fix.
+**Test.** The cache's `a_slow_source_is_kept_if_the_node_fails_while_it_is_sampled` failed without the fix, and `a_node_that_has_failed_a_sample_is_not_asked_for_another` holds its second half.
 
 **Cost.** None is known.
 

@@ -102,6 +102,11 @@ impl SnapshotStream {
         Ok(message)
     }
 
+    #[cfg(test)]
+    pub(super) fn may_sample(&self) -> bool {
+        self.peer.as_ref().is_some_and(|(_, pace)| pace.patience_left().is_some())
+    }
+
     async fn next_from_peer(&mut self) -> Result<Option<Frame>, Failure> {
         let Some((mut peer, mut pace)) = self.peer.take() else { return Ok(None) };
         if self.digests.is_empty() {

@@ -96,6 +96,8 @@ struct Load {
     /// When the cache turned to the node, if it did.
     left_after: Option<Duration>,
     samples: u32,
+    /// Whether the cache would still have taken another sample, had there been more frames.
+    may_sample: bool,
 }
 
 /// A node that takes this long over a sample hangs up instead.
@@ -135,8 +137,9 @@ async fn load(hops: u32, interval: Duration, sample_takes: Duration) -> Load {
         };
         assert_eq!(&tokio::join!(biased; stream.next(), trickle).0.unwrap(), frame);
     }
+    let may_sample = stream.may_sample();
     drop(stream);
-    node.await.unwrap()
+    Load { may_sample, ..node.await.unwrap() }
 }
 
 /// Plays the node.
@@ -190,6 +193,16 @@ async fn a_slow_source_is_kept_if_the_node_is_no_quicker_and_the_node_is_seldom_
 async fn a_slow_source_is_kept_if_the_node_fails_while_it_is_sampled() {
     let load = load(1, Duration::from_millis(15), FOR_EVER).await;
     assert_eq!((load.left_after, load.samples), (None, 1));
+}
+
+/// Each further sample of a silent node would keep the cache from its source for 5 s.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_failed_a_sample_is_not_asked_for_another() {
+    // The source loses 2.4 s in all, which calls for one sample.
+    for (sample_takes, may_sample) in [(Duration::from_millis(100), true), (FOR_EVER, false)] {
+        let load = load(1, Duration::from_millis(2), sample_takes).await;
+        assert_eq!((load.samples, load.may_sample), (1, may_sample));
+    }
 }
 
 #[tokio::test(start_paused = true)]
