@@ -13,7 +13,7 @@ However long they have broken, the first sound link gets those 64 MiB in 2 s, an
 **Test.** `a_server_that_is_far_behind_catches_up_in_time_after_broken_links`, `a_whole_window_arrives_in_time_although_broken_links_have_taken_all_that_they_can` and `a_servers_8_private_caches_all_catch_up_in_time`, in `node/src/feed/pieces.rs`. Two more tests hold the limit, and that the past keeps no snapshot waiting.
 
 **Cost.** Catching up uses the allowance for snapshots, but never runs it into debt. It can make a debt that snapshots have left last up to 4 times as long.
-Caches of one server share the rate once they have taken 8 GiB from a node, which is [a limit](../../docs/limits.md#load-and-networks).
+Caches of one server share the rate once they have taken 8 GiB from a node, which is [an open bug](spent_allowance_delays_recovery.md).
 
 **Review.** A server in debt for snapshots could still spend the whole reserve on broken links, and then caught up at 4 MiB a second. That is mended as above. The tests are `so_it_does_while_the_server_is_in_debt_for_snapshots` and `a_debt_for_snapshots_is_repaid_however_much_of_the_past_is_taken_meanwhile`.
 By a further reading, the credit is below the rate at which the debt is repaid, for any number of caches, so a snapshot is put off and never kept away.

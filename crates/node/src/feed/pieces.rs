@@ -231,6 +231,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "they caught up over 5 s after their fault")]
+    async fn known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance()
+    {
+        let allowance = allowance();
+        let catch_up = async |room| {
+            let mut lines: Vec<_> = (0..8).map(|_| Line::new(60 * MIB, room)).collect();
+            let carried =
+                join_all(lines.iter_mut().map(|it| it.carry(100 * MIB, &allowance))).await;
+            carried.iter().all(Result::is_ok)
+        };
+        let breaking = async { while !catch_up(50 * MIB).await {} };
+        timeout(Duration::from_secs(30), breaking).await.unwrap_err();
+        let began = Instant::now();
+        assert!(catch_up(usize::MAX).await);
+        let took = began.elapsed();
+        assert!(
+            took <= Duration::from_secs(5),
+            "they caught up over 5 s after their fault: {took:?}"
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_server_that_takes_only_the_past_gets_36_mib_a_second_too() {
         let allowance = allowance();
         let began = Instant::now();
