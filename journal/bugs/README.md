@@ -226,16 +226,19 @@ A promise about time or recovery was broken.
 | [Fetching a long entry of the log many times held up lock-outs](fetching_the_log_stalls_lockouts.md) | mended |
 | [Ordinary moves and roles committed a few at a time in the whole cluster](moves_and_roles_commit_singly.md) | mended |
 | [A costly lock-out can wait for one costly lock-out of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
-| [On large fleets of virtual machines, healthy servers have refused and a burst has taken over 2 s](large_fleets_miss_their_bounds.md) | **open** |
+| [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
+| [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
 | [A power cut amid one sync of several entries made nodes discard their logs](torn_group_discards_the_log.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
+| [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | **open** |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
+| [A write could wait for longer than the last lease of a server that was cut off](lease_outlasts_its_renewal.md) | mended |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
 | [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
 | [A client with a short timeout kept asking a node that had been removed](client_stays_with_removed_node.md) | mended |

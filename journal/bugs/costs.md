@@ -44,6 +44,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A start rewrites the log's last file, of up to 16 MB and one entry, and needs room for that. | no | [failed syncs](failed_sync_leaves_a_hole.md) |
 | In Rust, C and the command, a large write leaves a frozen node later. | about 3 s, where it was under 1 s | [slow links](slow_link_never_lands_batch.md) |
 | A cache that is 100 ms or more from the nodes keeps a feed link open to each of them. | no | [distance](distant_server_refuses_for_seconds.md) |
+| With `--trusted-lease`, every write waits for a distant server's round trip, up to a third of that length. | no | [distance](distant_server_refuses_for_seconds.md) |
+| A server whose link keeps failing for under 1 s delays writes 12 to 23 times before it is suppressed, where it did 3 times. | one lease each | [TCP timeouts](tcp_timeouts_suppress.md) |
 | In a slow wave with `--share`, each cache takes up to 2 MiB of samples from its node, and some then load from it. | no | [slow sources](slow_source_holds_up_a_start.md) |
 | A server that fails every 5 s or more is not suppressed, and so delays writes each time. | one lease | [pauses](short_pauses_suppress.md) |
 

@@ -15,7 +15,9 @@ So the write waits for one lease, and a healthy cache that gets the write meanwh
 **Cost.** `LeaseReply` has the new field `floor_rises_after`. A cache that renews directly, and then neither gets the write nor renews again, lapses sooner by as long as it had heard nothing: about 70 ms of a fixed lease of 500 ms. Promise 5 demands that, since the nodes cannot tell it from a deaf one.
 Renewals that ride on the feed answer a delivery at once, and lose nothing.
 
-The lease that is meant is the longest that the nodes have granted, since they cannot know which replies arrived. A cache that adapts asks for up to twice as much when its feed is late, and a feeder asks for more ahead of a burst. That was so before, and it stays within the 1.5 s that the promise has always named.
+The lease that is meant is the last that the nodes have granted, whether or not the reply arrived. A cache that adapts asks for up to twice as much when its feed is late, so on a good network a deaf one costs 200 ms, as it always has.
+The promise cannot mean the last lease that arrived, since it lets leases grow from 100 ms to 1.5 s. The reply that brings the first longer lease may be the first that is lost, and a node that cannot know this must wait that lease out.
+For a while the guarantees spoke of the longest lease, and not the last, which hid [another bug](lease_outlasts_its_renewal.md).
 
 **Review.** No stale answer was found. By reading, the reply equals two replies to one request, which the network could always deliver by repeating the request. The node records both under one lock, both floors obey N2, and the cache counts both from the same sending, at 88%.
 Relays, restarts, rosters and workers see only leases and a deadline, as before. A table may now hold 33 leases in place of 32, on which nothing depends.

@@ -5,23 +5,40 @@ State: open.
 **How it showed.** A server that was 400 ms from the nodes answered again 4.2 s after its feeder froze. Promise 16 says that the failure of a minority makes no healthy server refuse.
 
 **Cause.** The cache needed 500 ms and 4 round trips to judge its feeder, and then 4 more to shake hands with the next and to follow it. At that distance, this outlasts its lease and the grace period.
-That patience is meant for overload, which the cache could not tell from distance.
+That patience is meant for overload, which the cache could not tell from distance. Among near servers, it was also suppressed for being late.
 
-**Fix.** It is mended for round trips of up to 700 ms, unless most other servers are near. A cache is *distant* if its quickest round trip to most nodes takes 100 ms, which an overload does not cause. Such a cache keeps a spare feed link open to each other node, and leaves a feeder that has been silent for 500 ms.
-In virtual time, its longest lapse is now 0.15 s at 400 ms, 0.47 s at 600 ms and 0.89 s at 700 ms, all within the grace period of 1 s.
+**Fix.** It is mended in part. A cache is *distant* if its quickest round trip to most nodes takes 100 ms, which an overload does not cause. It then tells the nodes its distance.
 
-Two cases remain:
+- It keeps a spare feed link open to each other node, and leaves a feeder that has been silent for 500 ms.
+- It asks for leases as it turns to the next feeder. Where N2 would cut such a lease short, its floor rises instead, so that the cache has a lease when the write arrives, and not a round trip later.
+- It never asks for less than 3 times its distance. After a reply that withheld the lease, it used to start again from 100 ms, and doubled that once in each round trip.
+- [One stall no longer earns a suppression](tcp_timeouts_suppress.md).
+- Its distance does not count as lateness, up to a third of the nodes' `--trusted-lease`. That flag was meant for distant servers, and did not keep them from being suppressed.
 
-- **At 800 ms or more**, the lapse is 1.2 s or longer. Noticing the silence, fetching the write and renewing take 500 ms and 2.5 round trips, and the nodes bear a cache that is behind for only 2 s. A fixed lease must also be long enough: 1 s serves up to 400 ms, and 2 s up to 700 ms.
-- **Among near servers**, a distant one holds up the write for over 750 ms, and is [suppressed](../../docs/policy.md#why-a-server-is-fenced-or-suppressed) for that. Its lapse is 1.7 s. It is late for every write in any case, so a few writes in a row suppress it with a sound feeder too.
+These are the longest lapses in virtual time, with only the first of those rules and with all. Checks are refused beyond the grace period of 1 s. A fixed lease must also be long enough: 1 s serves up to 400 ms, and 2 s up to 700 ms.
 
-A cache that followed a majority of the nodes at once would close the first case. We did not build that, since it sends each change 2 or 3 times over the links that are likeliest to be slow, and a server whose link cannot keep up refuses too.
+| round trip | its feeder freezes | a second node of 5 freezes too | its feeder freezes, among near servers | the same with `--trusted-lease 2s` |
+| --- | --- | --- | --- | --- |
+| 200 ms | 0.08 s, 0.08 s | 0.16 s, 0.08 s | **2.0 s**, 0.08 s | **2.0 s**, 0.08 s |
+| 400 ms | 0.15 s, 0.15 s | **2.1 s**, 0.83 s | **3.1 s**, 0.23 s | **2.9 s**, 0.14 s |
+| 500 ms | 0.21 s, 0.21 s | **2.7 s**, **1.7 s** | **3.6 s**, 0.99 s | **3.3 s**, 0.24 s |
+| 600 ms | 0.46 s, 0.38 s | **3.6 s**, **2.1 s** | **17 s**, **17 s** | **5.5 s**, 0.44 s |
+| 800 ms | **1.5 s**, 0.81 s | **5.4 s**, **2.7 s** | **17 s**, **17 s** | **7.2 s**, 0.58 s |
+| 1 s | **2.8 s**, **1.1 s** | **9.8 s**, **6.4 s** | **17 s**, **17 s** | **7.0 s**, **5.7 s** |
 
-**Test.** `a_distant_cache_refuses_nothing_when_its_feeder_freezes` and its neighbours in the protocol's `distance.rs`, `a_distant_cache_that_renews_directly_refuses_nothing_when_its_feeder_freezes` in `feeders.rs`, and the cache's `a_spare_link_is_dialed_again_if_it_breaks_and_then_followed_without_a_handshake`.
-`known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` and `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` are expected to fail.
+Three cases remain:
+
+- **Among near servers, without `--trusted-lease`**, a server at 100 ms or more is late for every write. A few writes in a row suppress it with a sound feeder too, for as long as they go on. Once it has spent its credit, its leases can be too short to reach it, which is the 17 s above, where the test ends.
+  A node cannot tell distance from a server that holds its messages back. To believe it unasked would let any one server delay every write for ever, so that is left to the operator.
+- **At about 1 s**, one frozen feeder is enough. **From 500 ms**, so are two frozen nodes, if the cache turns from one to the other. Each try costs 500 ms and a round trip, and the nodes bear a cache that is behind for only 2 s.
+
+A cache that followed a majority of the nodes at once would close the last two. We did not build that, since it sends each change 2 or 3 times over the links that are likeliest to be slow, and a server whose link cannot keep up refuses too.
+
+**Test.** `a_distant_cache_refuses_nothing_when_its_feeder_freezes` and its neighbours in the protocol's `distance.rs`, `a_distant_cache_that_renews_directly_refuses_nothing_when_its_feeder_freezes` in `feeders.rs`, and the cache's `a_distant_cache_opens_a_spare_link` and `a_spare_link_is_dialed_again_if_it_breaks_and_then_followed_without_a_handshake`.
+Three tests are expected to fail: `known_issue_a_distant_cache_among_near_ones_is_suppressed_unless_its_lease_is_trusted`, `known_issue_a_cache_at_1_s_refuses_when_its_feeder_freezes` and `known_issue_a_cache_at_500_ms_refuses_when_a_second_node_freezes_too`.
 
 **Cost.** A distant cache has a feed link to every node, and sends the new message `StandBy` on each spare one every 2 s. It may leave a sound feeder after a stall of 500 ms, which costs it 1 round trip.
+`Health` has the new field `distance`. With `--trusted-lease`, every write waits for a distant server's round trip, and any server can claim one.
 
-**Review.** The new rule made a cache at over 500 ms leave a sound feeder in the middle of a long range, which TCP sends in flights that are a round trip apart. It now bears one round trip more there, and `a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart` holds that.
-The times above are for one frozen node. By reading, if 2 of 5 freeze together, one cache in 4 of those that they fed turns to the other, and loses 500 ms and a round trip more. That outlasts the grace period from about 400 ms.
-Also by reading, a cache whose first replies are all slow passes for distant until it next asks directly, within 10 s. That costs it a handshake with each other node.
+**Review.** The first rule made a cache at over 500 ms leave a sound feeder in the middle of a long range, which TCP sends in flights that are a round trip apart. It now bears one round trip more there, and `a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart` holds that.
+By reading, a cache whose first replies are all slow passes for distant until it next asks directly, within 10 s. That costs it a handshake with each other node.

@@ -272,3 +272,4 @@ Every other promise held in every run. [Those failures all came behind large req
 
 The first run also found that a server which was cut off just after a burst held writes up for 0.4 s, although its last lease was 100 ms. It still held the burst's lease of 500 ms (N1).
 **We changed the sentence in the guarantees** from "the server's last lease" to the longest that it holds, which is what `verify` had always judged by. A second reader agreed that this corrects the page, and changed the checker's rule to match.
+The sentence has since been restored, and [the system changed to keep it](../bugs/lease_outlasts_its_renewal.md).

@@ -188,7 +188,8 @@ mod tests {
     fn longest_request() -> Frame {
         let health = Health {
             running_for: Duration::MAX,
-            pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX }),
+            pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX, was_cut: true }),
+            distance: Some(Duration::MAX),
             unheard_for: Duration::MAX,
             term: u64::MAX,
             generation: inforce_protocol::Generation(u64::MAX),

@@ -37,3 +37,13 @@ The second reader of those changed the following, since a server in debt for sna
 
 Another reader found all four needed and as strict, by reading. The first still bounds the time from both sides, at the new rate, and the second still holds a server to 36 MiB a second in all.
 The third and its new variant draw random cases, and passed 200,000 each.
+
+These changed with the fixes for TCP timeouts and for distant servers among near ones:
+
+| test | change |
+| --- | --- |
+| the tests' `Line`, which has moved from `distance.rs` to `line.rs` | A lapse now ends only when a lease has arrived that is still running, which is stricter. Following one spare link no longer uses up the others, as in the driver. It can have 5 nodes. |
+| `known_issue_a_server_that_meets_a_few_tcp_timeouts_is_suppressed` | It is a plain test in `cuts.rs`, with the same cases and limit, and two more cases. |
+| `known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` | 800 ms is a case of the plain test, and the expected failure is at 1 s. |
+| `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` | It is a plain test, with its case and five more. |
+| `a_node_vouches_for_exactly_what_n3_allows`, `so_it_does_when_floors_rise` | A floor that rises must be exactly N2's for the time that it holds, and not for the whole length. Nothing changes for a floor that does not rise. |

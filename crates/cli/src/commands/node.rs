@@ -64,8 +64,8 @@ pub(crate) struct Args {
     /// The most caches that may run under one certificate's name: private ones, or agents.
     #[arg(long, value_name = "N", default_value = "64")]
     caches_per_server: NonZeroU32,
-    /// Grant leases of up to this length even to a server that has delayed writes. Set it if a few
-    /// distant servers need a far longer --lease than the rest.
+    /// Grant leases of up to this length even to a server that has delayed writes, and let writes wait
+    /// for a round trip of up to a third of it. Set it if a few servers are far more distant than the rest.
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     trusted_lease: Option<LeaseLength>,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.

@@ -155,7 +155,7 @@ impl Record {
         self.unexpired(now).map(|lease| lease.expiry).min()
     }
 
-    pub(super) fn last_expiry(&self) -> Moment {
+    pub(crate) fn last_expiry(&self) -> Moment {
         self.leases.iter().map(|lease| lease.expiry).max().unwrap_or_default()
     }
 

@@ -21,7 +21,7 @@ const ROUNDS_IN_A_BURST: u32 = 12;
 const LEAST_IN_A_BURST: Duration = Duration::from_millis(500);
 
 /// A request takes as long as the last one has, and its lease must last for as long again.
-const BACKOFF_FACTOR: u32 = 3;
+pub(super) const BACKOFF_FACTOR: u32 = 3;
 
 /// How busy a feeder is.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,13 +58,17 @@ pub(crate) struct LeaseBackoff {
     renewed: Option<Moment>,
     /// What that majority granted.
     granted: Duration,
+    /// The round trip to most nodes, if the cache is distant.
+    pub(crate) distance: Option<Duration>,
 }
 
 impl LeaseBackoff {
-    /// What to ask for now: enough for renewals as slow as the last, but at most double.
+    /// What to ask for now: enough for renewals as slow as the last, but at most double. A distant
+    /// cache knows what it needs, and would spend several round trips on doubling up to that.
     pub(crate) fn ask(&self, now: Moment) -> LeaseLength {
         let age = self.renewed.map_or(Duration::ZERO, |sent| now.since(sent));
         let needed = (age * BACKOFF_FACTOR).min(self.in_use() * 2);
+        let needed = needed.max(self.distance.unwrap_or_default() * BACKOFF_FACTOR);
         LeaseLength::clamped(needed.clamp(SHORTEST_ADAPTIVE, LONGEST_ADAPTIVE))
     }
 

@@ -18,6 +18,11 @@ pub struct PauseDetector {
     pub last_pause: Option<Range<Moment>>,
     /// When this incarnation could first tell of that pause.
     told_from: Moment,
+    /// Whether it was running throughout that pause.
+    was_cut: bool,
+    /// When it was last seen to run, and whether it has been stopped since it was last present.
+    ran_at: Moment,
+    has_stopped: bool,
 }
 
 impl PauseDetector {
@@ -29,15 +34,27 @@ impl PauseDetector {
             last_present: None,
             last_pause: None,
             told_from: Moment::ZERO,
+            was_cut: false,
+            ran_at: Moment::ZERO,
+            has_stopped: false,
         }
+    }
+
+    /// The cache is running, whether or not it is in touch.
+    pub(crate) fn running(&mut self, now: Moment) {
+        self.has_stopped |= now.since(self.ran_at) > PAUSE.at(self.scale);
+        self.ran_at = now;
     }
 
     /// The cache is running, and some node has answered all that it was asked.
     pub fn present(&mut self, now: Moment) {
+        self.running(now);
+        let has_stopped = std::mem::take(&mut self.has_stopped);
         match self.last_present.replace(now) {
             None => self.told_from = now,
             Some(last) if now.since(last) > PAUSE.at(self.scale) => {
                 self.last_pause = Some(last..now);
+                self.was_cut = !has_stopped;
                 self.told_from = now;
             }
             Some(_) => {}
@@ -57,9 +74,11 @@ impl PauseDetector {
 
     /// What to tell a node.
     pub fn health(&self, now: Moment) -> Health {
-        let pause = self
-            .to_tell(now)
-            .map(|it| Pause { age: now.since(it.start), lasted: it.end.since(it.start) });
+        let pause = self.to_tell(now).map(|it| Pause {
+            age: now.since(it.start),
+            lasted: it.end.since(it.start),
+            was_cut: self.was_cut,
+        });
         Health { running_for: now.since(self.process_started), pause, ..Health::default() }
     }
 }

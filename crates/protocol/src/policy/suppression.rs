@@ -25,8 +25,8 @@ use super::tuning::{
 use super::{Cache, Decision, Policy};
 use crate::node::{Record, SURVEY_EVERY};
 use crate::{
-    CacheName, Health, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position, Renewal, Report,
-    Withheld,
+    CacheName, GRACE_PERIOD, Health, LeaseLength, LeaseRequest, MAX_LEASE, Moment, Position,
+    Renewal, Report, Withheld,
 };
 
 /// Opened by an incarnation's first request. Boxed to keep the lease table small, since a vouch scans it.
@@ -57,15 +57,17 @@ impl Policy for Suppression {
         Cache { record, account }: Cache<'_, Account>,
     ) -> Decision {
         let allowed = self.allowed_length(now, server, Duration::ZERO);
-        let terms = Terms::of(request, allowed, self.fleet.adaptive_lease);
+        let terms = Terms::of(request, allowed, self.fleet.adaptive_lease, self.trusted_lease);
         let account = account.get_or_insert_with(|| CacheAccount::new(now, server, terms).into());
         self.charge_past(now, request.health, account);
         account.terms = terms;
 
-        let late_since = self.progress.late_since(now, record.applied(), terms.scale);
+        let late_since = self.progress.late_since(now, record.applied(), terms.tolerated_lag());
         let allowed = self.allowed_length(now, server, now.since(late_since.unwrap_or(now)));
         let is_lagging = late_since.is_some() || self.is_stuck(now, record, terms.scale);
-        let is_behind = is_lagging && !record.may_answer(now) || allowed < SHORTEST_ADAPTIVE;
+        let is_behind = is_lagging && !record.may_answer(now)
+            || self.is_stall_too_long(now, record, account)
+            || allowed < SHORTEST_ADAPTIVE;
         account.spells.note_request(now, is_behind);
         let length = if self.is_barred(now, account) {
             Err(Withheld::Suppressed)
@@ -77,7 +79,12 @@ impl Policy for Suppression {
             Ok(self.length(now, request, allowed, record))
         };
         let warning = account.penalty.needs_warning(now, terms.scale);
-        Decision { length, sooner_if_behind: self.sooner_if_behind(now, request, record), warning }
+        let decision = Decision {
+            length,
+            sooner_if_behind: self.sooner_if_behind(now, request, record),
+            warning,
+        };
+        self.end_before_overdue(now, request, record, decision)
     }
 
     fn on_entries(&mut self, now: Moment, position: Position) {
@@ -95,6 +102,10 @@ impl Policy for Suppression {
             account.spells.note_report(now, was_late);
         } else {
             self.charge_leaving(now, cache.record, account);
+            // Only catching up ends a stall, or a server could stall with one incarnation after another.
+            if self.is_stall_too_long(now, cache.record, account) {
+                self.servers.entry(account.server).or_default().penalty.suppress_for_lateness(now);
+            }
             *cache.account = None;
         }
     }
@@ -136,6 +147,12 @@ impl Suppression {
         if let Some(outage) = pause.and_then(|pause| account.as_outage(now, pause)) {
             self.charge_outage(now, outage, account);
         }
+        if let Some(cut) = told.pause.filter(|it| it.was_cut && it.lasted < GRACE_PERIOD) {
+            account.penalty.pardon_cut(now - cut.age);
+            self.servers
+                .entry(account.server)
+                .and_modify(|it| it.penalty.pardon_cut(now - cut.age));
+        }
         if let Some(server) = self.servers.get_mut(&account.server).filter(|_| account.is_new(now))
         {
             server.note_process(now - told.running_for, account.terms.scale);
@@ -154,11 +171,13 @@ impl Suppression {
         if is_liable && self.charge_lateness(now, record, account) && holds_lease {
             let server = self.servers.entry(account.server).or_default();
             server.charge_wait(self.surveyed_at..now, scale);
-        } else if holds_lease && self.progress.late_since(now, record.applied(), scale).is_some() {
+        } else if holds_lease
+            && self.progress.late_since(now, record.applied(), TOLERATED_LAG.at(scale)).is_some()
+        {
             // Only its long lease keeps it from being late, and credit is what pays for that lease.
             self.servers.entry(account.server).or_default().spend_credit(self.surveyed_at..now);
         }
-        if now.since(record.heard_at()) >= OUTAGE.at(account.terms.scale) {
+        if now.since(record.heard_at()) >= OUTAGE.at(account.terms.scale) + account.terms.distance {
             self.charge_silence(now, record, account);
         }
     }
@@ -172,7 +191,8 @@ impl Suppression {
         account: &mut CacheAccount,
     ) -> bool {
         let scale = account.terms.scale;
-        let late_since = self.progress.late_since(now, record.applied(), scale);
+        let late_since =
+            self.progress.late_since(now, record.applied(), account.terms.tolerated_lag());
         if let Some(since) = late_since.filter(|_| now >= self.unfit_until) {
             // However long a silence lasts, it costs one lease.
             let lease_ends = record.heard_at().max(since) + account.terms.lease;
@@ -187,7 +207,7 @@ impl Suppression {
 
     /// Charges a silent cache for an outage, once, if its peers have gone on without it.
     fn charge_silence(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
-        if self.progress.behind_peers(now, record.applied()) > TOLERATED_LAG.at(account.terms.scale)
+        if self.progress.behind_peers(now, record.applied()) > account.terms.tolerated_lag()
             && let Some(outage) = account.take_outage(now)
         {
             self.charge_outage(now, outage, account);
@@ -223,6 +243,12 @@ impl Suppression {
         now.since(self.surveyed_at) > NODE_STALL
     }
 
+    /// One stall earns no suppression, but the cache gets no more leases until it has caught up.
+    fn is_stall_too_long(&self, now: Moment, record: &Record, account: &CacheAccount) -> bool {
+        let since = self.progress.late_since(now, record.applied(), account.terms.tolerated_lag());
+        since.is_some_and(|since| account.penalty.is_stall_too_long(since, account.terms.scale))
+    }
+
     /// Whether a cache, which may have no peers to be late for, trails the log and is not gaining on
     /// it. One that is gaining is let in, so that writers slow down for a slow fleet.
     fn is_stuck(&self, now: Moment, record: &Record, scale: Scale) -> bool {
@@ -249,13 +275,35 @@ impl Suppression {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
         let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for(request));
-        let mut length = request.length.get().min(allowed).saturating_sub(deaf_for);
-        if request.health.renewal != Renewal::Fixed {
-            // N2 would lift a longer lease's floor above the cache, which could then not use it.
+        // Promise 5 is in terms of a server's last lease, so no earlier one may outlast that.
+        let is_fixed = request.health.renewal == Renewal::Fixed;
+        let left = if is_fixed { Duration::ZERO } else { record.last_expiry().since(now) };
+        LeaseLength::clamped(request.length.get().max(left).min(allowed).saturating_sub(deaf_for))
+    }
+
+    /// N2 would lift a longer lease's floor above the cache, which could then not use it. A near cache
+    /// just asks again when it has caught up. A distant one has no time for that, and gets the rest of
+    /// its lease now, with a floor that rises.
+    fn end_before_overdue(
+        &self,
+        now: Moment,
+        request: &LeaseRequest,
+        record: &Record,
+        mut decision: Decision,
+    ) -> Decision {
+        if let Ok(length) = &mut decision.length
+            && request.health.renewal != Renewal::Fixed
+        {
             let usable = self.progress.until_overdue(now, record.applied());
-            length = length.min(usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE));
+            let usable = usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE);
+            let excess = length.get().saturating_sub(usable);
+            if request.health.distance.is_some() {
+                decision.sooner_if_behind += excess;
+            } else {
+                *length = LeaseLength::clamped(length.get() - excess);
+            }
         }
-        LeaseLength::clamped(length)
+        decision
     }
 
     /// A deaf cache may have no peers that are ahead, so its lease also counts from when it fell behind
@@ -284,7 +332,8 @@ mod tests {
         let server = "ward".parse().unwrap();
         let lease = LeaseLength::DEFAULT.get();
         let scale = Scale::of(LeaseLength::DEFAULT);
-        let terms = Terms { lease, is_adaptive: false, free: lease, scale };
+        let terms =
+            Terms { lease, is_adaptive: false, free: lease, scale, distance: Duration::ZERO };
         for _ in 0..1_000 {
             let outage = Outage { began: now, lasted: lease, terms };
             now = now + lease;

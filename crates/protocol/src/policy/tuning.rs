@@ -68,6 +68,10 @@ pub(super) const LATENESS_LEAK_ONE_IN: u32 = 32;
 /// lease earns 4 s, and a shorter suppression would be over before most crash loops' next crash.
 pub(super) const OUTAGE_FACTOR: u32 = 40;
 
+/// In a run of outages, the cuts that checks can wait out are free until they have cost this much.
+/// A few lost packets make such a cut, and a server that is suppressed for it refuses for seconds.
+pub(super) const CUTS_FREE: Duration = Duration::from_secs(2);
+
 /// A cache may be heard for a period into its fault, and take a period to ask again after it.
 pub(super) const UNSEEN_FAULT: Threshold = Threshold(Duration::from_millis(250));
 

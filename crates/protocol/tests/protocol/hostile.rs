@@ -6,7 +6,7 @@ use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::Suppression;
 use inforce_protocol::{
     Author, Health, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
-    Moment, Position, Renewal,
+    Moment, Position, Renewal, Withheld,
 };
 
 use crate::stage::{Stage, log_of, request, server};
@@ -144,6 +144,25 @@ fn a_server_that_runs_for_a_fifth_of_the_time_on_short_leases_soon_stops_delayin
         scene.run(ms(160), |_| {});
         let is_delayed = scene.waits.iter().any(|wait| !wait.is_zero());
         assert!(if stall == 0 { is_delayed } else { stall < 10 || !is_delayed }, "stall {stall}");
+    }
+}
+
+/// It renews without applying, as it does while its feeder is frozen.
+#[test]
+fn one_stall_holds_a_write_for_under_a_second_and_only_a_second_stall_outlasts_its_end() {
+    let mut scene = Scene::new(Suppression::default());
+    let renew = |it: &mut Scene, applied| {
+        let mut asked = request(9, applied, LeaseLength::clamped(ms(100)));
+        asked.health.renewal = Renewal::Relayed;
+        it.node.request(it.now, server("rogue"), asked).floor.err()
+    };
+    for then in [None, Some(Withheld::Suppressed)] {
+        scene.run(ms(500), |it| _ = renew(it, it.history.mark()));
+        let stuck = scene.history.mark();
+        scene.run(ms(1_500), |it| _ = renew(it, stuck));
+        assert!(scene.waits.iter().max() < Some(&ms(1_000)), "{:?}", scene.waits.iter().max());
+        let caught_up = scene.history.mark();
+        assert_eq!(renew(&mut scene, caught_up), then);
     }
 }
 

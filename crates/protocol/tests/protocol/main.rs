@@ -2,11 +2,13 @@
 
 mod census;
 mod congestion;
+mod cuts;
 mod distance;
 mod expiries;
 mod feeders;
 mod garbage;
 mod hostile;
+mod line;
 mod links;
 mod pacing;
 mod pauses;

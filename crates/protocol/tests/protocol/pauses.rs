@@ -101,6 +101,19 @@ fn it_owns_up_to_a_cut_from_all_nodes() {
 }
 
 #[test]
+fn it_tells_of_a_cut_only_if_it_was_running_throughout() {
+    for stopped in [Duration::ZERO, LEASE / 2] {
+        let mut stage = Stage::new();
+        let held_back = stage.grant();
+        run(&mut stage, LEASE / 2, &[]);
+        stage.wait(stopped);
+        stage.tell_cache(Replica::tick);
+        stage.deliver(held_back);
+        assert_eq!(health(&stage).pause.unwrap().was_cut, stopped.is_zero());
+    }
+}
+
+#[test]
 fn nodes_that_fall_silent_are_no_pause_while_one_answers() {
     let mut stage = Stage::new();
     stage.renew();

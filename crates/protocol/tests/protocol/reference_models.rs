@@ -113,10 +113,10 @@ fn compare_vouches(steps: Vec<Step>, policy: impl Policy) {
                 let request = request(cache, mark_of(cache), length);
                 let reply = grantor.request(now, server("ward"), request);
                 if let Ok(floor) = reply.floor {
-                    assert_eq!(floor.position.0, model.floor(now, reply.length));
                     assert!((length.get() * 5 / 7..=length.get()).contains(&reply.length.get()));
                     let low_for = reply.floor_rises_after.unwrap_or(reply.length);
                     assert!(low_for <= reply.length);
+                    assert_eq!(floor.position.0, model.floor(now, low_for));
                     model.leases.push((cache, floor.position.0, now + low_for.get()));
                     // It adds nothing unless the floor rises.
                     let high = model.applied.len() as u64;

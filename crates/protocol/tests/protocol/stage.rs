@@ -1,4 +1,4 @@
-//! Three nodes and one cache, between which nothing moves unless a script moves it.
+//! Three nodes, or more, and one cache, between which nothing moves unless a script moves it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,10 +29,15 @@ pub(crate) fn server(name: &str) -> CacheName {
 
 /// The heads of a log of `length` entries by one leader, from position zero on.
 pub(crate) fn log_of(length: usize, run_id: u64) -> Vec<Head> {
-    let nodes = (0..3).map(|number| NodeAddress { name: node(number), address: String::new() });
+    log_on(3, length, run_id)
+}
+
+/// The same for a roster of this `size`.
+pub(crate) fn log_on(size: usize, length: usize, run_id: u64) -> Vec<Head> {
+    let nodes = (0..size).map(|number| NodeAddress { name: node(number), address: String::new() });
     let membership = Arc::new(Membership {
         nodes: nodes.collect(),
-        roster: roster(0..3),
+        roster: roster(0..size),
         ..Membership::default()
     });
     let mut head = Head { membership, ..Head::default() };
@@ -50,10 +55,10 @@ pub(crate) fn request(incarnation: u8, applied: Mark, length: LeaseLength) -> Le
     LeaseRequest { incarnation, id: RequestId(1), length, applied, health }
 }
 
-pub(crate) struct Stage {
+pub(crate) struct Stage<const NODES: usize = 3> {
     pub(crate) now: Moment,
     pub(crate) log: Vec<Head>,
-    pub(crate) nodes: [Grantor; 3],
+    pub(crate) nodes: [Grantor; NODES],
     collector: Collector,
     committed: usize,
     pub(crate) cache: Replica,
@@ -71,11 +76,17 @@ impl Stage {
     }
 
     pub(crate) fn with_cache(head: Head, lease: LeaseLength) -> Self {
+        Self::of_any_size(head, lease)
+    }
+}
+
+impl<const NODES: usize> Stage<NODES> {
+    pub(crate) fn of_any_size(head: Head, lease: LeaseLength) -> Self {
         let now = Moment::ZERO + MAX_LEASE;
         let mut stage = Self {
             now,
-            log: log_of(100, 7),
-            nodes: [(); 3].map(|()| Grantor::new(Moment::ZERO)),
+            log: log_on(NODES, 100, 7),
+            nodes: [(); NODES].map(|()| Grantor::new(Moment::ZERO)),
             collector: Collector::default(),
             committed: 0,
             cache: Replica::new(now, Moment::ZERO, Incarnation([0; 16]), Some(lease), head),
@@ -94,7 +105,7 @@ impl Stage {
 
     /// Every node applies one more entry.
     pub(crate) fn commit(&mut self) -> Position {
-        self.commit_on(&[0, 1, 2])
+        self.commit_on(&Vec::from_iter(0..NODES))
     }
 
     pub(crate) fn commit_on(&mut self, nodes: &[usize]) -> Position {
@@ -113,7 +124,7 @@ impl Stage {
                 .for_each(|it| self.collector.hear(node(number), it));
         }
         let mut rosters = Rosters::default();
-        rosters.change(Position(1), roster(0..3));
+        rosters.change(Position(1), roster(0..NODES));
         self.collector.in_force(&self.log[self.committed].history, &rosters).position
     }
 
@@ -175,7 +186,8 @@ impl Stage {
                 Effect::SetDeadline(deadline) => self.deadline = deadline,
                 Effect::Close => self.deadline = Moment::ZERO,
                 Effect::Tell(name, ToGrantor::Request(request)) => {
-                    self.requests.extend((0..3).find(|&it| node(it) == name).zip(Some(request)));
+                    self.requests
+                        .extend((0..NODES).find(|&it| node(it) == name).zip(Some(request)));
                 }
                 _ => {}
             }

@@ -31,11 +31,14 @@ impl Replica {
         if self.left {
             return;
         }
+        self.pauses.running(now);
         if self.applying.is_some() {
             self.feeders.hear(now);
         }
         if self.feeders.is_silent(now, self.is_relayed(), &self.nodes) {
             self.feed_lost(now);
+            // The replies come with the next feeder's range, which saves a round trip after that.
+            self.nodes.values_mut().for_each(Leases::renew);
         }
         if self.rescue_at().is_some_and(|at| at <= now) {
             self.rescue(now);
@@ -90,6 +93,7 @@ impl Replica {
         let roster = &self.head.membership.roster;
         let sent = roster.reached_by_majority(sent);
         rescues.answered(sent);
+        length.distance = self.feeders.distance;
         length.renewed(sent, roster.reached_by_majority(granted));
         self.rota.rescale(length.scale());
         self.pauses.scale = length.scale();
@@ -230,6 +234,7 @@ impl Replica {
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,
+                distance: self.feeders.distance,
                 ..self.pauses.health(now)
             },
         }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::penalty::{Outage, Penalty};
-use crate::policy::tuning::{OUTAGE, PROBATION_ONE_IN, SHORTEST_ADAPTIVE, Scale};
+use crate::policy::length::BACKOFF_FACTOR;
+use crate::policy::tuning::{OUTAGE, PROBATION_ONE_IN, SHORTEST_ADAPTIVE, Scale, TOLERATED_LAG};
 use crate::{CacheName, LeaseRequest, Moment, Pause, Renewal};
 
 /// What one node has seen of an incarnation that has asked it for a lease, and has not left.
@@ -27,6 +28,8 @@ pub(super) struct Terms {
     /// One lease, but no longer than its fleet's. Outages that have cost no more go unpunished.
     pub(super) free: Duration,
     pub(super) scale: Scale,
+    /// By how much it may trail its peers for being far away.
+    pub(super) distance: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -80,15 +83,29 @@ impl CacheAccount {
 impl Terms {
     /// An adaptive cache is judged by the lease of its `fleet`, or it would earn leniency by being
     /// slow. A fixed lease earns leniency only as far as its length is `allowed`.
-    pub(super) fn of(request: &LeaseRequest, allowed: Duration, fleet: Duration) -> Self {
+    ///
+    /// Every write waits for a distant cache, and any can make itself seem so. Its distance is therefore
+    /// believed only if the lease that it would need for it is one that the operator has `trusted`.
+    pub(super) fn of(
+        request: &LeaseRequest,
+        allowed: Duration,
+        fleet: Duration,
+        trusted: Duration,
+    ) -> Self {
+        let distance = request.health.distance.unwrap_or_default().min(trusted / BACKOFF_FACTOR);
         let lease = request.length.get().min(allowed);
         if request.health.renewal == Renewal::Fixed {
             let scale = Scale::of(request.length).min(Scale::adaptive(allowed));
-            Self { lease, is_adaptive: false, free: lease, scale }
+            Self { lease, is_adaptive: false, free: lease, scale, distance }
         } else {
             let free = lease.min(fleet.max(SHORTEST_ADAPTIVE));
-            Self { lease, is_adaptive: true, free, scale: Scale::adaptive(fleet) }
+            Self { lease, is_adaptive: true, free, scale: Scale::adaptive(fleet), distance }
         }
+    }
+
+    /// By how much it may trail its peers, beyond what their own speed allows for.
+    pub(super) fn tolerated_lag(&self) -> Duration {
+        TOLERATED_LAG.at(self.scale) + self.distance
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use super::cache::Terms;
 use crate::Moment;
 use crate::policy::tuning::{
-    BACK_WITHIN, LATENESS_LEAK_ONE_IN, LATENESS_SUPPRESSION, OUTAGE_FACTOR, PERIOD, SUPPRESS_AT,
-    Scale, UNSEEN_FAULT, WARN_AT,
+    BACK_WITHIN, CUTS_FREE, LATENESS_LEAK_ONE_IN, LATENESS_SUPPRESSION, OUTAGE, OUTAGE_FACTOR,
+    PERIOD, SUPPRESS_AT, Scale, UNSEEN_FAULT, WARN_AT,
 };
 
 /// A crash, pause or silence that writes waited for, or would have if the cache had held a lease.
@@ -27,8 +27,14 @@ pub(super) struct Penalty {
     /// A leaky bucket of the time spent late.
     lateness: Duration,
     late_at: Moment,
+    /// The last spell of lateness in which the cache applied nothing, and how long writes waited in it.
+    stall_began: Moment,
+    stall: Duration,
     /// The cost of a run of outages, each of which began within [`BACK_WITHIN`] of the last.
     outages: Duration,
+    /// What the last of them added to that, and what has been taken off for cuts.
+    last_cost: Duration,
+    pardoned: Duration,
     /// When the last of them began, and when it was charged.
     outage_began: Moment,
     outage_charged_at: Moment,
@@ -46,12 +52,33 @@ impl Penalty {
             self.lateness = Duration::ZERO;
         }
         let lateness = self.lateness.saturating_sub(good_spell / LATENESS_LEAK_ONE_IN)
-            + during.end.since(during.start.max(self.late_at));
+            + self.extend_stall(during, scale);
         self.lateness = lateness.min(SUPPRESS_AT.at(scale));
         self.late_at = now;
         if lateness >= SUPPRESS_AT.at(scale) {
-            self.suppressed_until = self.suppressed_until.max(now + LATENESS_SUPPRESSION);
+            self.suppress_for_lateness(now);
         }
+    }
+
+    pub(super) fn suppress_for_lateness(&mut self, now: Moment) {
+        self.suppressed_until = self.suppressed_until.max(now + LATENESS_SUPPRESSION);
+    }
+
+    /// Returns what to charge for the part of `during` that is new. However long one stall lasts, it
+    /// costs no more than an outage, since the failure of a feeder is enough to cause it.
+    fn extend_stall(&mut self, during: Range<Moment>, scale: Scale) -> Duration {
+        if std::mem::replace(&mut self.stall_began, during.start) != during.start {
+            self.stall = Duration::ZERO;
+        }
+        let added = during.end.since(during.start.max(self.late_at));
+        let charge = added.min(OUTAGE.at(scale).saturating_sub(self.stall));
+        self.stall += added;
+        charge
+    }
+
+    /// Whether writes have waited long enough for a cache that has been late `since` then, in one stall.
+    pub(super) fn is_stall_too_long(&self, since: Moment, scale: Scale) -> bool {
+        self.stall_began >= since && self.stall >= SUPPRESS_AT.at(scale)
     }
 
     /// Suppresses in proportion to what the run of outages had cost before this one, beyond one
@@ -65,11 +92,25 @@ impl Penalty {
         if began < last + PERIOD.at(terms.scale) {
             return;
         }
-        let earlier = if self.is_in_run(began) { self.outages } else { Duration::ZERO };
+        if !self.is_in_run(began) {
+            self.outages = Duration::ZERO;
+            self.pardoned = Duration::ZERO;
+        }
         let longest = BACK_WITHIN - UNSEEN_FAULT.at(terms.scale);
-        self.term = (earlier.saturating_sub(terms.free) * OUTAGE_FACTOR).min(longest);
-        self.outages = earlier + lasted.min(terms.lease);
+        self.term = (self.outages.saturating_sub(terms.free) * OUTAGE_FACTOR).min(longest);
+        self.last_cost = lasted.min(terms.lease);
+        self.outages += self.last_cost;
         self.restart_term(began);
+    }
+
+    /// The cache has been cut off for a moment, which `began` then. If that was charged as an outage,
+    /// it is not held against the next. The cache may be lying, so a run has only [`CUTS_FREE`] of this.
+    pub(super) fn pardon_cut(&mut self, began: Moment) {
+        if self.outage_charged_at >= began {
+            let cost = std::mem::take(&mut self.last_cost).min(CUTS_FREE - self.pardoned);
+            self.pardoned += cost;
+            self.outages -= cost;
+        }
     }
 
     /// The term counts from when an outage `began`, since a node cannot tell how long the way back took.

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use crate::policy::tuning::{Scale, TOLERATED_LAG};
 use crate::timeline::Timeline;
 use crate::{MAX_LEASE, Moment, Position};
 
@@ -61,9 +60,9 @@ impl FleetProgress {
         &self,
         now: Moment,
         applied: Position,
-        scale: Scale,
+        tolerated: Duration,
     ) -> Option<Moment> {
         let due = self.due.passed(applied)?;
-        Some(due + TOLERATED_LAG.at(scale)).filter(|&since| since < now)
+        Some(due + tolerated).filter(|&since| since < now)
     }
 }
