@@ -213,9 +213,12 @@ fn free_bytes(region: &Path) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::symlink;
+
     use tokio::time::Instant;
 
     use super::*;
+    use crate::test_authority::TestAuthority;
 
     /// How many seconds a cache that needs 10 bytes waits, if what is free changes after 7 s.
     async fn seconds_waited(before: u64, after: u64) -> u64 {
@@ -230,6 +233,24 @@ mod tests {
         assert_eq!(seconds_waited(0, 10).await, 7);
         assert_eq!(seconds_waited(0, 9).await, 60);
         assert_eq!(seconds_waited(10, 10).await, 60);
+    }
+
+    /// A link stands for the region's directory, and leads from a full file system to one with room.
+    #[tokio::test(start_paused = true)]
+    async fn the_supervisor_watches_the_file_system_of_its_region_while_it_waits() {
+        let dir = tempfile::tempdir().unwrap();
+        let link = dir.path().join("memory");
+        symlink("/proc", &link).unwrap();
+        let authority = TestAuthority::new();
+        let config = authority.config(Layout::Shared(link.join("cache")));
+        let supervisor = Supervisor { config, stop: Arc::default(), progress: Default::default() };
+        let began = Instant::now();
+        let make_room = async {
+            sleep(Duration::from_millis(6_900)).await;
+            std::fs::remove_file(&link).and_then(|()| symlink(dir.path(), &link)).unwrap();
+        };
+        tokio::join!(supervisor.wait_for_room(LONGEST_PAUSE_FOR_ROOM, 1), make_room).0.unwrap();
+        assert_eq!(began.elapsed().as_secs(), 7);
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! Certificates for the tests that open real links.
 
-use inforce_link::{Authority, Credentials, Identity};
+use inforce_link::{Authority, Credentials, Dialer, Identity};
 use tempfile::TempDir;
+
+use crate::{Config, Layout};
 
 /// Dropping it deletes the files of all the credentials that it has issued.
 pub(crate) struct TestAuthority {
@@ -13,6 +15,12 @@ impl TestAuthority {
     pub(crate) fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         Self { authority: Authority::create(directory.path()).unwrap(), directory }
+    }
+
+    /// That of a cache which knows of no node.
+    pub(crate) fn config(&self, layout: Layout) -> Config {
+        let dialer = Dialer::new(self.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
+        Config { dialer, nodes: Vec::new(), lease: None, layout, data: None, share: None }
     }
 
     pub(crate) fn issue(&self, identity: Identity) -> Credentials {
