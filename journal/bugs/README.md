@@ -225,7 +225,9 @@ A promise about time or recovery was broken.
 | [One caller's costly lock-outs kept every large request out of the log](costly_lockouts_starve_revocations.md) | mended |
 | [Fetching a long entry of the log many times held up lock-outs](fetching_the_log_stalls_lockouts.md) | mended |
 | [Ordinary moves and roles committed a few at a time in the whole cluster](moves_and_roles_commit_singly.md) | mended |
-| [A costly lock-out can wait for one costly lock-out of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
+| [Cheap lock-outs and removals waited among the costly ones, and bursts of them were refused](cheap_requests_wait_among_costly_ones.md) | mended |
+| [A follower that lagged replied late to a write that was in force](lagging_follower_replies_late.md) | mended |
+| [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |

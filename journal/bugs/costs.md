@@ -13,6 +13,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A forced `excuse` fails if a voter restarts meanwhile. After one that was interrupted, the operator may have to move a log away. | [stale founders](interrupted_excuse_leaves_a_stale_founder.md) |
 | Every restore needs `inforce release`, and servers load the state only after that. Until then, only root may act, besides lock-outs. | [seals](copied_seal_skips_hold.md), [the hold](dismissed_admin_acts_while_held.md) |
 | The removal of a node waits until a majority has the audit trail, which can take hours. | [the trail](replacing_nodes_drops_the_trail.md) |
+| A small write through a node that lags by over 1.75 s gets no receipt, so a removal is reported as unverified. | [lagging followers](lagging_follower_replies_late.md) |
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
 | With 2 nodes of 5 down, expiries wait if the other 3 clocks were all behind, until all 3 have been set. | [silent clocks](dead_nodes_clock_votes.md) |
@@ -36,7 +37,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | --- | --- | --- |
 | Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window; [with all the fixes](#before-and-after), 2.9 s instead of 2.3 s for 1 million | [pacing](large_requests_queue_up.md) |
 | Requests of 2 MiB or more get at most about half of the log's time. The audit trail and snapshots yield the CPU to the log. | no | [rests](one_request_holds_the_log.md) |
-| Costly short requests commit a few at a time in the whole cluster, and most take turns with large ones. SCIM's changes to groups and a scope's moves commit one at a time: 20,000 removals from groups took 32 s, where they had taken 18 s. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md) |
+| Short requests that may be costly commit 64 at a time in the whole cluster. Those that prove to be costly take 2 entries, or 3 with a deactivation, and then take turns with large ones. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md), [a first try](cheap_requests_wait_among_costly_ones.md) |
+| An offboarding leaves its facts to the sweep from 2,000 on, where it did from 5,000. | no | [a first try](cheap_requests_wait_among_costly_ones.md) |
 | Each dial takes one more signature, and a crowded listener checks 2 or 3 more. | no | [handshakes](handshake_flood_keeps_a_node_out.md) |
 | A check that reads an expiring edge reads the clock again. | no | [expiry](expired_grant_outlives_leader.md) |
 | A request's fingerprint is BLAKE3, on the log's thread. | no | [keys](key_swallows_lockout.md) |

@@ -6,7 +6,7 @@ State: mended earlier.
 
 **Cause.** A `revoke_all` removed each tuple and membership of its subject in its own entry.
 
-**Fix.** A request removes 5,000 facts at most, and [marks the rest as ended](../large-removals.md). Other writes now wait for 0.4 s and for under 0.1 s.
+**Fix.** Such a request removes 2,000 facts at most, and [marks the rest as ended](../large-removals.md). Other writes now wait for 0.4 s and for under 0.1 s.
 
 **Test.** The ledger's `a_name_in_any_number_of_tuples_and_groups_is_offboarded_by_a_few_assignments`.
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use crate::lineage::FEW_STEPS;
 use crate::{Ledger, Op};
 
 /// 10 times a hospital's usual depth, and a few microseconds of a check.
@@ -32,7 +33,16 @@ impl Ledger {
     /// Holds each resource that `changes` give a new parent, and all under it, to the limit.
     /// Changes that add no link always pass.
     pub fn check_ancestry(&self, changes: &[Op<'_>]) -> Result<(), AncestryError> {
-        let mut after = Hierarchy::after(self.index.view(), changes);
+        self.check_ancestry_within(changes, MAX_STEPS)
+    }
+
+    /// Whether [that check](Self::check_ancestry) has few links to follow.
+    pub fn checks_ancestry_briefly(&self, changes: &[Op<'_>]) -> bool {
+        self.check_ancestry_within(changes, FEW_STEPS) != Err(AncestryError::TooManyMoved)
+    }
+
+    fn check_ancestry_within(&self, changes: &[Op<'_>], steps: usize) -> Result<(), AncestryError> {
+        let mut after = Hierarchy::after(self.index.view(), changes, steps);
         let mut moved: Vec<Id> = after.added.keys().copied().collect();
         if moved.is_empty() {
             return Ok(());
@@ -44,7 +54,7 @@ impl Ledger {
         while let Some(resource) = moved.pop() {
             after.check_links_above(resource)?;
             for Edge { to: child, .. } in reverse.view().edges(Relation::Children, resource) {
-                spend(&mut after.steps)?;
+                spend(&mut after.steps_left)?;
                 if !after.removed.contains(&(child, resource)) && seen.insert(child) {
                     moved.push(child);
                 }
@@ -60,11 +70,11 @@ struct Hierarchy<'a> {
     /// The new parents of each resource, in order.
     added: HashMap<Id, Vec<Id>>,
     removed: HashSet<(Id, Id)>,
-    steps: usize,
+    steps_left: usize,
 }
 
 impl<'a> Hierarchy<'a> {
-    fn after(before: View<'a>, changes: &[Op<'_>]) -> Self {
+    fn after(before: View<'a>, changes: &[Op<'_>], steps_left: usize) -> Self {
         let mut unknown = HashMap::default();
         let mut id = |name| {
             let unused = Id(before.id_limit(Space::Resource) + unknown.len() as u32);
@@ -78,7 +88,7 @@ impl<'a> Hierarchy<'a> {
             _ => None,
         });
         let mut after =
-            Self { before, added: Default::default(), removed: Default::default(), steps: 0 };
+            Self { before, added: Default::default(), removed: Default::default(), steps_left };
         // The last change to a link wins.
         for ((resource, parent), present) in BTreeMap::from_iter(links) {
             if !present {
@@ -98,7 +108,7 @@ impl<'a> Hierarchy<'a> {
         while let Some(&child) = above.get(visited) {
             let old = self.before.edges(Relation::Parents, child).map(|edge| edge.to);
             for parent in old.chain(self.added.get(&child).into_iter().flatten().copied()) {
-                spend(&mut self.steps)?;
+                spend(&mut self.steps_left)?;
                 if self.removed.contains(&(child, parent)) {
                     continue;
                 }
@@ -116,7 +126,7 @@ impl<'a> Hierarchy<'a> {
     }
 }
 
-fn spend(steps: &mut usize) -> Result<(), AncestryError> {
-    *steps += 1;
-    if *steps > MAX_STEPS { Err(AncestryError::TooManyMoved) } else { Ok(()) }
+fn spend(steps_left: &mut usize) -> Result<(), AncestryError> {
+    *steps_left = steps_left.checked_sub(1).ok_or(AncestryError::TooManyMoved)?;
+    Ok(())
 }

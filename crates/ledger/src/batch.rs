@@ -34,6 +34,10 @@ use crate::{Effects, Fact};
 /// Stands for the change of a step that no change asked for, and that no receipt tells of.
 const UNASKED: u32 = u32::MAX;
 
+/// The edges that a request with a `revoke_all` removes unasked. Many such are in the log at once,
+/// whatever their subjects hold, so each must be brief.
+const OFFBOARDING_REMOVALS: usize = 2_000;
+
 pub(crate) struct Batch<'a> {
     /// The state before the batch.
     view: View<'a>,
@@ -143,6 +147,9 @@ impl<'a> Batch<'a> {
         unix_ms: u64,
         reverse: impl FnOnce() -> Pinned,
     ) {
+        if ops.iter().any(|op| matches!(op, Op::RevokeAll { .. })) {
+            self.removals_left = self.removals_left.min(OFFBOARDING_REMOVALS);
+        }
         if self.stores.are_offboarded_by(ops) {
             self.reverse_pin = Some(reverse());
             self.foresee_tombstones(ops);

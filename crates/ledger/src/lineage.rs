@@ -24,7 +24,7 @@ const MAX_VISITS: u32 = 768;
 const MAX_STEPS: usize = 1_000_000;
 
 /// The same for a request that admission takes for a cheap one: about a millisecond.
-const FEW_STEPS: usize = 10_000;
+pub(crate) const FEW_STEPS: usize = 10_000;
 const FEW_STEPS_PER_CHANGE: usize = 64;
 
 /// Whether a scope's new tuple with this `user` may take long to judge, however short its request.
@@ -43,6 +43,10 @@ pub(crate) fn steps_for(changes: &[Op<'_>]) -> usize {
     if changes.iter().any(is_costly) {
         return MAX_STEPS;
     }
+    few_steps(changes)
+}
+
+fn few_steps(changes: &[Op<'_>]) -> usize {
     MAX_STEPS.min(FEW_STEPS + FEW_STEPS_PER_CHANGE * changes.len())
 }
 
@@ -64,7 +68,20 @@ impl Ledger {
     /// Holds each object that `changes` give a new userset or link, and all under it, to the limits.
     /// No removal can break them afterwards, since the longest way up counts and not the shortest.
     pub fn check_lineage(&self, changes: &[Op<'_>]) -> Result<(), LineageError> {
-        let mut after = Graph::after(self.index.view(), &self.stores, changes);
+        self.check_lineage_within(changes, steps_for(changes))
+    }
+
+    /// Whether that check and [the one of nesting](Self::check_nesting) have few tuples to read.
+    pub fn checks_tuples_briefly(&self, changes: &[Op<'_>]) -> bool {
+        let steps = few_steps(changes);
+        let is_short = |checked| checked != Err(LineageError::TooManyMoved);
+        steps_for(changes) == steps
+            || (is_short(self.check_lineage_within(changes, steps))
+                && is_short(self.check_nesting_within(changes, steps)))
+    }
+
+    fn check_lineage_within(&self, changes: &[Op<'_>], steps: usize) -> Result<(), LineageError> {
+        let mut after = Graph::after(self.index.view(), &self.stores, changes, steps);
         // Which limit is met first must not depend on the order of a hash table.
         let mut seen = BTreeSet::from_iter(after.added.keys().copied());
         let mut moved = Vec::from_iter(seen.iter().copied());
@@ -167,14 +184,14 @@ struct Walk {
 }
 
 impl<'a> Graph<'a> {
-    fn after(before: View<'a>, stores: &'a Stores, changes: &[Op<'_>]) -> Self {
+    fn after(before: View<'a>, stores: &'a Stores, changes: &[Op<'_>], steps_left: usize) -> Self {
         let net = NetChanges::of(before, stores, changes, |label| label.visits > 0);
         let mut added = HashMap::<Node<'a>, Vec<Edge>>::default();
         for Edge { from: user, to: label, action: object, .. } in net.added {
             let upward = Edge::tuple(Relation::Links, object, label, user);
             added.entry((&stores.labels[&label.0].store, object)).or_default().push(upward);
         }
-        Self { before, stores, added, removed: net.removed, steps_left: steps_for(changes) }
+        Self { before, stores, added, removed: net.removed, steps_left }
     }
 
     fn check_above(&mut self, node: Node<'a>) -> Result<(), LineageError> {

@@ -14,7 +14,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 
 use self::offboarding::Locks;
 pub(crate) use self::offboarding::{Kept, kept_locked_out};
-use crate::reads::STRIDE;
+use crate::reads::{STRIDE, spend};
 use crate::suspensions::{self, covered};
 use crate::{Hazard, Ledger, Op};
 
@@ -25,7 +25,27 @@ const STEPS_PER_CHANGE: usize = 6;
 /// The groups that judging may visit. Each costs far more than a membership of one that it has seen.
 const MAX_GROUPS: usize = 100_000;
 
+/// What judging a brief request may read: about a millisecond of work, and more for a longer one.
+fn few_steps(ops: &[Op<'_>]) -> usize {
+    2_000 + 64 * ops.len()
+}
+
 impl Ledger {
+    /// Whether `safeguards` have few memberships and tuples to read for `changes`.
+    pub fn guards_briefly(&self, changes: &[Op<'_>], safeguards: &[Safeguard]) -> bool {
+        let is_searched = |op: &Op<'_>| matches!(op, Op::Leave { .. } | Op::Resume { .. });
+        if !safeguards.contains(&Safeguard::LiftsLockout) || !changes.iter().any(is_searched) {
+            return true;
+        }
+        let mut steps = few_steps(changes);
+        let draft = Draft::if_brief(self.index.view(), changes);
+        if draft.and_then(|draft| Ancestry::of(&draft, steps)).is_none() {
+            return false;
+        }
+        self.first_unblocking(changes, &mut steps);
+        steps > 0
+    }
+
     /// The first of `changes` that one of `safeguards` refuses, and why.
     pub(crate) fn first_unsafe(
         &self,
@@ -41,14 +61,16 @@ impl Ledger {
         };
         let lifts = || {
             wanted(Safeguard::LiftsLockout)?;
-            let unblocking = || Some((Hazard::LiftsBlock, self.first_unblocking(changes)?));
+            let mut steps = usize::MAX;
+            let unblocking =
+                || Some((Hazard::LiftsBlock, self.first_unblocking(changes, &mut steps)?));
             first_lift(view, changes).or_else(unblocking)
         };
         unknown().or_else(lifts)
     }
 
     /// The first `leave`, or the unbinding, that deletes a bound tuple through which a block may reach its user.
-    fn first_unblocking(&self, ops: &[Op<'_>]) -> Option<usize> {
+    fn first_unblocking(&self, ops: &[Op<'_>], steps: &mut usize) -> Option<usize> {
         if let [Op::BindGroups { store, relation: None }] = *ops {
             let labels = self.stores.bindings.get(&self.stores.find(store)?.id)?.labels;
             let blocks = |id| self.stores.labels[&id].can_deny && self.names.has_tuples(Id(id));
@@ -68,19 +90,21 @@ impl Ledger {
                 self.stores.can_deny(tuple)
                     && view.contains(tuple)
                     && (self.stores.labels[&tuple.to.0].denies_at_home
-                        || self.carries_block(reverse.view(), tuple.to, to, &mut seen))
+                        || self.carries_block(reverse.view(), tuple.to, to, &mut seen, steps))
             })
         })
     }
 
     /// Whether, in the store of `label`, a tuple that can deny names the members of `group` or of a
-    /// group above it. Those that have been `seen` in a store carry none.
+    /// group above it. Those that have been `seen` in a store carry none. It says so too if it runs out
+    /// of `steps`.
     fn carries_block<'a>(
         &'a self,
         reverse: View<'_>,
         label: Id,
         group: Id,
         seen: &mut HashSet<(&'a str, Id)>,
+        steps: &mut usize,
     ) -> bool {
         let store = self.stores.labels[&label.0].store.as_str();
         let mut unvisited = vec![group];
@@ -90,6 +114,9 @@ impl Ledger {
             }
             let links = self.index.view().edges(Relation::Objects, group);
             for tuple in reverse.edges(Relation::Shares, group).chain(links) {
+                if !spend(steps, 1) {
+                    return true;
+                }
                 let label = &self.stores.labels[&tuple.to.0];
                 if label.can_deny && label.store == store {
                     if !self.stores.is_bound(tuple.to) {
@@ -215,13 +242,17 @@ struct Draft<'a> {
 
 impl<'a> Draft<'a> {
     fn of(view: View<'a>, ops: &[Op<'a>]) -> Self {
+        Self::within(view, ops, STEPS + STEPS_PER_CHANGE * ops.len())
+    }
+
+    fn within(view: View<'a>, ops: &[Op<'a>], steps: usize) -> Self {
         let mut fresh = HashMap::default();
         let mut id = |name: Cow<'a, str>| {
             let unused = Id(view.id_limit(Space::Subject) + fresh.len() as u32);
             view.id(Space::Subject, &name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
         };
         let deactivated = id(DEACTIVATED.into());
-        let locks = Locks::new(STEPS + STEPS_PER_CHANGE * ops.len());
+        let locks = Locks::new(steps);
         let kept = Vec::new();
         let mut draft = Self {
             view,

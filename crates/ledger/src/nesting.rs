@@ -26,7 +26,15 @@ const TUPLES_PER_STEP: usize = 8;
 impl Ledger {
     /// Holds everybody whom `changes` put in a plain group, and each group below one, to the limit.
     pub fn check_nesting(&self, changes: &[Op<'_>]) -> Result<(), LineageError> {
-        let mut after = Graph::after(self.index.view(), &self.stores, changes);
+        self.check_nesting_within(changes, steps_for(changes))
+    }
+
+    pub(crate) fn check_nesting_within(
+        &self,
+        changes: &[Op<'_>],
+        steps: usize,
+    ) -> Result<(), LineageError> {
+        let mut after = Graph::after(self.index.view(), &self.stores, changes, steps);
         // Which limit is met first must not depend on the order of a hash table.
         let mut people = BTreeSet::new();
         let mut seen = BTreeSet::new();
@@ -120,11 +128,10 @@ struct Graph<'a> {
 }
 
 impl<'a> Graph<'a> {
-    fn after(before: View<'a>, stores: &'a Stores, changes: &[Op<'_>]) -> Self {
+    fn after(before: View<'a>, stores: &'a Stores, changes: &[Op<'_>], steps_left: usize) -> Self {
         let NetChanges { added, removed } =
             NetChanges::of(before, stores, changes, |label| label.is_collected);
         let added = added.into_iter().collect();
-        let steps_left = steps_for(changes);
         Self { before, stores, added, removed, counted: HashMap::default(), steps_left }
     }
 

@@ -26,6 +26,17 @@ impl Ledger {
         members.into_iter().map(|member| self.name(member))
     }
 
+    /// Whether `subject` is at either end of at most `limit` grants, memberships and tuples in all.
+    pub fn has_facts_within(&self, subject: &str, limit: usize) -> bool {
+        use Relation::{Grants, Groups, Members, Objects, Shares, Users, Usersets};
+        let Some(id) = self.subject(subject) else { return true };
+        let reverse = self.reverse.pin();
+        let forward = [Grants, Groups, Objects, Usersets].map(|it| (self.index.view(), it));
+        let backward = [Members, Shares, Users].map(|it| (reverse.view(), it));
+        let sets = forward.into_iter().chain(backward);
+        sets.flat_map(|(view, relation)| view.edges(relation, id)).nth(limit).is_none()
+    }
+
     /// Whether `subject` has joined `group` itself.
     pub fn is_member(&self, subject: &str, group: &str) -> bool {
         let membership = |group| Some(Edge::link(Relation::Groups, self.subject(subject)?, group));

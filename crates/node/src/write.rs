@@ -11,7 +11,7 @@ use bytes::Bytes;
 use inforce_api::{Administration, Name, Rights, Ulid, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_http::{Charge, Payer};
-use inforce_ledger::{Outcome, Request};
+use inforce_ledger::{Op, Outcome, Request};
 use inforce_link::Credentials;
 use inforce_log::{Cost, Log, ProposeError, SHORT_COMMAND_BYTES};
 use inforce_protocol::node::InForce;
@@ -20,7 +20,7 @@ use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
@@ -35,20 +35,56 @@ const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
 /// be ready. With no wait at all, retries would take the CPU from loading.
 const START_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// How long a small write waits for this node to apply it, which its receipt needs. After that it takes
+/// another node's word that it is in force, or a node that lags would miss promise 5's 2 s.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+
 /// A request, encoded for the log.
 #[derive(Clone, Debug)]
 pub(crate) struct Proposal {
     command: Bytes,
     demand: Demand,
+    /// The most that its kind of request may cost. The `demand` begins with less.
+    most: Cost,
+    /// The deactivation that it includes, to send ahead if the rest turns out to be costly.
+    lock_out: Option<Box<Self>>,
     /// Whether it could be a removal or a lock-out, which only a receipt can verify.
     pub(crate) may_restrict: bool,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     repeatable: bool,
+    /// Whether its sender may count on this node's having applied it, once it has returned.
+    awaits_this_node: bool,
     /// The cluster version that it needs (V1).
     since: Version,
 }
 
 impl Proposal {
+    fn new(command: Bytes, demand: Demand) -> Self {
+        let most = demand.cost;
+        let since = Version::OLDEST;
+        // The permit of a long command is what keeps more such from a node that lags.
+        let awaits_this_node = command.len() > SHORT_COMMAND_BYTES;
+        Self {
+            command,
+            demand,
+            most,
+            lock_out: None,
+            may_restrict: false,
+            repeatable: false,
+            awaits_this_node,
+            since,
+        }
+    }
+
+    /// Few of the requests that may be costly are, and the rest must not wait their turn among those.
+    /// So a short one is first tried as a brief one.
+    fn tried_as_brief(mut self) -> Self {
+        if self.is_short() {
+            self.demand.cost = self.demand.cost.min(Cost::Brief);
+        }
+        self
+    }
+
     /// Encodes `request`. For a large one that takes too long for an async thread.
     pub(crate) fn write(
         writer: &Writer,
@@ -60,7 +96,10 @@ impl Proposal {
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
         let command = command::write_sent(actor, request, writer.stamp(), Some(first_sent));
         let demand = Demand::of_write(actor, rights.change, request, command.len());
-        Self { command, demand, may_restrict, repeatable: true, since: Version::OLDEST }
+        let proposal = Self { may_restrict, repeatable: true, ..Self::new(command, demand) };
+        // What a change to a store's models costs is known only once it has been judged.
+        let stands_alone = request.changes.iter().any(|it| Op::from(it).stands_alone());
+        if stands_alone { proposal } else { proposal.tried_as_brief() }
     }
 
     /// Reads a [write](Self::write) back. For a large one that takes too long for an async thread.
@@ -91,14 +130,21 @@ impl Proposal {
             .encode_with(&writer.min_retention);
         let bytes = command.len();
         let demand = Demand { purpose, changes: 0, bytes, limited: None, cost: Cost::Usual };
-        Self { command, demand, may_restrict: false, repeatable: false, since }
+        let awaits_this_node = purpose == Purpose::Ordinary;
+        Self { awaits_this_node, since, ..Self::new(command, demand) }
     }
 
-    /// The same, for an act that is idempotent and whose sender may have few rights.
+    /// The same, for an act that is idempotent and whose sender may have few rights. It always waits
+    /// for this node, which must know of a certificate's revocation before it hands out the next.
     pub(crate) fn limited_act(writer: &Writer, act: Act, first_sent: Option<FirstSent>) -> Self {
         let limited = Some(payer(&act.actor));
         let act = Self::act(writer, act, first_sent);
-        Self { demand: Demand { limited, ..act.demand }, repeatable: true, ..act }
+        Self {
+            demand: Demand { limited, ..act.demand },
+            repeatable: true,
+            awaits_this_node: true,
+            ..act
+        }
     }
 
     /// Encodes an identity provider's request, which `arrived` when the log was at that position.
@@ -108,9 +154,14 @@ impl Proposal {
         operation: &Operation,
         arrived: Position,
     ) -> Self {
-        let command = command::provision(actor, operation, arrived, writer.stamp());
-        let demand = Demand::of_provision(actor, operation, command.len());
-        Self { command, demand, may_restrict: false, repeatable: false, since: Version::OLDEST }
+        let encode = |operation: &Operation| {
+            let command = command::provision(actor, operation, arrived, writer.stamp());
+            let demand = Demand::of_provision(actor, operation, command.len());
+            Self::new(command, demand).tried_as_brief()
+        };
+        let whole = encode(operation);
+        let lock_out = operation.lock_out().filter(|_| whole.most != Cost::Usual);
+        Self { lock_out: lock_out.map(|it| encode(&it).into()), ..whole }
     }
 
     /// That request gives a user the name that they have, so it costs what any other change does.
@@ -120,14 +171,22 @@ impl Proposal {
 
     /// Whether many such are let into the log at once, so that each must turn out to be cheap.
     fn is_held_to_its_cost(&self) -> bool {
-        self.demand.cost <= Cost::Brief && self.command.len() <= SHORT_COMMAND_BYTES
+        self.demand.cost <= Cost::Brief && self.is_short()
+    }
+
+    fn is_short(&self) -> bool {
+        self.command.len() <= SHORT_COMMAND_BYTES
     }
 
     /// It has turned out to cost more than it was taken to.
     fn raise_cost(&mut self) {
         let sender = self.sender().map(|it| Payer::Caller(it.as_str().into()));
         let Demand { cost, limited, .. } = &mut self.demand;
-        *cost = if *cost == Cost::Usual { Cost::Brief } else { Cost::OpenEnded };
+        *cost = match (*cost, self.most) {
+            (Cost::Usual, _) => Cost::Brief,
+            (_, Cost::Search) => Cost::Search,
+            _ => Cost::OpenEnded,
+        };
         *limited = limited.take().or(sender);
     }
 
@@ -243,17 +302,27 @@ impl Writer {
         mut proposal: Proposal,
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
+        let patient_until = Instant::now() + PATIENCE;
         self.check_readiness(&proposal).await?;
         let proposed = self.decide(&mut proposal).await?;
         let (position, reply) = decode((proposed.position, proposed.reply))?;
         if !committed(&reply, position) {
             return Ok((reply, position, Census::default()));
         }
-        let InForce { census, .. } = wait_until_in_force(&self.leases, position).await?;
+        let elsewhere = async {
+            sleep_until(patient_until).await;
+            self.leases.once_in_force_elsewhere(position).await
+        };
+        let InForce { census, .. } = tokio::select! {
+            biased;
+            here = wait_until_in_force(&self.leases, position) => here?,
+            elsewhere = elsewhere, if !proposal.awaits_this_node => elsewhere,
+        };
         Ok((reply, position, census))
     }
 
-    /// Proposes it until it is let in at a cost that it keeps to.
+    /// Proposes it until it is let in at a cost that it keeps to. A costly one may have to wait long
+    /// for its turn, so the deactivation that it includes goes ahead by itself.
     async fn decide(&self, proposal: &mut Proposal) -> Result<Proposed, WriteError> {
         loop {
             let proposed = self.propose(proposal).await?;
@@ -261,6 +330,14 @@ impl Writer {
                 return Ok(proposed);
             }
             proposal.raise_cost();
+            if let Some(mut lock_out) =
+                proposal.lock_out.take_if(|_| proposal.demand.cost > Cost::Brief)
+            {
+                Box::pin(self.decide(&mut lock_out)).await?;
+                // The rest locks nobody out any more, and no failure of it means that nothing applied.
+                proposal.demand.purpose = Purpose::Revocation;
+                return Box::pin(self.decide(proposal)).await.or(Err(ProposeError::Unknown.into()));
+            }
         }
     }
 

@@ -88,6 +88,17 @@ impl<'a> Access<'a> {
         self.pin().is_some_and(|pin| pin.tuples_on(name).nth(MANY).is_some())
     }
 
+    /// Whether copying the contexts of the tuples of `name` may take more than a millisecond.
+    pub(crate) fn has_long_contexts(&self, name: &Name) -> bool {
+        const MANY_BYTES: usize = 64 << 10;
+        let mut bytes = 0;
+        let conditions = self.pin().into_iter().flat_map(|pin| tuples(pin, name));
+        conditions.filter_map(|it| it.condition).any(|it| {
+            bytes += condition_bytes(&it.context);
+            bytes > MANY_BYTES
+        })
+    }
+
     /// Whether `name` has a grant, a tuple, or a group other than the deactivated.
     pub(crate) fn holds_anything(&self, name: &Name) -> bool {
         self.ledger.groups_of(name).any(|it| it.as_str() != DEACTIVATED)

@@ -1,6 +1,7 @@
 //! The users and groups as the provider has described them, at one position.
 
 mod administrators;
+mod cost;
 mod follow;
 mod people;
 mod provision;
@@ -10,13 +11,12 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Ledger, Op, deactivation_bytes};
+use inforce_ledger::{Ledger, deactivation_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::administrators::Stated;
 pub use self::provision::{MAX_UNLISTED, Provisioned};
-use crate::access::Access;
 use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
 use crate::{Id, Kind, Object, PlainGroups};
@@ -128,15 +128,6 @@ impl Directory {
     pub fn is_named(&self, id: Id, name: &str) -> bool {
         let subject = TypedId { kind: id.kind.subject_type(), id: name }.subject();
         self.record(id).zip(subject.ok()).is_some_and(|(record, it)| record.subject == it)
-    }
-
-    /// Whether deleting the user `id` takes about a millisecond at most.
-    pub fn is_brief_to_delete(&self, id: Id, ledger: &Ledger) -> bool {
-        let access = Access::new(ledger, &|_| false);
-        self.record(id).is_none_or(|user| {
-            ledger.offboards_briefly(&[Op::RevokeAll { subject: &user.subject }])
-                && !access.is_object_of_many(&user.subject)
-        })
     }
 
     /// Whether a member of `name` would share a person's deactivation: `name` is one of the

@@ -51,6 +51,16 @@ impl Operation {
         }
     }
 
+    /// The same if it deletes a user too, since that also deactivates their name.
+    pub fn lock_out(&self) -> Option<Self> {
+        match *self {
+            Self::Delete(id) if id.kind == Kind::User => {
+                Some(Self::Revise(id, Revision::deactivation()))
+            }
+            _ => self.deactivation(),
+        }
+    }
+
     /// Whether it gives an existing user a `userName`, which may be another than before.
     pub fn may_rename_user(&self) -> bool {
         matches!(self, Self::Revise(id, it) if id.kind == Kind::User && it.mentions(id.kind.named_by()))

@@ -24,3 +24,11 @@ The second reader changed one row in each of two of admission's tests, since [or
 | --- | --- |
 | `few_costly_requests_of_one_caller_wait_for_the_log_whatever_the_rights` | With the right `change`, 62 moves may wait where 8 might. Such a move searches nothing. |
 | `the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says` | A role is claimed as brief, and is held to that at its position. |
+
+These changed when [cheap requests were told from costly ones](../cheap_requests_wait_among_costly_ones.md).
+
+| test | change |
+| --- | --- |
+| `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` | Each user is now in 600 groups, since a rename that moves nothing is no longer costly. Its delay and its assertion are the same. |
+| `a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived` | Its user is now in 600 groups, for the same reason. Its assertions are the same. |
+| `an_offboarding_that_is_taken_for_brief_applies_only_if_it_is` | It has lost the case of 3,000 grants, which is now brief. `an_offboarding_is_brief_whatever_its_subjects_hold` demands that those are marked, and not removed one by one. |

@@ -356,7 +356,7 @@ async fn a_node_that_lost_its_disk_gets_the_directory_from_a_snapshot() {
     assert_eq!(provider.get(lookup).await, before);
 }
 
-/// Such a document always has a `userName`, and requests that rename commit one at a time.
+/// Such a document always has a `userName`, and a request that renames can be costly.
 #[tokio::test]
 async fn deactivations_by_put_do_not_wait_for_each_other() {
     const DELAY: Duration = Duration::from_millis(100);
@@ -402,6 +402,11 @@ async fn costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_which
         for node in 0..3 {
             let user = json!({"userName": format!("{caller}-{node}")});
             let (path, _) = cluster.provider().create("Users", user).await;
+            let join = |n: usize| Change::Join {
+                subject: format!("{caller}-{node}").parse().unwrap(),
+                group: format!("team-{n}").parse().unwrap(),
+            };
+            cluster.write((0..600).map(join)).await;
             requests.push((format!("{}/scim/v2/{path}", cluster.nodes()[node].url), token.clone()));
         }
     }

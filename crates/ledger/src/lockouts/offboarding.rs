@@ -7,47 +7,16 @@ use std::borrow::Cow;
 use foldhash::HashSet;
 use inforce_index::{Id, Relation, Space, View};
 
-use super::Draft;
+use super::{Draft, few_steps, offboards_from_too_many};
 use crate::reads::spend;
-use crate::suspensions::covered;
 use crate::{Ledger, Op};
 
-/// The facts that a brief offboarding may remove or walk through: about a millisecond of work.
-const FEW_FACTS: usize = 2_000;
-
 impl Ledger {
-    /// Whether the `revoke_all`s among `ops` have few facts to remove, and few groups to walk above.
-    /// Any other change can make that walk begin again, so a longer request is allowed fewer.
+    /// Whether the `revoke_all`s among `ops` have few groups to walk through. What else their subjects
+    /// hold does not count, since an offboarding removes only a few facts, and marks the rest.
     pub fn offboards_briefly(&self, ops: &[Op<'_>]) -> bool {
-        if !ops.iter().any(|op| matches!(op, Op::RevokeAll { .. })) {
-            return true;
-        }
-        let view = self.index.view();
-        // As for the offboarding itself, since the pin waits while a restarted node loads that index.
-        let reverse = self.stores.are_offboarded_by(ops).then(|| self.reverse.pin());
-        let ids = |name| covered(name).filter_map(|it| view.id(Space::Subject, &it));
-        let mut left = FEW_FACTS / ops.len();
-        let mut unvisited = Vec::new();
-        for op in ops {
-            match *op {
-                Op::Join { group, .. } => unvisited.extend(ids(group)),
-                Op::RevokeAll { subject } => {
-                    for id in ids(subject) {
-                        let held = view.edges(Relation::Grants, id);
-                        let held = held.chain(view.edges(Relation::Objects, id));
-                        let shares = reverse.iter().map(|it| it.view().edges(Relation::Shares, id));
-                        let held = held.chain(shares.flatten());
-                        let count = held.take(left + 1).count();
-                        if !spend(&mut left, count) {
-                            return false;
-                        }
-                        unvisited.push(id);
-                    }
-                }
-                _ => {}
-            }
-        }
-        walks_above(view, unvisited, &mut left)
+        !ops.iter().any(|op| matches!(op, Op::RevokeAll { .. }))
+            || Draft::if_brief(self.index.view(), ops).is_some()
     }
 
     /// Whether there are `steps` enough to walk through all the groups above `subject`.
@@ -111,7 +80,15 @@ impl Locks {
     }
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
+    /// The draft of `ops`, unless it takes over [a few steps](few_steps).
+    pub(super) fn if_brief(view: View<'a>, ops: &[Op<'a>]) -> Option<Self> {
+        let steps = few_steps(ops);
+        let draft =
+            (!offboards_from_too_many(view, ops, steps)).then(|| Self::within(view, ops, steps));
+        draft.filter(|it| it.locks.steps_left > 0)
+    }
+
     /// Whether `subject` has no suspension of its own, and `revoke_all` would now take it out of a
     /// group that is locked out.
     pub(super) fn would_be_freed(&mut self, subject: Id) -> bool {

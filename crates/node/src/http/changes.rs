@@ -21,7 +21,7 @@ use crate::write::Proposal;
 use crate::write::dry_run::Trial;
 
 /// Other nodes can put a write in force while this one lags. Its client then waits this long for a receipt.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How long a model waits, each time, for the tuples that it follows to be copied. After the last,
 /// its client is told to send it again.

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
+use super::tally::Finding;
 use crate::audit::TrailCopy;
 use crate::clock;
 
@@ -62,6 +63,7 @@ pub(crate) struct Message {
     /// The sender's own wall clock.
     unix_ms: u64,
     probe: Option<Probe>,
+    in_force: Finding,
 }
 
 /// What a [`Message`] asked of one peer.
@@ -157,7 +159,9 @@ impl Outbox {
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     loop {
         leases.outbox.await_news().await;
+        let in_force = leases.tally.lock().finding();
         let message = Message {
+            in_force,
             gossip: leases.outbox.take(),
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
@@ -237,7 +241,8 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, unix_ms, probe } = link.receive_within(PEER_TIMEOUT).await?;
+        let Message { gossip, service, unix_ms, probe, in_force } =
+            link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
@@ -247,6 +252,7 @@ async fn hear(
             gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
         });
         leases.tally.lock().hear(peer.name, gossip.vouch);
+        leases.tally.lock().hear_finding(in_force);
         leases.outbox.peers.lock().insert(peer.name, (Instant::now(), service));
         if !replies.is_empty() || probe.is_some() {
             let answer = Answer { replies, echo: probe };

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use inforce_protocol::node::{Collector, InForce};
-use inforce_protocol::{History, NodeName, Origin, Position, Rosters, Vouch};
+use inforce_protocol::{Census, History, NodeName, Origin, Position, Rosters, Vouch};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 use super::waits::Waits;
@@ -11,6 +12,14 @@ use crate::clock;
 
 /// Those who gave up are looked for only once this many positions are waited for.
 const SWEEP_AT: usize = 1 << 17;
+
+/// What a node has found to be in force (W1), which it tells the others.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Finding {
+    origin: Origin,
+    position: Position,
+    census: Census,
+}
 
 /// Releases each waiting write at the moment that its position is in force.
 #[derive(Default)]
@@ -21,6 +30,8 @@ pub(super) struct Tally {
     in_force: InForce,
     waiting: BTreeMap<Position, Vec<oneshot::Sender<InForce>>>,
     watchers: watch::Sender<Position>,
+    /// The most that another node has found to be in force.
+    elsewhere: watch::Sender<InForce>,
     pub(super) waits: Waits,
 }
 
@@ -28,6 +39,9 @@ impl Tally {
     pub(super) fn advance(&mut self, history: History, rosters: &Rosters) {
         if history.position() > self.history.position() {
             self.waits.begin(clock::now(), self.history.position().next());
+        }
+        if history.origin() != self.origin() {
+            self.elsewhere.send_replace(InForce::default());
         }
         self.history = history;
         if self.rosters != *rosters {
@@ -39,6 +53,22 @@ impl Tally {
     pub(super) fn hear(&mut self, from: NodeName, vouch: Vouch) {
         self.collector.hear(from, vouch);
         self.release();
+    }
+
+    pub(super) fn finding(&self) -> Finding {
+        let InForce { position, census } = self.in_force;
+        Finding { origin: self.origin(), position, census }
+    }
+
+    /// Within one history a committed position means the same on every node.
+    pub(super) fn hear_finding(&mut self, Finding { origin, position, census }: Finding) {
+        if origin == self.origin() && position > self.elsewhere.borrow().position {
+            self.elsewhere.send_replace(InForce { position, census });
+        }
+    }
+
+    pub(super) fn watch_elsewhere(&self) -> watch::Receiver<InForce> {
+        self.elsewhere.subscribe()
     }
 
     pub(super) fn wait_for(&mut self, position: Position) -> oneshot::Receiver<InForce> {
@@ -82,5 +112,29 @@ impl Tally {
                 waiter.send(in_force).ok();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_in_force_in_another_history_counts_for_nothing() {
+        let histories = [1, 2].map(|id| History::default().restored(id << 32 | id, 0));
+        let finding = |history: &History, position| Finding {
+            origin: history.origin(),
+            position: Position(position),
+            census: Census::default(),
+        };
+        let mut tally = Tally::default();
+        let elsewhere = tally.watch_elsewhere();
+        tally.advance(histories[0].clone(), &Rosters::default());
+        for (history, position) in [(0, 7), (0, 5), (1, 9)] {
+            tally.hear_finding(finding(&histories[history], position));
+            assert_eq!(elsewhere.borrow().position, Position(7));
+        }
+        tally.advance(histories[1].clone(), &Rosters::default());
+        assert_eq!(elsewhere.borrow().position, Position::ZERO);
     }
 }

@@ -32,8 +32,7 @@ impl State {
         let sender = decoded.sender(rest);
         let is_judged_in = |steps| sender.as_ref().is_none_or(|it| self.judges_within(it, steps));
         let is_within = match cost {
-            Cost::Usual | Cost::Brief if self.renames_user(&decoded, rest) => false,
-            Cost::Usual => is_judged_in(USUAL_STEPS),
+            Cost::Usual => is_judged_in(USUAL_STEPS) && !self.renames_user(&decoded, rest),
             Cost::Brief => is_judged_in(BRIEF_STEPS) && self.applies_briefly(&decoded, rest),
             Cost::Search | Cost::OpenEnded => true,
         };
@@ -70,16 +69,23 @@ impl State {
     fn applies_briefly(&self, command: &Command, rest: &[u8]) -> bool {
         match command {
             Command::Write { .. } => {
-                postcard::from_bytes::<Write>(rest).is_ok_and(|Write { request, .. }| {
-                    self.ledger.offboards_briefly(&request.changes)
-                        && self.ledger.redefines_briefly(&request.changes)
-                })
+                postcard::from_bytes(rest).is_ok_and(|it| self.writes_briefly(&it))
             }
-            Command::Provision(_) => match Operation::decode(rest) {
-                Ok(Operation::Delete(id)) => self.directory.is_brief_to_delete(id, &self.ledger),
-                _ => true,
-            },
+            Command::Provision(_) => Operation::decode(rest)
+                .is_ok_and(|operation| self.directory.applies_briefly(&operation, &self.ledger)),
             _ => true,
         }
+    }
+
+    fn writes_briefly(&self, Write { request, refuse }: &Write<'_>) -> bool {
+        let Self { ledger, administrators, .. } = self;
+        let changes = &request.changes;
+        let has_scope = administrators.rights(request.actor).is_some_and(|it| !it.change);
+        ledger.offboards_briefly(changes)
+            && ledger.redefines_briefly(changes)
+            && ledger.guards_briefly(changes, refuse)
+            && (!has_scope
+                || (ledger.checks_ancestry_briefly(changes)
+                    && ledger.checks_tuples_briefly(changes)))
     }
 }

@@ -1,5 +1,6 @@
 //! Tests that no sender's request, however late or cunning, undoes or swallows another's.
 
+mod costs;
 mod departures;
 
 use std::sync::Arc;
@@ -382,12 +383,11 @@ fn an_offboarding_that_is_taken_for_brief_applies_only_if_it_is() {
     let mut node = Node::new();
     let root = Actor::root();
     let joins = (0..3_000).map(|n| json!({"op": "join", "subject": "hub", "group": n.to_string()}));
-    let grant = |n: usize| json!({"op": "grant", "subject": "rich", "action": "read", "resource": n.to_string()});
     let join_hub = |subject| json!({"op": "join", "subject": subject, "group": "hub"});
     let id = Id::random(Kind::User);
     let user = Revision::of_document(Kind::User, json!({"userName": "ana"}).as_object().unwrap());
     assert!(node.provision(&Operation::Create(id, user.unwrap())));
-    let facts = joins.chain((0..3_000).map(grant)).chain([join_hub("ana")]);
+    let facts = joins.chain([join_hub("ana")]);
     assert_eq!(node.write(&root, "facts", facts.collect()), APPLIED);
 
     let offboard = |subject| json!({"op": "revoke_all", "subject": subject});
@@ -399,7 +399,6 @@ fn an_offboarding_that_is_taken_for_brief_applies_only_if_it_is() {
     let delete =
         command::provision(&root, &Operation::Delete(id), arrived, InForceStamp::default());
     let mut applies = |entry: &[u8]| node.applies_within(Cost::Brief, entry);
-    assert!(!applies(&write(json!([offboard("rich")]))));
     assert!(!applies(&write(json!([offboard("ana")]))));
     assert!(!applies(&write(json!([join_hub("bo"), offboard("bo")]))));
     assert!(!applies(&delete));
@@ -449,6 +448,8 @@ fn a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived
         Revision::of_document(Kind::User, json!({"userName": name}).as_object().unwrap()).unwrap()
     };
     assert!(node.provision(&Operation::Create(id, named("ana"))));
+    let join = |n: usize| json!({"op": "join", "subject": "ana", "group": n.to_string()});
+    assert_eq!(node.write(&Actor::root(), "groups", (0..600).map(join).collect()), APPLIED);
     for cost in [Cost::Usual, Cost::Brief] {
         for (name, applies) in [("bo", false), ("ana", true)] {
             let put = Operation::Revise(id, named(name));

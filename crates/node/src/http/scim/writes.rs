@@ -13,7 +13,6 @@ use inforce_scim::{Error, Id, Object, Operation, Revision};
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::{Api, Shared};
 use crate::state::provision::{Answer, Progress};
-use crate::state::with_state;
 use crate::write::Proposal;
 
 /// SCIM: create a user or a group
@@ -93,11 +92,9 @@ async fn submit(
     };
     let encoded = api.documents.json_into(body, move |body| Ok(read(body).map(encode)));
     let (mut proposal, user_name) = encoded.await??;
-    // Every PUT has a `userName`, and a burst of deactivations must not commit one at a time.
-    if let Some((id, name)) = user_name
-        && with_state(api.node.reader.state.clone(), move |it| it.directory.is_named(id, &name))
-            .await
-    {
+    // Every PUT has a `userName`, and a plain deactivation must wait at none of the leader's gates.
+    let rights = &api.node.reader.rights;
+    if user_name.is_some_and(|(id, name)| rights.get().directory.is_named(id, &name)) {
         proposal.renames_nobody();
     }
     commit(api, scim, proposal).await

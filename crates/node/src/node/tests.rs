@@ -1,0 +1,258 @@
+//! Tests of whole nodes in one process, where holding a node's state keeps it from applying the log.
+
+use std::sync::mpsc;
+
+use inforce_api::{Administration, Rights, WriteRequest};
+use inforce_ledger::Outcome;
+use inforce_link::Authority;
+use inforce_log::{Body, Cost, Phase};
+use inforce_protocol::Position;
+use inforce_rights::{Act, Actor};
+use inforce_scim::{Id, Kind, Operation, Revision};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use super::*;
+use crate::state::command::{Command, FirstSent};
+use crate::state::provision::Answer;
+use crate::write::{Proposal, WriteError};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    nodes: Vec<Node>,
+    _dir: TempDir,
+}
+
+impl Cluster {
+    async fn start(size: usize) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&dir.path().join("ca")).unwrap();
+        let issue = |identity: Identity| {
+            let tls = dir.path().join(identity.to_string());
+            authority.issue(&identity, Authority::DEFAULT_LIFETIME, &tls).unwrap();
+            Credentials::load(&tls).unwrap()
+        };
+        // A socket that is bound and does not listen keeps its port for the node.
+        let sockets = Vec::from_iter((0..size).map(|_| TcpSocket::new_v4().unwrap()));
+        let address = |(n, socket): (usize, &TcpSocket)| {
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            format!("node-{n}={}", socket.local_addr().unwrap()).parse().unwrap()
+        };
+        let peers: Vec<NodeAddress> = sockets.iter().enumerate().map(address).collect();
+        let config = |(peer, socket): (&NodeAddress, &TcpSocket)| Config {
+            credentials: issue(Identity::Node(peer.name)),
+            data: dir.path().join(peer.name.as_str()),
+            watermark: None,
+            listen: socket.local_addr().unwrap(),
+            peers: peers.clone(),
+            routes: Vec::new(),
+            snapshot_every: None,
+            min_retention: Duration::ZERO,
+            certificate_lifetime: Authority::DEFAULT_LIFETIME,
+            caches_per_server: NonZeroU32::new(64).unwrap(),
+            trusted_lease: None,
+        };
+        let nodes = peers.iter().zip(&sockets).map(|it| Node::start(config(it)).unwrap());
+        let nodes = Vec::from_iter(nodes);
+        let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
+        eventually(async || nodes.iter().all(|it| it.log().status().phase == Phase::AwaitingInit))
+            .await;
+        inforce_log::init(&operator, &peers, true).await.unwrap();
+        for node in &nodes {
+            eventually(async || {
+                node.reader.leases.is_granting() && node.reader.catch_up().await.is_ok()
+            })
+            .await;
+        }
+        Self { nodes, _dir: dir }
+    }
+
+    async fn stop(self) {
+        for node in &self.nodes {
+            node.log().stop().await;
+        }
+    }
+}
+
+async fn eventually(condition: impl AsyncFn() -> bool) {
+    let holds = async {
+        while !condition().await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, holds).await.expect("it never came true");
+}
+
+impl Node {
+    /// It applies nothing until the result is dropped.
+    fn hold_up(&self) -> mpsc::SyncSender<()> {
+        let (release, released) = mpsc::sync_channel(0);
+        let state = self.reader.state.clone();
+        std::thread::spawn(move || {
+            let _state = state.lock();
+            released.iter().count()
+        });
+        release.send(()).unwrap();
+        release
+    }
+
+    async fn write(&self, changes: Value) -> Result<Position, WriteError> {
+        let request = json!({"id": inforce_api::RequestId::random(), "changes": changes, "refuse": ["lifts_lockout"]});
+        let request: WriteRequest = serde_json::from_value(request).unwrap();
+        let sender = (&Actor::root(), &Rights { change: true, ..Rights::default() });
+        let proposal = Proposal::write(&self.writer, sender, &request, FirstSent(u32::MAX));
+        let (outcome, token, _) = self.writer.write(proposal, |_| ()).await?;
+        assert!(matches!(outcome, Ok(Outcome::Applied | Outcome::Repeated { .. })), "{outcome:?}");
+        Ok(token.position)
+    }
+
+    /// The SCIM operations that it takes in the log, each after the cost that it is held to.
+    async fn provision(&self, operation: &Operation) -> Vec<(Option<Cost>, Vec<u8>)> {
+        let before = self.reader.catch_up().await.unwrap();
+        let proposal = Proposal::provision(&self.writer, &Actor::root(), operation, before);
+        let (answer, ..) = self.writer.commit::<Answer>(proposal, |_, _| true).await.unwrap();
+        assert!(matches!(answer, Ok(Ok(_))), "{operation:?} was refused");
+        let commands = self.commands_after(before).into_iter();
+        let provisions =
+            commands.filter(|(_, command, _)| matches!(command, Command::Provision(_)));
+        provisions.map(|(cost, _, operation)| (cost, operation)).collect()
+    }
+
+    /// Each committed command, between the cost that it is held to and what follows it.
+    fn commands_after(&self, after: Position) -> Vec<(Option<Cost>, Command, Vec<u8>)> {
+        let entries = self.log().committed_after(after, Position(u64::MAX), usize::MAX);
+        let commands = entries.into_iter().filter_map(|entry| match entry.body {
+            Body::Proposed { command, .. } => command,
+            _ => None,
+        });
+        let decode = |bytes: bytes::Bytes| match Command::decode(&bytes).unwrap() {
+            (Command::Within(cost), rest) => {
+                let (command, rest) = Command::decode(rest).unwrap();
+                (Some(cost), command, rest.to_vec())
+            }
+            (command, rest) => (None, command, rest.to_vec()),
+        };
+        commands.map(decode).collect()
+    }
+}
+
+#[tokio::test]
+async fn only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_ahead() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let hire = async |name: &str, groups: usize| {
+        let id = Id::random(Kind::User);
+        let user =
+            Revision::of_document(Kind::User, json!({"userName": name}).as_object().unwrap());
+        node.provision(&Operation::Create(id, user.unwrap())).await;
+        let join = |n: usize| json!({"op": "join", "subject": name, "group": format!("team-{n}")});
+        node.write((0..groups).map(join).collect()).await.unwrap();
+        id
+    };
+    let dismiss = |id, name| {
+        let value = json!({"userName": name, "active": false});
+        let patch = json!({"Operations": [{"op": "replace", "value": value}]});
+        Operation::Revise(id, Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap())
+    };
+
+    let cheap = dismiss(hire("ana", 5).await, "former-ana");
+    assert_eq!(node.provision(&cheap).await, [(Some(Cost::Brief), cheap.encode())]);
+
+    let before = node.reader.catch_up().await.unwrap();
+    let leave = json!([{"op": "leave", "subject": "former-ana", "group": "team-0"}]);
+    node.write(leave).await.unwrap();
+    let commands = node.commands_after(before).into_iter();
+    let writes = commands.filter(|(_, command, _)| matches!(command, Command::Write { .. }));
+    assert_eq!(Vec::from_iter(writes.map(|(cost, ..)| cost)), [Some(Cost::Brief)]);
+
+    let renamed = hire("bo", 3_000).await;
+    let deleted = hire("cy", 3_000).await;
+    for (id, costly) in
+        [(renamed, dismiss(renamed, "former-bo")), (deleted, Operation::Delete(deleted))]
+    {
+        let deactivation = dismiss(id, "").deactivation().unwrap();
+        let expected = [
+            (Some(Cost::Brief), costly.encode()),
+            (Some(Cost::Usual), deactivation.encode()),
+            (None, costly.encode()),
+        ];
+        assert_eq!(node.provision(&costly).await, expected);
+    }
+    let ledger = node.reader.read(|state| {
+        ["bo", "former-bo", "cy"].map(|it| {
+            (
+                state.ledger.locks_out(it),
+                state.ledger.is_suspended(it),
+                state.ledger.is_member(it, "team-0"),
+            )
+        })
+    });
+    assert_eq!(
+        ledger.await.unwrap(),
+        [(true, false, false), (true, false, true), (true, false, false)]
+    );
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_one_batch_keeps_busy_goes_on_proposing_expiries() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let before = node.reader.catch_up().await.unwrap();
+    let held_up = node.hold_up();
+    let proposes = async {
+        let is_expiry = |(_, command, _): &(_, _, _)| matches!(command, Command::Expire(..));
+        eventually(async || node.commands_after(before).into_iter().filter(is_expiry).count() >= 3)
+            .await;
+        drop(held_up);
+    };
+    tokio::join!(node.log().barrier(), proposes).0.unwrap();
+    cluster.stop().await;
+}
+
+/// The node sends the certificate once this returns, unless a revocation has ended the link by then.
+#[tokio::test]
+async fn the_renewal_of_a_certificate_waits_until_its_own_node_has_applied_it() {
+    let cluster = Cluster::start(3).await;
+    let slow = cluster.nodes.iter().find(|it| !it.writer.leads()).unwrap();
+    let held_up = slow.hold_up();
+    let action = Administration::RenewCertificate { key: "key".into(), issuer: "node".into() };
+    let proposal = Proposal::limited_act(&slow.writer, Act::new(Actor::root(), action, None), None);
+    let renewed = timeout(Duration::from_secs(3), slow.writer.write(proposal, |_| ())).await;
+    assert!(!matches!(renewed, Ok(Ok(_))), "{renewed:?}");
+    drop(held_up);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_follower_that_lags_replies_once_another_node_finds_the_write_in_force_and_no_sooner() {
+    let cluster = Cluster::start(3).await;
+    let terms = || Vec::from_iter(cluster.nodes.iter().map(|it| it.log().status().term));
+    // An election makes a leader of a node that is held up, and then the scene must be set again.
+    let was_undisturbed = async || {
+        let before = terms();
+        let followers = Vec::from_iter(cluster.nodes.iter().filter(|it| !it.writer.leads()));
+        let [slow, other] = followers[..] else { return false };
+        let _held_up = slow.hold_up();
+        let other_held_up = other.hold_up();
+        let mut write = std::pin::pin!(slow.write(json!([{"op": "suspend", "subject": "ana"}])));
+        let written = match timeout(Duration::from_secs(2), &mut write).await {
+            Ok(early) => Err(format!("{early:?}, with no majority to vouch for it")),
+            Err(_) => {
+                drop(other_held_up);
+                let written = timeout(Duration::from_secs(10), write).await;
+                written.map_err(|it| it.to_string()).and_then(|it| it.map_err(|it| it.to_string()))
+            }
+        };
+        terms() == before && {
+            let (applied, _) = slow.reader.rights.progress();
+            assert!(applied < written.unwrap());
+            true
+        }
+    };
+    eventually(was_undisturbed).await;
+    cluster.stop().await;
+}

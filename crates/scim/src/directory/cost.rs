@@ -1,0 +1,47 @@
+//! Tells what a provider's operation would cost, which depends on what its user or group holds.
+
+use inforce_api::{Name, TypedId};
+use inforce_ledger::{Ledger, Op};
+
+use super::{Directory, paired};
+use crate::access::Access;
+use crate::{Id, Kind, Operation, Revision};
+
+/// The facts that a brief operation may spell out as changes: a millisecond or two of work.
+const FEW_FACTS: usize = 500;
+
+/// The memberships above a name that a brief rename may walk through.
+const FEW_STEPS: usize = 2_000;
+
+impl Directory {
+    /// Whether `operation` takes only a millisecond or two more than its size says.
+    pub fn applies_briefly(&self, operation: &Operation, ledger: &Ledger) -> bool {
+        let (Operation::Revise(id, _) | Operation::Delete(id)) = *operation else { return true };
+        let Some(name) = self.subject(id) else { return true };
+        let Operation::Revise(_, revision) = operation else {
+            return self.is_brief_to_delete(id, name, ledger);
+        };
+        let most = FEW_FACTS + revision.members.len();
+        (!revision.clears_members || paired(&self.members, id).nth(most).is_none())
+            && is_brief_to_rename(id.kind, name, revision, ledger)
+    }
+
+    fn is_brief_to_delete(&self, id: Id, name: &Name, ledger: &Ledger) -> bool {
+        let access = Access::new(ledger, &|_| false);
+        paired(&self.members, id).chain(paired(&self.groups, id)).nth(FEW_FACTS).is_none()
+            && (id.kind == Kind::User || !access.has_members_from(name, FEW_FACTS))
+            && ledger.offboards_briefly(&[Op::RevokeAll { subject: name }])
+            && !access.is_object_of_many(name)
+    }
+}
+
+/// A `revision` that keeps the name, or that will be refused for its new one, moves nothing.
+fn is_brief_to_rename(kind: Kind, old: &Name, revision: &Revision, ledger: &Ledger) -> bool {
+    let name = revision.sets(kind.named_by()).and_then(|it| it.as_str());
+    let new = name.and_then(|id| TypedId { kind: kind.subject_type(), id }.subject().ok());
+    let Some(new) = new.filter(|new| new != old) else { return true };
+    let mut steps = FEW_STEPS;
+    ledger.has_facts_within(old, FEW_FACTS)
+        && [old, &new].into_iter().all(|name| ledger.has_groups_within(name, &mut steps))
+        && !Access::new(ledger, &|_| false).has_long_contexts(old)
+}
