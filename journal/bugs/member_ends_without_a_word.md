@@ -2,7 +2,7 @@
 
 State: mended.
 
-**How it showed.** In 1 of 3 runs with monotonic clocks that ran 60 times as fast, a frozen leader died and logged nothing. Its exit status was not recorded, and 2 further runs did not repeat it, so that death has no proven cause.
+**How it showed.** In 1 of 3 runs with monotonic clocks that ran 60 times as fast, a frozen leader died and logged nothing. Its exit status was not recorded, and 5 further runs did not repeat it, so that death has no proven cause.
 The kernel's log shows no crash and no lack of memory. The likeliest cause is SIGHUP, which the kernel sends to a group with a frozen process when its shell ends: only the runs that were detached from their shell were clean.
 
 **Cause.** A reading of every way out found these silent ones:
