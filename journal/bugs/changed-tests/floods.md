@@ -32,3 +32,4 @@ These changed when [cheap requests were told from costly ones](../cheap_requests
 | `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` | Each user is now in 600 groups, since a rename that moves nothing is no longer costly. Its delay and its assertion are the same. |
 | `a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived` | Its user is now in 600 groups, for the same reason. Its assertions are the same. |
 | `an_offboarding_that_is_taken_for_brief_applies_only_if_it_is` | It has lost the case of 3,000 grants, which is now brief. `an_offboarding_is_brief_whatever_its_subjects_hold` demands that those are marked, and not removed one by one. |
+| `a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up` | It counted all entries before the revocation, and each request now has a cheap first try among those. It counts the moves that were judged in full, by the audit trail. Its load and its limit are the same. |

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_api::Change;
+use inforce_api::{AuditQuery, Change};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -102,7 +102,8 @@ async fn the_tokens_that_somebody_issued_stop_with_them_even_after_a_snapshot() 
     }
 }
 
-/// Counts entries instead of timing them: the revocation waits for each one before it.
+/// Counts the moves that were judged in full instead of timing them: the revocation waits for each one
+/// before it. A first try that is held back takes a 100th of the steps, and is not in the trail.
 #[tokio::test]
 async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
     const SENT: u64 = 100;
@@ -115,7 +116,7 @@ async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
     let charts = (0..20_000).map(|n| link(&format!("chart/{n}"), "bay"));
     let rooms = Vec::from_iter((0..30).map(|n| format!("room/{n}")));
     let ward = rooms.iter().map(|room| link(room, "ward")).chain([link("bay", "ward")]);
-    let before = cluster.write(charts.chain(ward)).await.position;
+    cluster.write(charts.chain(ward)).await;
 
     // Each takes 1,000,000 steps to refuse.
     let moves = Vec::from_iter(rooms.iter().map(|room| link("bay", room)));
@@ -125,7 +126,10 @@ async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
         let request = request.json(&json!({"id": id.to_string(), "changes": moves}));
         _ = request.bearer_auth(&maria).timeout(Duration::from_millis(10)).send().await;
     }
-    let ahead = cluster.write([reader("ana").revoke()]).await.position.0 - before.0;
+    let revoked = cluster.write([reader("ana").revoke()]).await.position;
+    let hers = AuditQuery { actor: "maria".parse().ok(), oldest_first: true, ..Default::default() };
+    let hers = cluster.client.audit(&hers).await.unwrap().entries;
+    let ahead = hers.iter().filter(|entry| entry.position < revoked).count() as u64;
     assert!(ahead < SENT / 2, "the revocation waited for {ahead} entries");
 }
 
