@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::HOMES;
 
-/// A record, the place of a relation in [`HOMES`], a label and the other end.
+/// A record, the place of a relation in `HOMES`, a label and the other end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TupleCursor(pub(super) [u32; 4]);
 
