@@ -230,6 +230,7 @@ A promise about time or recovery was broken.
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
+| [A node that had missed an election suppressed servers that had never failed](thawed_node_suppresses_servers.md) | mended |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
 | [A power cut amid one sync of several entries made nodes discard their logs](torn_group_discards_the_log.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |

@@ -25,6 +25,8 @@ pub struct Record {
     /// Its furthest report, which may be ahead of this node.
     reported: Mark,
     applied: Position,
+    /// Whether that report is beyond this node's log, in an era that the node has not heard of.
+    is_of_later_era: bool,
     advanced_at: Option<Moment>,
     leases: Vec<Granted>,
     length: Duration,
@@ -42,6 +44,11 @@ impl Record {
     /// How much of its reports matches this node's history (H1).
     pub fn applied(&self) -> Position {
         self.applied
+    }
+
+    /// How far it says that it has got, if that is in an era which this node has yet to hear of.
+    pub(crate) fn ahead_at(&self) -> Option<Position> {
+        self.is_of_later_era.then_some(self.reported.position)
     }
 
     /// When one of its reports last went beyond another.
@@ -112,8 +119,12 @@ impl Record {
 
     /// Credits the part of an earlier report that this node has since caught up with.
     pub(super) fn match_report(&mut self, history: &History) {
+        self.is_of_later_era = false;
         if self.reported.position > self.applied {
-            self.applied = self.applied.max(history.shared_with(self.reported));
+            let shared = history.shared_with(self.reported);
+            self.applied = self.applied.max(shared);
+            let end = history.position();
+            self.is_of_later_era = shared < end && end < self.reported.position;
         }
     }
 

@@ -62,7 +62,8 @@ impl Policy for Suppression {
         self.charge_past(now, request.health, account);
         account.terms = terms;
 
-        let late_since = self.progress.late_since(now, record.applied(), terms.tolerated_lag());
+        let late_since =
+            self.progress.late_since(now, self.fleet.position_of(record), terms.tolerated_lag());
         let allowed = self.allowed_length(now, server, now.since(late_since.unwrap_or(now)));
         let is_lagging = late_since.is_some() || self.is_stuck(now, record, terms.scale);
         let is_behind = is_lagging && !record.may_answer(now)
@@ -124,7 +125,7 @@ impl Policy for Suppression {
         if self.has_stalled(now) || reached.is_none() {
             self.unfit_until = self.unfit_until.max(now);
         } else {
-            members.retain(|(record, _)| Some(record.applied()) < reached);
+            members.retain(|(record, _)| Some(self.fleet.position_of(record)) < reached);
             members.into_iter().for_each(|(record, it)| self.charge_straggler(now, record, it));
         }
         self.surveyed_at = now;
@@ -172,7 +173,10 @@ impl Suppression {
             let server = self.servers.entry(account.server).or_default();
             server.charge_wait(self.surveyed_at..now, scale);
         } else if holds_lease
-            && self.progress.late_since(now, record.applied(), TOLERATED_LAG.at(scale)).is_some()
+            && self
+                .progress
+                .late_since(now, self.fleet.position_of(record), TOLERATED_LAG.at(scale))
+                .is_some()
         {
             // Only its long lease keeps it from being late, and credit is what pays for that lease.
             self.servers.entry(account.server).or_default().spend_credit(self.surveyed_at..now);
@@ -191,8 +195,11 @@ impl Suppression {
         account: &mut CacheAccount,
     ) -> bool {
         let scale = account.terms.scale;
-        let late_since =
-            self.progress.late_since(now, record.applied(), account.terms.tolerated_lag());
+        let late_since = self.progress.late_since(
+            now,
+            self.fleet.position_of(record),
+            account.terms.tolerated_lag(),
+        );
         if let Some(since) = late_since.filter(|_| now >= self.unfit_until) {
             // However long a silence lasts, it costs one lease.
             let lease_ends = record.heard_at().max(since) + account.terms.lease;
@@ -207,7 +214,8 @@ impl Suppression {
 
     /// Charges a silent cache for an outage, once, if its peers have gone on without it.
     fn charge_silence(&mut self, now: Moment, record: &Record, account: &mut CacheAccount) {
-        if self.progress.behind_peers(now, record.applied()) > account.terms.tolerated_lag()
+        if self.progress.behind_peers(now, self.fleet.position_of(record))
+            > account.terms.tolerated_lag()
             && let Some(outage) = account.take_outage(now)
         {
             self.charge_outage(now, outage, account);
@@ -245,7 +253,11 @@ impl Suppression {
 
     /// One stall earns no suppression, but the cache gets no more leases until it has caught up.
     fn is_stall_too_long(&self, now: Moment, record: &Record, account: &CacheAccount) -> bool {
-        let since = self.progress.late_since(now, record.applied(), account.terms.tolerated_lag());
+        let since = self.progress.late_since(
+            now,
+            self.fleet.position_of(record),
+            account.terms.tolerated_lag(),
+        );
         since.is_some_and(|since| account.penalty.is_stall_too_long(since, account.terms.scale))
     }
 
@@ -253,7 +265,7 @@ impl Suppression {
     /// it. One that is gaining is let in, so that writers slow down for a slow fleet.
     fn is_stuck(&self, now: Moment, record: &Record, scale: Scale) -> bool {
         let gaining = record.advanced_at().is_some_and(|at| now.since(at) < OUTAGE.at(scale));
-        !gaining && self.progress.behind_log(now, record.applied()) >= STUCK.at(scale)
+        !gaining && self.progress.behind_log(now, self.fleet.position_of(record)) >= STUCK.at(scale)
     }
 
     /// A lease far longer than the fleet's is given on credit, which delaying writes uses up. Without
@@ -274,7 +286,10 @@ impl Suppression {
     ) -> LeaseLength {
         // A cache that has gone deaf is still heard, and is granted leases that never reach it. So
         // that a write waits for one lease only, these count from when the cache fell behind.
-        let deaf_for = self.progress.behind_peers(now, record.applied()).min(unheard_for(request));
+        let deaf_for = self
+            .progress
+            .behind_peers(now, self.fleet.position_of(record))
+            .min(unheard_for(request));
         // Promise 5 is in terms of a server's last lease, so no earlier one may outlast that.
         let is_fixed = request.health.renewal == Renewal::Fixed;
         let left = if is_fixed { Duration::ZERO } else { record.last_expiry().since(now) };
@@ -294,7 +309,7 @@ impl Suppression {
         if let Ok(length) = &mut decision.length
             && request.health.renewal != Renewal::Fixed
         {
-            let usable = self.progress.until_overdue(now, record.applied());
+            let usable = self.progress.until_overdue(now, self.fleet.position_of(record));
             let usable = usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE);
             let excess = length.get().saturating_sub(usable);
             if request.health.distance.is_some() {
@@ -310,8 +325,11 @@ impl Suppression {
     /// this node. But so does every healthy cache, with each write. This part of the lease is therefore
     /// not taken away, but only kept from a cache that does not get the write.
     fn sooner_if_behind(&self, now: Moment, request: &LeaseRequest, record: &Record) -> Duration {
-        let deaf_for = self.progress.behind_node(now, record.applied()).min(unheard_for(request));
-        deaf_for.saturating_sub(self.progress.behind_peers(now, record.applied()))
+        let deaf_for = self
+            .progress
+            .behind_node(now, self.fleet.position_of(record))
+            .min(unheard_for(request));
+        deaf_for.saturating_sub(self.progress.behind_peers(now, self.fleet.position_of(record)))
     }
 }
 

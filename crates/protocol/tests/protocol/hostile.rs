@@ -225,6 +225,37 @@ fn one_servers_many_lagging_caches_do_not_set_the_fleets_pace() {
     assert!((0..64).all(|cache| scene.ask(cache, stuck).is_none()), "all lose their leases");
 }
 
+/// The node was frozen while the others elected a leader, and one cache's last report never reached it.
+#[test]
+fn a_node_that_has_missed_an_election_holds_it_against_no_cache() {
+    let mut scene = Scene::new(Suppression::default());
+    scene.behave(0, ms(1_000));
+    scene.run(ms(20), |_| {});
+    let mut later = scene.history.clone();
+    later.append(Author::Leader { term: 2, run_id: 8 });
+    for _ in 0..500 {
+        scene.now = scene.now + SURVEY_EVERY;
+        for cache in 0..HONEST_SERVERS {
+            let asked = request(cache, later.mark(), LeaseLength::clamped(ms(100)));
+            let reply = scene.node.request(scene.now, server(&format!("web-{cache}")), asked);
+            assert_eq!(reply.floor.err(), None);
+        }
+        assert_eq!(scene.reply_to(0, later.mark()).floor.err(), None);
+        scene.node.survey(scene.now);
+    }
+}
+
+#[test]
+fn one_server_that_claims_a_later_era_is_judged_by_what_it_is_known_to_have() {
+    let mut scene = Scene::new(Suppression::default());
+    scene.behave(0, ms(1_000));
+    let invented = Mark { position: Position(u64::MAX), hash: 1 };
+    scene.run(ms(5_000), |it| _ = it.ask(0, invented));
+    scene.waits.clear();
+    scene.run(ms(5_000), |it| assert_eq!(it.ask(0, invented), None));
+    assert_eq!(scene.waits.iter().max(), Some(&Duration::ZERO));
+}
+
 #[test]
 fn a_cache_whose_fixed_lease_is_shortened_renews_in_time() {
     let mut stage = Stage::with_cache(log_of(1, 7).remove(1), LeaseLength::MAX);

@@ -31,12 +31,15 @@ pub(super) struct Fleet {
     pub(super) adapts: bool,
     /// A node that hears under half of its servers is more likely cut off than they are.
     pub(super) is_mostly_unheard: bool,
+    /// If most of its servers report an era that it does not know, a node has missed an election.
+    is_mostly_ahead: bool,
 }
 
 #[derive(Default)]
 struct Server {
     leaseholders: u64,
     is_heard: bool,
+    is_ahead: bool,
 }
 
 struct Vote {
@@ -52,6 +55,7 @@ impl Fleet {
             let server: &mut Server = servers.entry(account.server).or_default();
             server.leaseholders += u64::from(record.holds_lease(now));
             server.is_heard |= now.since(record.heard_at()) < UNHEARD.at(account.terms.scale);
+            server.is_ahead |= record.ahead_at().is_some();
         }
         let leaseholders = members.iter().filter(|(record, _)| record.holds_lease(now));
         let votes = Vec::from_iter(leaseholders.map(|(record, it)| Vote {
@@ -65,6 +69,7 @@ impl Fleet {
             |all: u64| (all / STRAGGLERS_ONE_IN).max(if all > VOTE { VOTE } else { one });
         let adaptive = votes.iter().filter(|it| it.terms.is_adaptive);
         let heard = servers.values().filter(|it| it.is_heard).count();
+        let ahead = servers.values().filter(|it| it.is_heard && it.is_ahead).count();
         Self {
             reached: lowest_after(stragglers, &votes, |it| it.applied),
             asked: lowest_after(under_half, &votes, |it| it.terms.lease),
@@ -72,7 +77,14 @@ impl Fleet {
                 .unwrap_or_default(),
             adapts: lowest_after(under_half, &votes, |it| !it.terms.is_adaptive) == Some(false),
             is_mostly_unheard: 2 * heard < servers.len(),
+            is_mostly_ahead: 2 * ahead > heard,
         }
+    }
+
+    /// The position to judge a cache by. A node that has missed an election can credit no report
+    /// since, and would take the cache to be stuck. One server's word for that is not enough.
+    pub(super) fn position_of(&self, record: &Record) -> Position {
+        record.ahead_at().filter(|_| self.is_mostly_ahead).unwrap_or(record.applied())
     }
 }
 
