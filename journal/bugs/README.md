@@ -47,7 +47,7 @@ A check allowed what had been revoked, had expired, or was never so.
 
 | what went wrong | state |
 | --- | --- |
-| [After a restore or a forced `init` that is dated too early, servers follow old nodes that return](misdated_history_lets_old_nodes_return.md) | **open** |
+| [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
 | [An expired grant went on allowing for as long as the nodes could not commit](expired_grant_outlives_leader.md) | mended |
 | [A node's own checks, and breaking the glass, went by grants whose expiry was overdue](node_answers_by_overdue_expiry.md) | mended |
 | [A cache could lose the time by which it judges expiries](slow_link_stops_the_overdue_clock.md) | mended |

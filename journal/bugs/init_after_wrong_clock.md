@@ -8,7 +8,7 @@ By reading, [a restore](restore_after_wrong_clock.md) had the same fault if the 
 **Cause.** `init` went by clocks alone. A restore went above the servers' terms, but the terms of a history from `init` begin at 1, and so say nothing of its generation.
 
 **Fix.** A cache that refuses reports its generation. `init` and a restore go above every generation that the new nodes have heard of, by up to a year. Such an `init` begins in that term, and a history is never dated before its term.
-Nothing can link the two if no server has reached the new nodes, and `init --force` does not wait for one. That is [an open bug](misdated_history_lets_old_nodes_return.md).
+Nothing can link the two if no server has reached the new nodes, and `init --force` does not wait for one. That was [mended later](misdated_history_lets_old_nodes_return.md), and servers no longer go by dates.
 
 **Test.** `a_server_follows_a_forced_init_on_clocks_that_are_all_behind`, and `an_init_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow` in `inforce-log`.
 

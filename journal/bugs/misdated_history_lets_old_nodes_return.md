@@ -1,28 +1,23 @@
-# After a restore or a forced `init` that is dated too early, servers follow old nodes that return
+# After a restore or a forced `init` that was dated too early, servers followed old nodes that returned
 
-State: open.
+State: mended.
 
-**How it showed.** A review of the fixes to [a restore](restore_after_wrong_clock.md) and to [`init`](init_after_wrong_clock.md) found it by reading, and a test of the protocol shows it. It has not been run on real processes since those fixes.
-A server takes the new history for an earlier one, and refuses. If a majority of the old nodes then returns, the server answers from the old history, and allows what the new one has revoked. That breaks promise 2.
+**How it showed.** A backup was restored on clocks that were 2 days ahead. It was then restored again, on right clocks, while the server was frozen, and the new cluster acknowledged a revocation.
+The server took the new history for an earlier one, and refused. When 2 of the old nodes ran again, it allowed in 104 checks of 104. That broke promise 2.
+A server that knew only the new history would have left it for the old one too. So would one that restarted during a hold, even with right clocks, since it had deleted its checkpoint.
 
-It takes all of these:
+**Cause.** Only dates ordered two histories of which neither descends from the other. The fixes to [a restore](restore_after_wrong_clock.md) and to [`init`](init_after_wrong_clock.md) made the dates right more often, but a cache still believed them.
 
-- The new history does not descend from the old one. So it comes from `init --force`, or from a backup that is older than the old history's founding.
-- Most clocks were ahead at the old founding, or behind at the new one, by more than the time between the two.
-- No refusing server had reached the new nodes when the command ran, or the old history's date is over a year ahead.
-- The old nodes run again, although they were to be stopped for good.
+**Fix.** Caches no longer read dates. Each history lists those that it has replaced, and a cache loads only a history that has replaced every other that it has heard of (rule H1). Its disk keeps those while it has no checkpoint.
+A history replaces its ancestors, those that servers report at its founding, and those that they report when root releases it. A report alone replaces nothing, since old nodes that return hear reports too.
 
-**Cause.** Only their dates order two such histories. A founding goes above the generations that servers have reported, but neither command waits for a server, and a report that comes later changes nothing.
-To a cache, the new nodes then look just like old ones that have returned, which it must ignore.
+Raising the new history's date was considered. It would have left a cache that knows only the new history to follow an old one with a later date.
 
-**What was tried.** The two fixes above narrowed it to this case. No fix for the rest has been built. These have only been thought about:
+A server that knows nothing of the new nodes still follows old ones that return. That is among [the limits](../../docs/limits.md#failures), with the reason why no rule can help it.
 
-- The commands could wait for servers to report. That does not help if the servers are down, or do not list the new nodes yet.
-- `release` could refuse while a server reports a later generation. That gives servers more time, but `init` has no release, and a server that lies could hold up a recovery.
-- A cache could answer from neither history once a majority has vouched for one that it cannot place by descent. Old nodes that return after a sound restore would then stop servers that never knew them, which [they must not](../../docs/backups.md#restoring).
-  The cache would also have to remember the conflict across a restart, and its checkpoint has no place for that.
+**Test.** The protocol's `nor_do_they_after_a_misdated_restore` and `a_cache_takes_no_history_for_the_right_one_by_its_date`, and the cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which`, which also restarts the server.
 
-**How to avoid it.** Keep the old nodes stopped for good, and check the clocks before either command. If a server's log says that it ignores the new nodes, stop it, delete its checkpoint, and start it again with only the new nodes on its list.
-
-**Test.** The protocol's `known_issue_a_cache_follows_old_nodes_that_return_after_a_misdated_restore` is expected to fail. It is given the two dates, so it shows what a cache does with them, and not how a founding comes by them.
-`old_nodes_that_return_after_a_restore_get_no_answer_from_a_cache_that_heard_the_new` is the same scene with the dates in order, and passes.
+**Cost.** If no server reaches the new nodes by 4 s after such a founding, or by the release, servers refuse until [a release](../../docs/nodes.md#when-servers-know-of-two-histories), even with right clocks.
+They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster makes servers follow that one.
+A server that lies can add up to 16 made-up histories to each release. The list keeps the last 256, and forgetting one can only cause such a refusal.
+Lease requests and replies, heads, the nodes' gossip, the log's entries, snapshots and checkpoints changed.

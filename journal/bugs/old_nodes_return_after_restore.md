@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** Origins had no order, so any other history was a reason to load again, from any node. Raft's messages named no history.
 
-**Fix.** Histories have a generation (H1). A cache ignores nodes and snapshots of an earlier one, and leaves at once for a later one. Rule D8 keeps the nodes apart.
+**Fix.** Histories have a generation (H1). A cache ignores nodes and snapshots of an earlier one, and leaves at once for a later one. Rule D8 keeps the nodes apart. For caches, [a list of replaced histories](misdated_history_lets_old_nodes_return.md) has since taken the generation's place.
 
 **Test.** `recoveries::a_cache_never_goes_back_…` and its two neighbours in `inforce-protocol`, and the cluster test `disks::histories::a_server_stays_with_a_restored_cluster_…`.
 

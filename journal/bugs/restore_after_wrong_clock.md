@@ -10,6 +10,6 @@ State: mended.
 
 **Test.** `a_restore_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow` and `one_wrong_clock_does_not_date_an_excuse`, in `inforce-log`.
 
-**Cost.** A server that lies can date a restored history up to a year ahead. The next restore then needs a server to be up, or the servers' checkpoints to be deleted. What remains if most clocks are wrong is [an open bug](misdated_history_lets_old_nodes_return.md).
+**Cost.** A server that lies can date a restored history up to a year ahead. Servers [no longer go by those dates](misdated_history_lets_old_nodes_return.md).
 
 **Review.** By reading, the servers' terms said nothing of a history that `init` had founded, and `init` itself heeded no server. [Both are mended](init_after_wrong_clock.md).

@@ -8,6 +8,7 @@
 //! The head comes with the seeds from which the state was reached (C9).
 
 mod conveyor;
+mod histories;
 mod impatient;
 
 use std::fs::{self, File};
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use inforce_files::AtomicFile;
 use inforce_index::{Pinned, Writer};
+use inforce_protocol::cache::Histories;
 use inforce_protocol::{Head, NodeAddress};
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -28,7 +30,7 @@ use self::impatient::{ImpatientFile, unless_hung};
 use crate::state::State;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"infckpt4";
+const MAGIC: [u8; 8] = *b"infckpt5";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
@@ -132,13 +134,28 @@ impl Checkpoints {
         }));
     }
 
-    /// Deletes the checkpoint, and makes the next one due at once.
-    pub(crate) fn discard(&mut self) {
+    /// What the last process knew of histories, if it was loading and had the same seeds.
+    pub(crate) async fn histories(&self) -> Histories {
+        let Some(file) = self.file.clone() else { return Histories::default() };
+        let seeds = Arc::clone(&self.seeds);
+        let read = unless_hung(self.patience, move || histories::read(&file, &seeds));
+        read.await.unwrap_or_default()
+    }
+
+    /// Deletes the checkpoint, and makes the next one due at once. Until then the disk keeps what
+    /// is `known`, so that no restart takes the cache back to the history that it has left (H1).
+    pub(crate) fn discard(&mut self, known: &Histories) {
         self.discarded = true;
         self.make_due();
         let Some(file) = self.file.clone() else { return };
         let disk = Arc::clone(&self.disk);
-        tokio::spawn(async move { on_disk(&disk, move || fs::remove_file(file)).await });
+        let known = known.clone();
+        let seeds = Arc::clone(&self.seeds);
+        let replace = move || {
+            let kept = histories::write(&file, &known, &seeds);
+            fs::remove_file(file).and(kept)
+        };
+        tokio::spawn(async move { on_disk(&disk, replace).await });
     }
 
     pub(crate) fn make_due(&mut self) {
@@ -174,7 +191,9 @@ fn encode(out: Loader, head: &Head, seeds: &[NodeAddress], state: Pinned) -> io:
 fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
     let mut out = AtomicFile::create(file)?;
     conveyor.unload(&mut out)?;
-    out.commit()
+    out.commit()?;
+    histories::remove(file);
+    Ok(())
 }
 
 fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
@@ -191,8 +210,11 @@ fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Resu
     if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
         return Err(io::Error::other("its head is damaged, or is not that of its state"));
     }
-    let is_doubtful = seeds.is_empty() || seeds.iter().any(|seed| !old_seeds.contains(seed));
-    Ok(State { is_doubtful, ..state })
+    Ok(State { is_doubtful: may_lead_elsewhere(seeds, &old_seeds), ..state })
+}
+
+fn may_lead_elsewhere(seeds: &[NodeAddress], old_seeds: &[NodeAddress]) -> bool {
+    seeds.is_empty() || seeds.iter().any(|seed| !old_seeds.contains(seed))
 }
 
 fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {
@@ -251,12 +273,32 @@ mod tests {
         let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
         let (head, state) = halves(&file, 1, "ana");
         assert!(checkpoints.load(None).await.is_some());
-        checkpoints.discard();
+        checkpoints.discard(&Histories::default());
         while file.exists() {
             tokio::task::yield_now().await;
         }
         fs::write(&file, [head, state].concat()).unwrap();
         assert!(checkpoints.load(None).await.is_none());
+    }
+
+    #[tokio::test]
+    async fn a_restart_between_two_checkpoints_forgets_no_history_unless_the_seeds_have_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("checkpoint");
+        let seeds = |seed: &str| vec![seed.parse().unwrap()];
+        let mut checkpoints =
+            Checkpoints::open(Some(directory.path()), seeds("a=a:1")).await.unwrap();
+        halves(&file, 1, "ana");
+        let mut known = Histories::following(&Head::default());
+        known.hear(Origin(7));
+        checkpoints.discard(&known);
+        while file.exists() {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(checkpoints.histories().await, known);
+        assert_eq!(histories::read(&file, &seeds("a=b:1")).unwrap(), Histories::default());
+        halves(&file, 2, "bo");
+        assert_eq!(checkpoints.histories().await, Histories::default());
     }
 
     /// Opening a named pipe waits for a writer.
@@ -332,7 +374,7 @@ mod tests {
             assert!(began.elapsed() < Duration::from_secs(60), "the pin is still held");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        checkpoints.discard();
+        checkpoints.discard(&Histories::default());
         assert!(file.exists(), "the cache's own thread has touched the disk");
     }
 }

@@ -3,17 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use inforce_protocol::{Generation, History, Moment, NodeAddress, NodeName, Origin};
+use inforce_protocol::cache::Histories;
+use inforce_protocol::{Head, Moment, NodeAddress, NodeName};
 
 pub(crate) struct Known {
     pub(crate) nodes: Vec<NodeAddress>,
     /// The last incarnation's last pause, for the next to tell the nodes of.
     pub(crate) last_pause: Option<Range<Moment>>,
-    /// H1: a cache never goes back to an earlier history.
-    earliest: Generation,
-    /// An origin of that history's cluster.
-    home: Option<Origin>,
-    /// The nodes whose last snapshot was of a later history of another cluster.
+    histories: Histories,
+    /// The nodes whose last snapshot was of another cluster.
     outsiders: BTreeSet<NodeName>,
 }
 
@@ -22,59 +20,86 @@ impl Known {
         Self {
             nodes,
             last_pause: None,
-            earliest: Generation::default(),
-            home: None,
+            histories: Histories::default(),
             outsiders: BTreeSet::new(),
         }
     }
 
-    /// Notes the history that an incarnation was following, or has left for.
-    pub(crate) fn follow(&mut self, generation: Generation, home: Option<Origin>) {
-        if generation >= self.earliest {
-            self.earliest = generation;
-            self.home = home;
+    pub(crate) fn histories(&self) -> &Histories {
+        &self.histories
+    }
+
+    /// Takes over what an incarnation, or an earlier process, knew of histories, if anything.
+    pub(crate) fn follow(&mut self, histories: &Histories) {
+        if !histories.heard().is_empty() {
+            self.histories = histories.clone();
         }
         self.outsiders.clear();
     }
 
-    /// Whether `node`'s snapshot of `history` may be loaded. Another cluster may have come by the
+    /// Whether `node`'s snapshot at `head` may be loaded. Another cluster may have come by the
     /// address of a node that is down or retired, so it must have taken the place of most of them.
-    pub(crate) fn admits(&mut self, node: NodeName, history: &History) -> bool {
-        let is_foreign = self.home.is_some_and(|home| !home.is_same_cluster(history.origin()));
-        if is_foreign && history.generation() > self.earliest {
+    pub(crate) fn admits(&mut self, node: NodeName, head: &Head) -> bool {
+        let origin = head.history.origin();
+        if self.histories.is_outsider(origin) {
             self.outsiders.insert(node);
-            return self.outsiders.len() * 2 > self.nodes.len();
+            if self.outsiders.len() * 2 <= self.nodes.len() {
+                return false;
+            }
+        } else {
+            self.outsiders.remove(&node);
         }
-        self.outsiders.remove(&node);
-        history.generation() >= self.earliest
+        self.histories.hear(origin);
+        self.histories.admit(head)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use inforce_protocol::Author;
 
     use super::*;
 
-    fn founded(cluster: u64, unix_ms: u64) -> History {
-        let mut history = History::default();
-        history.append(Author::Leader { term: 1, run_id: cluster << 32 });
-        history.date(unix_ms);
-        history
+    /// Its origin is number `restore` of `cluster`.
+    fn founded(cluster: u64, restore: u64, replaced: &[&Head]) -> Head {
+        let mut head = Head::default();
+        head.history.append(Author::Leader { term: 1, run_id: cluster << 32 | restore });
+        let replaced = replaced.iter().map(|it| it.history.origin());
+        Arc::make_mut(&mut head.membership).replace(replaced);
+        head
+    }
+
+    fn three_nodes() -> (Known, [NodeName; 3]) {
+        let nodes: [NodeAddress; 3] = ["a=a:1", "b=b:1", "c=c:1"].map(|it| it.parse().unwrap());
+        let names = nodes.each_ref().map(|node| node.name);
+        (Known::new(nodes.into()), names)
     }
 
     #[test]
     fn a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one() {
-        let nodes: [NodeAddress; 3] = ["a=a:1", "b=b:1", "c=c:1"].map(|it| it.parse().unwrap());
-        let [a, b, _] = nodes.each_ref().map(|node| node.name);
-        let own = founded(1, 5);
-        let mut known = Known::new(nodes.into());
-        assert!(known.admits(a, &founded(2, 9)));
+        let (mut known, [a, b, _]) = three_nodes();
+        let trial = founded(3, 0, &[]);
+        let own = founded(1, 0, &[&trial]);
+        let restored = founded(1, 1, &[&own]);
+        let other = founded(2, 0, &[&own, &restored]);
+        assert!(known.admits(a, &other));
 
-        known.follow(own.generation(), Some(own.origin()));
-        assert!(known.admits(a, &own) && known.admits(a, &own.restored(7, 0)));
-        assert!(!known.admits(b, &founded(2, 4)));
-        assert!(!known.admits(a, &founded(2, 9)) && !known.admits(a, &founded(2, 9)));
-        assert!(known.admits(b, &founded(2, 9)));
+        known.follow(&Histories::following(&own));
+        assert!(known.admits(a, &own) && known.admits(a, &restored));
+        assert!(!known.admits(b, &trial));
+        assert!(!known.admits(a, &other) && !known.admits(a, &other));
+        assert!(known.admits(b, &other));
+    }
+
+    #[test]
+    fn of_two_histories_a_reload_takes_neither_until_one_has_replaced_the_other() {
+        let (mut known, [a, b, _]) = three_nodes();
+        let old = founded(1, 1, &[]);
+        known.follow(&Histories::following(&old));
+        assert!(!known.admits(a, &founded(1, 2, &[])));
+        assert!(!known.admits(b, &old));
+        assert!(known.admits(a, &founded(1, 2, &[&old])));
     }
 }

@@ -6,6 +6,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -22,7 +23,7 @@ use self::stream::SnapshotStream;
 use crate::backoff::HedgedDials;
 use crate::known::Known;
 use crate::state::State;
-use crate::{CacheError, Config};
+use crate::{CacheError, Config, lease_links};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
@@ -38,16 +39,28 @@ enum Failure {
     Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
-    #[error("the node holds an earlier history than this cache has seen, or another cluster's")]
+    #[error("the node holds a history that has been replaced, or another cluster's")]
     Stray,
+    #[error(
+        "this cache knows of two histories, and the node's has not replaced the other. Stop the \
+         nodes of the wrong one for good, and then run `inforce release` at the right one"
+    )]
+    Contested,
     #[error(transparent)]
     Cache(#[from] CacheError),
 }
 
 /// Tries the nodes in turn until a whole snapshot has come, of a history that may be followed (H1, C9).
-pub(crate) async fn download(config: &Config, known: &mut Known) -> Result<State, CacheError> {
+/// It returns none if it hears of another history first, so that the caller can keep that in mind.
+pub(crate) async fn download(
+    config: &Config,
+    known: &mut Known,
+) -> Result<Option<State>, CacheError> {
+    let heard = known.histories().heard().to_vec();
+    let _telling = lease_links::keep_telling(&config.dialer, &known.nodes, &heard);
     let mut relay = open_relay(config);
     let mut dials = HedgedDials::default();
+    let mut contested = BTreeSet::new();
     let mut nodes = known.nodes.clone();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
@@ -62,8 +75,12 @@ pub(crate) async fn download(config: &Config, known: &mut Known) -> Result<State
             loaded
         };
         match attempt.await {
-            Ok(state) => return Ok(state),
+            Ok(state) => return Ok(Some(state)),
             Err(Failure::Cache(error)) => return Err(error),
+            Err(_) if known.histories().heard() != heard => return Ok(None),
+            Err(error @ Failure::Contested) if contested.insert(node.name) => {
+                tracing::error!(%node, %error, "refusing checks")
+            }
             Err(error) if failures % LOG_ONE_IN == 0 => {
                 tracing::warn!(%node, %error, "no snapshot yet")
             }
@@ -100,8 +117,9 @@ async fn load(
     let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
-    if !known.admits(node, &head.history) {
-        return Err(Failure::Stray);
+    if !known.admits(node, &head) {
+        let is_heard = known.histories().heard().contains(&head.history.origin());
+        return Err(if is_heard { Failure::Contested } else { Failure::Stray });
     }
     // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);

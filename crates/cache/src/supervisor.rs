@@ -52,6 +52,7 @@ impl Supervisor {
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds).await?;
         let mut known = Known::new(self.config.nodes.clone());
+        known.follow(&checkpoints.histories().await);
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
@@ -69,7 +70,7 @@ impl Supervisor {
                 }
                 tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
                 // The log since the checkpoint leads through the state that did not fit.
-                checkpoints.discard();
+                checkpoints.discard(known.histories());
                 self.wait_for_room(pause, needed_mb * 1_000_000).await?;
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
@@ -79,7 +80,7 @@ impl Supervisor {
                     tracing::warn!("loading the state again: {reload}");
                     let is_foreign = u64::from(reload == Reload::Foreign);
                     self.progress.send_modify(|progress| progress.foreign_histories += is_foreign);
-                    checkpoints.discard();
+                    checkpoints.discard(known.histories());
                 }
                 (None, Some(path)) if !self.stop.is_cancelled() => {
                     tracing::warn!(?path, "the region was deleted or replaced: making a new one");
@@ -179,7 +180,12 @@ impl Supervisor {
             }
             return Ok(state);
         }
-        let state = load::download(&self.config, known).await?;
+        let state = loop {
+            match load::download(&self.config, known).await? {
+                Some(state) => break state,
+                None => checkpoints.discard(known.histories()),
+            }
+        };
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

@@ -19,5 +19,6 @@ fn links() {
         .shape::<(ToFeeder, FromFeeder)>("a feed link")
         .shape::<(Offer, Source, Ticket, Digests, Fallback)>("a share link")
         .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")
+        .shape::<inforce_protocol::cache::Histories>("what a cache knows while it loads")
         .check("link");
 }

@@ -192,7 +192,10 @@ mod tests {
             distance: Some(Duration::MAX),
             unheard_for: Duration::MAX,
             term: u64::MAX,
-            generation: inforce_protocol::Generation(u64::MAX),
+            follows: Some((
+                inforce_protocol::Origin(u64::MAX),
+                inforce_protocol::Generation(u64::MAX),
+            )),
             ..Health::default()
         };
         Frame::encode(&ToFeeder::Renew(LeaseRequest {

@@ -351,7 +351,7 @@ impl Run {
         }
         tracing::warn!("an operator has excused {member} from the repair of {}", self.name);
         // First, or the repair might end in the old history.
-        joins.into_iter().for_each(|history| *self.joins.lock() = Some(history));
+        joins.into_iter().for_each(|history| self.join(history));
         *self.excused_at_ms.lock() = unix_ms;
         self.excused.lock().insert(member);
         Ok(())

@@ -24,7 +24,7 @@ pub(crate) const FORMATION_POLL: Duration = Duration::from_millis(20);
 
 /// A running cache reaches a node that has come back within this time: its dial to a silent
 /// machine lasts up to 3 s, and its pause before the next one up to 0.6 s.
-pub(crate) const REDIAL_TIME: Duration = Duration::from_secs(4);
+pub const REDIAL_TIME: Duration = Duration::from_secs(4);
 
 /// A year. It bounds how far a server that lies can push the generations into the future.
 const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
@@ -197,6 +197,6 @@ impl Run {
             command(&client, Request::Introduce(members.clone(), history)).await?;
         }
         // The repair may have found a cluster meanwhile.
-        empty_disk().inspect(|_| *self.joins.lock() = Some(history))
+        empty_disk().inspect(|_| self.join(history))
     }
 }

@@ -30,8 +30,8 @@ use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
-    Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
-    Version,
+    Author, CertificateId, Head, Membership, NodeAddress, NodeName, Origin, Position, Roster,
+    Rosters, Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -190,15 +190,25 @@ impl State {
         let roster = Roster(nodes.iter().map(|node| node.name).collect());
         self.rosters = Rosters::default();
         self.rosters.change(history.position(), roster.clone());
-        self.head.history = history;
+        let old = std::mem::replace(&mut self.head.history, history);
+        self.replace([old.origin()]);
         self.mode.refounded = true;
         self.set_membership(nodes, roster);
     }
 
     pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
         let revoked = self.revoked_certificates.clone();
+        let replaced = self.head.membership.replaced.clone();
         self.head.membership =
-            Arc::new(Membership { nodes, roster, revoked, held: self.mode.held });
+            Arc::new(Membership { nodes, roster, revoked, held: self.mode.held, replaced });
+    }
+
+    /// H1: the caches of `origins` may follow this history, and its caches ignore their nodes.
+    fn replace(&mut self, origins: impl IntoIterator<Item = Origin>) {
+        let mut membership = Membership::clone(&self.head.membership);
+        // A node that is still loading cannot tell which of the servers' reports is its own history.
+        membership.replace(origins.into_iter().filter(|it| *it != self.head.history.origin()));
+        self.head.membership = Arc::new(membership);
     }
 
     /// Tells the caches of a change to what travels with the membership.

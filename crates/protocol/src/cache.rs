@@ -1,10 +1,12 @@
 //! The rules for a cache: it applies the log, holds leases and publishes a deadline.
 
 mod effect;
+mod histories;
 mod leases;
 mod relayed;
 mod replica;
 
 pub use effect::{Effect, Reload};
+pub use histories::Histories;
 pub(crate) use leases::Leases;
 pub use replica::Replica;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{CertificateId, History, Misfit, NodeAddress, NodeName, Roster, Span};
+use crate::{CertificateId, History, Misfit, NodeAddress, NodeName, Origin, Roster, Span};
+
+/// A history that is forgotten can only make a cache refuse, until it is replaced again.
+const MAX_REPLACED: usize = 256;
 
 /// The nodes, as the log describes them at some position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,9 +22,21 @@ pub struct Membership {
     pub revoked: Vec<CertificateId>,
     /// H2: no cache answers, because a restore may have brought back access that was revoked.
     pub held: bool,
+    /// H1: the histories that this one has replaced, oldest first.
+    pub replaced: Vec<Origin>,
 }
 
 impl Membership {
+    /// Notes that this history has replaced `origins` too.
+    pub fn replace(&mut self, origins: impl IntoIterator<Item = Origin>) {
+        for origin in origins {
+            if !self.replaced.contains(&origin) {
+                self.replaced.push(origin);
+            }
+        }
+        self.replaced.drain(..self.replaced.len().saturating_sub(MAX_REPLACED));
+    }
+
     /// Whether `node` is a member that has no vote.
     pub fn is_learner(&self, node: NodeName) -> bool {
         !self.roster.0.contains(&node) && self.nodes.iter().any(|it| it.name == node)

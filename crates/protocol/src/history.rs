@@ -24,7 +24,7 @@ pub struct Mark {
     pub hash: u64,
 }
 
-/// H1: orders the histories, by the time of their founding in Unix milliseconds.
+/// The time of a history's founding in Unix milliseconds, above which nodes date the next (D8).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
@@ -197,11 +197,6 @@ impl History {
         self.hash_at(mark.position).is_some_and(|hash| hash != mark.hash)
     }
 
-    /// The same for a log whose `origin` is known, which decides even where the eras are forgotten.
-    pub fn excludes(&self, origin: Origin, mark: Mark) -> bool {
-        self.contradicts(mark) || (mark.position <= self.position && origin != self.origin())
-    }
-
     /// The last position at which this log and the one up to `mark` provably agree.
     pub fn shared_with(&self, mark: Mark) -> Position {
         let mut end = self.position;
@@ -314,7 +309,7 @@ pub(crate) mod tests {
         for id in [u64::MAX, 1 << 40] {
             let restored = log.restored(id, 0);
             assert!(restored.generation() > log.generation());
-            assert!(restored.excludes(log.origin(), log.mark()));
+            assert!(restored.contradicts(log.mark()));
             assert_ne!(restored.origin(), log.origin());
             assert!(restored.restored(id / 3, 0).origin().is_same_cluster(log.origin()));
         }

@@ -29,3 +29,14 @@ A second reader checked them:
 `disks::empty_old_and_damaged_disks_are_repaired_under_load_with_no_check_refused` failed once on a machine with a load of 130, and its message was lost. It was not changed.
 At a load of 100 to 180 it then passed 28 runs of 28, half of them with fixed leases. At a lower priority it failed 2 of 9, both times by refused checks alone.
 In one of those, each agent had been starved for over 1 s, at different times. In the other, 1 check was refused, and no lapse was long enough to be logged. So starvation is the likely cause of the first failure, but that is not proved.
+
+## When caches stopped ordering histories by date
+
+| test | change |
+| --- | --- |
+| `known_issue_a_cache_follows_old_nodes_that_return_after_a_misdated_restore` | It is now `nor_do_they_after_a_misdated_restore`, with the same scene and assertion, and must pass. |
+| `a_cache_never_goes_back_to_an_earlier_history_unless_its_own_is_in_doubt` | The restored head lists the history that it has replaced, as a node's does. |
+| `a_cache_leaves_for_a_later_history_…`, `another_cluster_takes_no_cache_…` | They ask the cache which histories it admits or has heard of, where they compared generations. |
+| `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` | It makes the same calls and expects the same answers. The order of its histories is given by lists, and not by dates. |
+| `a_restore_changes_the_origin_and_keeps_the_cluster` | It calls `contradicts`, which is stricter, since `excludes` is gone. |
+| `receiver::tests::longest_request` | It fills the field `follows`, which has taken the place of `generation`. |

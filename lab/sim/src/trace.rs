@@ -121,6 +121,7 @@ fn to_grantor(message: &ToGrantor) -> impl Display {
     fmt::from_fn(move |f| match message {
         ToGrantor::Request(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
         ToGrantor::Left(_) => write!(f, "has left"),
+        ToGrantor::Heard(origin) => write!(f, "has heard of {origin}"),
     })
 }
 

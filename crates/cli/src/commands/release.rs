@@ -9,6 +9,9 @@ use crate::output::Output;
 ///
 /// First repeat every revocation that the restore may have lost. It needs the root token, since the
 /// restore may have brought back an administrator who had been dismissed.
+///
+/// It also declares that this cluster has replaced any other history for which servers refuse, as
+/// `inforce status` then says. Stop the other history's nodes first.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce release --cluster demo")]
 pub(crate) struct Args {

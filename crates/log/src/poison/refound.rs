@@ -131,7 +131,7 @@ impl Run {
             dir.swap_in(&copy)
         });
         let new = swapped.await?;
-        *self.joins.lock() = Some(history);
+        self.join(history);
         *self.disk.lock() = Some(new);
         Ok(machine)
     }

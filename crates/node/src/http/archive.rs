@@ -15,7 +15,9 @@ use tokio::time::timeout;
 use super::Shared;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
+use crate::leases::rivals;
 use crate::state::with_state;
+use crate::write::WriteError;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
 /// node that is cut off fails rather than saying that there is no news.
@@ -104,7 +106,8 @@ pub(super) async fn seal(
 
 /// Let servers answer again, after a restore that held them
 ///
-/// Needs the root token. It changes nothing if the cluster is not held.
+/// Needs the root token. It also declares that this cluster has replaced any other for which servers
+/// refuse. Otherwise it changes nothing if the cluster is not held.
 #[utoipa::path(
     post,
     path = "/v1/release",
@@ -118,5 +121,6 @@ pub(super) async fn release(
         api.admit(&caller, Need::Nothing).await?;
         return Err(Refusal::RootOnly.into());
     }
+    rivals::replace(api.node.log(), api.leases.rivals()).await.map_err(WriteError::from)?;
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }

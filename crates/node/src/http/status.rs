@@ -42,14 +42,19 @@ impl Api {
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
-            outage: membership.held.then(held).or(emptied).or_else(|| {
-                outage(
-                    self.node.name(),
-                    membership.roster.reached_by_majority(grants),
-                    caches,
-                    excuse,
-                )
-            }),
+            outage: membership
+                .held
+                .then(held)
+                .or(emptied)
+                .or_else(|| self.contested(caches))
+                .or_else(|| {
+                    outage(
+                        self.node.name(),
+                        membership.roster.reached_by_majority(grants),
+                        caches,
+                        excuse,
+                    )
+                }),
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),
@@ -91,6 +96,21 @@ impl Api {
             }
         }
         stopped
+    }
+
+    /// H1: such servers are loading, and so are not among the `caches`.
+    fn contested(&self, caches: &[CacheView]) -> Option<Outage> {
+        let is_any_served = caches.iter().any(|it| cache_status(it).state != CacheState::Refusing);
+        if is_any_served || !self.leases.is_granting() || self.leases.rivals().is_empty() {
+            return None;
+        }
+        let summary = "Servers refuse checks, because they know of another history, which this one \
+                       has not replaced.";
+        let advice = "If the last restore or `init` made this cluster, stop the other history's \
+                      nodes for good, and then run `inforce release` with the root token. If these \
+                      are the old nodes, stop them. See \"When servers know of two histories\" \
+                      in docs/nodes.md.";
+        Some(Outage { summary: summary.to_owned(), advice: advice.to_owned() })
     }
 
     fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {

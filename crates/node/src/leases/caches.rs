@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use inforce_index::boottime;
 use inforce_link::{Link, LinkError};
 use inforce_log::CachesSeen;
 use inforce_protocol::{
@@ -22,6 +23,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// are behind. Promise 18 gives those 5 s in all.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
+
+/// A cache that is loading has no incarnation to be charged to, so this limits its messages.
+const PAUSE_AFTER_HEARD: Duration = Duration::from_millis(50);
 
 /// The name by which nodes know an incarnation: the one that it chose, bound to its certificate's.
 /// No cache can therefore report or leave for one on another server.
@@ -43,7 +47,8 @@ impl TurnedAway {
         seen.count = servers.len();
         seen.highest = seen.highest.max(request.applied.position);
         seen.term = seen.term.max(request.health.term);
-        seen.generation = seen.generation.max(request.health.generation.0);
+        let generation = request.health.follows.map_or(0, |(_, generation)| generation.0);
+        seen.generation = seen.generation.max(generation);
     }
 
     pub(crate) fn summary(&self) -> CachesSeen {
@@ -116,31 +121,39 @@ pub(crate) async fn serve_cache(
     let mut permit = None;
     let mut open_link = OpenLink { leases, server, last: None };
     loop {
-        let message = link.receive_within(IDLE_TIMEOUT).await?;
-        let (ToGrantor::Request(LeaseRequest { incarnation, .. }) | ToGrantor::Left(incarnation)) =
-            message;
+        let (incarnation, request) = match link.receive_within(IDLE_TIMEOUT).await? {
+            ToGrantor::Request(request) => (request.incarnation, Some(request)),
+            ToGrantor::Left(incarnation) => (incarnation, None),
+            ToGrantor::Heard(origin) => {
+                leases.rivals.note(boottime(), Some(server), origin);
+                sleep(PAUSE_AFTER_HEARD).await;
+                continue;
+            }
+        };
         let permit = match &permit {
             Some(permit) => permit,
             None => permit.insert(incarnations.admit(Instant::now(), server, incarnation)?),
         };
         permit.pass(incarnation).await?;
-        match message {
-            ToGrantor::Request(asked) => {
+        match request {
+            Some(asked) => {
                 let incarnation = qualify(server, asked.incarnation);
                 let request = feed.load().lengthen(LeaseRequest { incarnation, ..asked });
                 let reply = open_link.request(request);
                 let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
                 if reply.floor == Err(Withheld::Starting) {
                     leases.turned_away.note(server, &asked);
+                    if let Some((origin, _)) = asked.health.follows {
+                        leases.rivals.note(boottime(), Some(server), origin);
+                    }
                     reply.latest = Default::default();
                     reply.origin = Default::default();
-                    reply.generation = Default::default();
                 }
                 timeout(IDLE_TIMEOUT, link.send(&reply))
                     .await
                     .map_err(|_| LinkError::TimedOut)??;
             }
-            ToGrantor::Left(incarnation) => {
+            None => {
                 if leases.is_granting() {
                     leases.report(Report::Left(qualify(server, incarnation)));
                 }

@@ -7,11 +7,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use inforce_index::boottime;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
+    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Origin, Report, Vouch,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,8 @@ pub(crate) struct Message {
     unix_ms: u64,
     probe: Option<Probe>,
     in_force: Finding,
+    /// The histories that servers have reported to the sender.
+    rivals: Vec<Origin>,
 }
 
 /// What a [`Message`] asked of one peer.
@@ -166,6 +169,7 @@ pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
             probe: leases.outbox.probe.lock().take(),
+            rivals: leases.rivals.first_hand(boottime()),
         };
         leases.outbox.messages.send(Frame::encode(&message)).ok();
     }
@@ -241,9 +245,10 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, unix_ms, probe, in_force } =
+        let Message { gossip, service, unix_ms, probe, in_force, rivals } =
             link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
+        rivals.into_iter().for_each(|origin| leases.rivals.note(boottime(), None, origin));
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
         }

@@ -5,7 +5,7 @@ use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Request};
 use inforce_log::Cost;
-use inforce_protocol::{Position, Version};
+use inforce_protocol::{Origin, Position, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub(crate) enum Command {
     /// The command that follows this, unless that would cost more. Then nothing is applied, and the
     /// reply is empty. Only the state at an entry's own position tells what it costs.
     Within(Cost),
+    /// Records that this history has replaced those others (H1).
+    Replace(Vec<Origin>),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -109,6 +111,7 @@ impl Command {
             | Self::Stamp(_)
             | Self::Upgrade(_)
             | Self::Sweep(_)
+            | Self::Replace(_)
             | Self::Within(_) => None,
         }
     }

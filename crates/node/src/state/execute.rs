@@ -82,6 +82,10 @@ impl State {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
             }
+            Command::Replace(origins) => {
+                self.replace(origins);
+                return Ok(Bytes::new());
+            }
             Command::Upgrade(version) => {
                 self.version = self.version.max(version);
                 return Ok(Bytes::new());

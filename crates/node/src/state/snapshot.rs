@@ -8,7 +8,7 @@ use inforce_audit::Trail;
 use inforce_ledger::Ledger;
 use inforce_log::{Founding, WriteSnapshot};
 use inforce_protocol::{
-    CertificateId, Head, History, NodeAddress, NodeName, Roster, Rosters, Version,
+    CertificateId, Head, History, NodeAddress, NodeName, Origin, Roster, Rosters, Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -25,6 +25,7 @@ use super::mode::Mode;
 pub(crate) struct Snapshot {
     version: Version,
     history: History,
+    replaced: Vec<Origin>,
     nodes: Vec<NodeAddress>,
     roster: Roster,
     rosters: Rosters,
@@ -48,6 +49,7 @@ impl State {
         let snapshot = Snapshot {
             version: self.version,
             history: self.head.history.clone(),
+            replaced: self.head.membership.replaced.clone(),
             nodes: self.head.membership.nodes.clone(),
             roster: self.head.membership.roster.clone(),
             rosters: self.rosters.clone(),
@@ -94,6 +96,7 @@ impl State {
             ceiling: snapshot.ceiling,
         };
         state.set_membership(snapshot.nodes, snapshot.roster);
+        state.replace(snapshot.replaced);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }

@@ -1,5 +1,7 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
+use std::sync::Arc;
+
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
@@ -37,6 +39,7 @@ fn beside_a_restore(is_cache_restored: bool) -> Stage {
     let mut head = log_of(1, 7).remove(1);
     let mut restored = head.history.restored(5, 0);
     if is_cache_restored {
+        Arc::make_mut(&mut head.membership).replace([head.history.origin()]);
         head.history = restored;
         return Stage::with_cache(head, LeaseLength::DEFAULT);
     }
@@ -70,7 +73,7 @@ fn a_cache_leaves_for_a_later_history_that_is_ahead_and_then_loads_no_earlier_on
     let mut stage = beside_a_restore(false);
     stage.renew();
     assert!(has_reloaded(&stage));
-    assert!(stage.cache.earliest() > stage.cache.head().history.generation());
+    assert!(!stage.cache.histories().admit(stage.cache.head()));
 }
 
 /// The heads of a log that was restored at `unix_ms`, from a backup of position 1.
@@ -133,10 +136,40 @@ fn old_nodes_that_return_after_a_restore_get_no_answer_from_a_cache_that_heard_t
 
 /// Most clocks were wrong at one of the two foundings, and no server had reached the new nodes.
 #[test]
-#[should_panic(expected = "the cache answers from the old history")]
-fn known_issue_a_cache_follows_old_nodes_that_return_after_a_misdated_restore() {
+fn nor_do_they_after_a_misdated_restore() {
     let answer = check_after_old_nodes_return(1_000);
     assert_eq!(answer, None, "the cache answers from the old history");
+}
+
+/// The cache has known only the new history, and the old one is dated later.
+#[test]
+fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
+    let new = restored_log(6, 1_000).remove(2);
+    let old_log = restored_log(5, 2_000);
+    let old = old_log[2].clone();
+    let mut stage = Stage::with_cache(new.clone(), LeaseLength::DEFAULT);
+    replace_nodes(&mut stage, old_log);
+    stage.renew();
+    let known = stage.cache.histories();
+    assert!(has_reloaded(&stage) && !known.admit(&old) && !known.admit(&new));
+
+    let mut released = new;
+    Arc::make_mut(&mut released.membership).replace(known.heard()[1..].to_vec());
+    assert!(known.admit(&released));
+}
+
+#[test]
+fn a_cache_learns_from_the_log_which_histories_its_own_has_replaced() {
+    let mut stage = Stage::new();
+    let mut replies = stage.grant();
+    stage.deliver(replies.clone());
+    let old = restored_log(5, 2_000).remove(2).history.origin();
+    let position = stage.commit().0 as usize;
+    Arc::make_mut(&mut stage.log[position].membership).replace([old]);
+    stage.feed(stage.range(position - 1, position));
+    replies.iter_mut().for_each(|(_, reply)| reply.origin = old);
+    stage.deliver(replies);
+    assert!(!has_reloaded(&stage));
 }
 
 #[test]
@@ -144,22 +177,20 @@ fn a_learner_takes_no_cache_to_another_history() {
     let mut stage = beside_a_restore(false);
     let replies = stage.grant();
     let mut head = stage.cache.head().clone();
-    std::sync::Arc::make_mut(&mut head.membership).roster = roster(0..2);
+    Arc::make_mut(&mut head.membership).roster = roster(0..2);
     stage.cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
     stage.deliver(replies);
     assert!(!has_reloaded(&stage));
 }
 
-/// A cache that has leases, and each node's next reply as a later cluster would give it.
+/// A cache that has leases, and each node's next reply as another cluster would give it.
 fn beside_another_cluster() -> (Stage, Vec<(usize, LeaseReply)>) {
     let mut stage = Stage::new();
     let mut replies = stage.grant();
     stage.deliver(replies.clone());
-    let mut other = log_of(50, 9 << 32).remove(50).history;
-    other.date(1);
+    let other = log_of(50, 9 << 32).remove(50).history;
     for (_, reply) in &mut replies {
         reply.origin = other.origin();
-        reply.generation = other.generation();
         reply.latest = other.mark();
         reply.floor = Ok(other.mark());
     }
@@ -178,7 +209,7 @@ fn another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster() {
 
     stage.deliver(vec![(1, reply)]);
     assert!(has_reloaded(&stage));
-    assert_eq!(stage.cache.home(), Some(reply.origin));
+    assert_eq!(stage.cache.histories().heard().last(), Some(&reply.origin));
 }
 
 /// The other cluster's log calls node 2 a learner, which says nothing of the node that was given.
@@ -186,7 +217,7 @@ fn another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster() {
 fn a_cache_in_doubt_follows_its_seed_to_any_cluster() {
     let (mut stage, replies) = beside_another_cluster();
     let mut head = stage.cache.head().clone();
-    std::sync::Arc::make_mut(&mut head.membership).roster = roster(0..2);
+    Arc::make_mut(&mut head.membership).roster = roster(0..2);
     stage.cache =
         Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head).in_doubt(true);
     stage.deliver(vec![(2, replies[0].1)]);

@@ -124,6 +124,7 @@ impl<L: Ledger> Process<L> {
                 env.tell_server(self.id, from, ToServer::Reply(self.id, reply));
             }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
+            ToGrantor::Heard(_) => {}
         }
         self.vouch(env)
     }

@@ -6,6 +6,7 @@ use inforce_faults::disk::reboot;
 
 use super::{copy, waits_for};
 use crate::backups::{CONFIRMED, restore};
+use crate::expiry::build_false_clock;
 use crate::harness::{Answer, Cluster, Inforce, eventually, reader};
 
 fn excuse(cluster: &Cluster, rest: &str) -> Inforce {
@@ -146,4 +147,74 @@ async fn a_server_stays_with_a_restored_cluster_when_the_old_nodes_return() {
     .await;
     new.iter().for_each(|node| node.thaw());
     assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
+}
+
+/// One backup is restored twice, first on a clock that is ahead. The server misses the second time,
+/// so nothing links the two histories.
+#[tokio::test]
+async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 2;
+        config.servers = 1;
+    })
+    .await;
+    let [first, old, new] = cluster.nodes() else { unreachable!() };
+    let server = cluster.server(0);
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
+    let switch = cluster.dir().join("ahead");
+    std::fs::write(&switch, "600").unwrap();
+    let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
+    let env = ["env".to_owned(), preload, format!("AHEAD={}", switch.display())];
+    old.edit_argv(|argv| drop(argv.splice(..0, env)));
+    let restore_onto = async |index: usize| {
+        cluster.nodes()[index].start().unwrap();
+        let rest = format!("monday {CONFIRMED}");
+        restore(&cluster, index..index + 1, &rest).run().await.succeeded();
+        cluster.inforce("release").run().await.succeeded();
+    };
+    cluster.inforce("backup monday").run().await.succeeded();
+    first.kill();
+    restore_onto(1).await;
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Allow);
+
+    server.freeze();
+    old.kill();
+    restore_onto(2).await;
+    cluster.write([ana.clone().revoke()]).await;
+    tokio::time::sleep(inforce_log::REDIAL_TIME).await;
+    server.thaw();
+    let logs = |node: &inforce_local::Node, words: &str| {
+        let log = std::fs::read_to_string(server.log()).unwrap();
+        log.lines().any(|it| it.contains(words) && it.contains(&node.name))
+    };
+    eventually("it has heard the new node", async || logs(new, "knows of two histories")).await;
+    eventually("its disk says so", async || !server.data.join("checkpoint").exists()).await;
+
+    // It restarts, and then hears only the old node.
+    server.kill();
+    new.freeze();
+    old.start().unwrap();
+    server.start().unwrap();
+    eventually("it has heard the old node", async || {
+        assert_ne!(worker.check(&ana).await, Answer::Allow);
+        logs(old, "knows of two histories")
+    })
+    .await;
+
+    old.kill();
+    new.thaw();
+    eventually("status names the way out", async || {
+        let outage = cluster.client.only(2).status().await.ok().and_then(|it| it.outage);
+        outage.is_some_and(|it| it.advice.contains("run `inforce release`"))
+    })
+    .await;
+    cluster.inforce("release").run().await.succeeded();
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+
+    old.start().unwrap();
+    eventually("it ignores the old node", async || logs(old, "ignoring a node")).await;
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
 }

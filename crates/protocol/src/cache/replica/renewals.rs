@@ -221,6 +221,7 @@ impl Replica {
             Length::Adaptive(length, _) => (length.ask(now), way),
         };
         let refusing = self.deadline <= now;
+        let own = self.histories.heard().first().filter(|_| refusing);
         let unheard_for = now.since(self.heard_at);
         LeaseRequest {
             incarnation: self.incarnation,
@@ -230,7 +231,7 @@ impl Replica {
             health: Health {
                 refusing,
                 term: if refusing { self.head.history.term() } else { 0 },
-                generation: if refusing { self.earliest } else { Default::default() },
+                follows: own.map(|&origin| (origin, self.head.history.generation())),
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,
