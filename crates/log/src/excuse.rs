@@ -220,7 +220,7 @@ impl<'a> Nodes<'a> {
     fn best(&self) -> Option<(NodeName, &Health)> {
         let voters = self.voters().into_iter();
         let voters = voters.filter_map(|name| Some((name, self.healths.get(&name)?)));
-        voters.max_by_key(|(_, it)| (it.history, it.last))
+        voters.max_by_key(|(_, it)| it.rank())
     }
 
     /// The other absent members that somebody waits for.

@@ -36,7 +36,7 @@ pub async fn skip(
     let park = |on| join_all(clients.iter().map(move |client| command(client, Request::Park(on))));
     park(true).await.into_iter().collect::<Result<(), _>>()?;
 
-    let latest = voters.max_by_key(|(client, it)| (it.history, it.last, client.peer().name));
+    let latest = voters.max_by_key(|(client, it)| (it.rank(), client.peer().name));
     let (founder, _) = latest.ok_or(OperateError::BadMembers)?;
     let skipped = match founder.call(Request::Skip(skip.clone())).await {
         Ok(Reply::Skipped(outcome)) => outcome?,

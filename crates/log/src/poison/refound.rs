@@ -109,12 +109,16 @@ impl Run {
         let place = dir.clone();
         let disk = old.clone();
         let marker = marker.clone();
+        // The others copy only a voter's log, so a founder that was leaving the roster stays in it.
+        let founder =
+            Report::new(self.id, &old.contents()).electorate.voters.remove_entry(&self.name);
         let written = off_thread(move || {
             let header = replay(&disk, &marker, &mut *machine, &skipped)?;
             let members = header.members.membership();
             let voters = members.get_joint_config().last().into_iter().flatten();
             let voters = voters.filter_map(|name| Some((*name, members.get_node(name)?.clone())));
-            let header = header.refounded(voters.collect::<Addresses>(), history);
+            let header =
+                header.refounded(founder.into_iter().chain(voters).collect::<Addresses>(), history);
             let copy = place.begin_copy()?;
             let snapshot = copy.draft()?.fill(header, machine.snapshot())?;
             io::Result::Ok((machine, copy, snapshot))

@@ -8,4 +8,5 @@ mod members;
 mod poison;
 mod proposals;
 mod repairs;
+mod roster_foundings;
 mod snapshots;

@@ -9,7 +9,7 @@ use inforce_protocol::Position;
 
 use crate::harness::{Cluster, name, until};
 
-async fn change(log: &Log, change: Change) -> Result<Position, ChangeError> {
+pub(crate) async fn change(log: &Log, change: Change) -> Result<Position, ChangeError> {
     let barrier = log.barrier().await?;
     until("the barrier", || log.status().applied >= barrier).await;
     log.change_members(change, log.status().members.since).await

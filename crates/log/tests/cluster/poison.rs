@@ -10,10 +10,14 @@ use tokio::time::{sleep, timeout};
 use crate::foundings::restored_behind_its_servers;
 use crate::harness::{Cluster, copy_dir, name, unique_command, until};
 
-const POLL: Duration = Duration::from_millis(20);
+pub(crate) const POLL: Duration = Duration::from_millis(20);
 
 /// Does `work` while each of `nodes` is started again whenever it stops.
-async fn supervised<T>(cluster: &Cluster, nodes: &[usize], work: impl Future<Output = T>) -> T {
+pub(crate) async fn supervised<T>(
+    cluster: &Cluster,
+    nodes: &[usize],
+    work: impl Future<Output = T>,
+) -> T {
     let mut work = std::pin::pin!(timeout(Duration::from_secs(60), work));
     loop {
         if let Ok(outcome) = timeout(POLL, &mut work).await {
@@ -22,7 +26,8 @@ async fn supervised<T>(cluster: &Cluster, nodes: &[usize], work: impl Future<Out
         for &node in nodes {
             if let Ok(why) = timeout(Duration::ZERO, cluster.log(node).stopped()).await {
                 assert!(
-                    matches!(why, Stopped::ForSkip) || why.to_string().contains("inforce skip")
+                    matches!(why, Stopped::ForSkip | Stopped::ForExcuse)
+                        || why.to_string().contains("inforce skip")
                 );
                 cluster.stop(node).await;
                 cluster.boot(node);
