@@ -37,6 +37,7 @@ An acknowledged change, or its audit trail, was lost.
 | [One wrong clock of two ended grants for good](one_wrong_clock_ends_grants.md) | mended |
 | [A dead node's wrong clock sided with the next wrong one, and ended grants for good](dead_nodes_clock_votes.md) | mended |
 | [A leader whose clock was under 5 s ahead ended grants that much early](small_skew_ends_grants_early.md) | mended |
+| [A leader whose clock was under 5 s off still ended grants early, or late](skew_of_two_ends_grants_early.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
@@ -115,6 +116,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Half an import of a store lifted a block](half_an_import_lifts_block.md) | mended |
 | [An interrupted migration left a store that allowed a blocked nurse](interrupted_migration_lifts_block.md) | mended |
 | [One clock that was 4 s behind dated changes as in force before they were sent](slow_clock_dates_in_force_early.md) | mended |
+| [For a moment, a clock that drifted 5 s from the only other passed for one that had jumped](drift_passes_for_a_jump.md) | mended |
 | [A migration wrote a tuple that had been deleted before it began](migration_revives_deleted_tuple.md) | mended |
 | [Somebody in over 10,000 groups had one group's access before another's block](binding_copies_access_before_block.md) | mended |
 | [A lock-out of a user whose type had a slash was verified, and took nothing away](lockout_misses_slashed_type.md) | mended |
@@ -166,6 +168,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [While one follower's disk hung, the leader's log grew without end](hung_follower_fills_the_leader.md) | mended |
 | [A leader whose snapshot had gone bad served it for ever](leader_serves_damaged_snapshot.md) | mended |
 | [With two members dead, forced excuses could fail to found a history](forced_excuses_never_end.md) | mended |
+| [During a change of the roster, a forced excuse or a skip could leave the nodes stuck](leaving_node_founds_nothing.md) | mended |
 | [A node whose disk hung could not be removed, even by force, while an audit segment was missing](forced_removal_never_ends.md) | mended |
 | [Unfinished handshakes kept a restarted node out of the cluster](handshake_flood_keeps_a_node_out.md) | mended |
 | [Unread replies that repeated a long header filled a node's memory](echoed_header_fills_memory.md) | mended |

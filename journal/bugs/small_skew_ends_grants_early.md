@@ -8,8 +8,7 @@ State: mended.
 
 **Fix.** An expiry carries the median of the clocks, and revokes only what is due both by that and by the stamp. The stamps are as before, since a median is early by the readings' delay, and would date requests before they were sent.
 
-Three cases remain [assumed](../../docs/guarantees.md#assumed). Of only 2 clocks that are under 5 s apart the leader's counts, since nothing shows which is wrong, and the earlier would make a right leader late.
-A grant that is written with less time left than the leader is ahead acts as a revocation. A leader that is behind expires late, and the checks that depend on that are refused meanwhile.
+Three cases remained, and were [mended later](skew_of_two_ends_grants_early.md).
 
 **Test.** `a_clock_that_is_ahead_by_too_little_to_be_outvoted_ends_no_grant` in `inforce-log`, and `a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed` in `inforce-node`.
 The cluster test `a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early` fails if a real leader expires by its own clock.

@@ -25,7 +25,7 @@ impl Log {
 
     fn batch(&self, after: usize, upto: usize) -> Batch {
         let entries = (after..upto).map(|index| {
-            let stamp = Stamp { run_id: self.0[index], unix_ms: 0, steady_ms: 0 };
+            let stamp = Stamp { run_id: self.0[index], unix_ms: 0, lead_ms: 0, steady_ms: 0 };
             let body = Body::Proposed { stamp, command: None };
             Committed { position: Position(index as u64 + 1), term: 1, body }
         });

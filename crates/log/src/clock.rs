@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use inforce_protocol::NodeName;
+use inforce_protocol::{Membership, NodeName};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,6 +28,8 @@ pub struct WallClock(Arc<Mutex<Readings>>);
 #[derive(Debug, Default)]
 struct Readings {
     peers: BTreeMap<NodeName, Reading>,
+    /// How many nodes may have a wrong clock: the most that are a minority of the roster.
+    minority: usize,
     /// The last time that could be believed. It decides between two halves that disagree.
     undisputed: Option<Reading>,
     /// How far apart the halves were then.
@@ -41,6 +43,13 @@ struct Readings {
 struct Reading {
     unix_ms: u64,
     at: Instant,
+}
+
+/// What a leader puts on an entry.
+pub(crate) struct Times {
+    pub(crate) unix_ms: u64,
+    /// The time by which to end grants, which is no later. It is 0 while too few clocks are heard.
+    pub(crate) witnessed_ms: u64,
 }
 
 impl Reading {
@@ -87,12 +96,16 @@ impl Readings {
         clocks
     }
 
-    /// The time by which to end grants. It is never ahead of the median, however little. Only a
-    /// `majority` can make it leap ahead, since most of the clocks that are heard may be a minority.
-    fn witnessed(&mut self, own: u64, now: Instant, majority: usize) -> Option<u64> {
+    /// The time by which to end grants: one that more than a minority's clocks have reached, so that
+    /// a right one has. Only a clock that is far behind can be outvoted by fewer. Nor can fewer make
+    /// the time leap ahead, since most of the clocks that are heard may be a minority.
+    fn witnessed(&mut self, own: u64, now: Instant) -> Option<u64> {
         let clocks = self.sorted(own, now);
-        let reached = *clocks.get(clocks.len().checked_sub(majority)?)?;
-        let unix_ms = self.agreed(own, now).min(clocks[clocks.len() / 2]);
+        let rank = clocks.len().checked_sub(self.minority + 1)?;
+        let reached = clocks[rank];
+        let believed = self.agreed(own, now).min(clocks[clocks.len() / 2]);
+        let mut upwards = clocks[rank.min((clocks.len() - 1) / 2)..].iter().copied();
+        let unix_ms = upwards.find(|&it| believed.saturating_sub(it) <= MAX_SKEW_MS)?;
         let is_far_past = |time: u64| unix_ms.saturating_sub(time) > MAX_SKEW_MS;
         if !is_far_past(reached) {
             self.confirmed = Some(Reading { unix_ms, at: now });
@@ -114,7 +127,8 @@ impl Readings {
         let width = if self.gap_ms <= MAX_SKEW_MS { self.gap_ms } else { 0 };
         let moved =
             |time: u64, from: u64| time.abs_diff(time.clamp(from, from.saturating_add(width)));
-        let median = match self.undisputed.map(|it| it.by(now)) {
+        let before_jump = self.undisputed.filter(|_| self.has_jumped(late - early, now));
+        let median = match before_jump.map(|it| it.by(now)) {
             _ if late - early <= MAX_SKEW_MS => own.clamp(early, late),
             Some(expected) if moved(late, expected) < moved(early, expected) => late,
             _ => early,
@@ -122,12 +136,26 @@ impl Readings {
         if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
     }
 
-    /// The same, except that of two halves with no jump to tell them apart, the later counts.
+    /// The mirror of [`Self::witnessed`]: a time that no right clock has passed. Of two halves with no
+    /// jump to tell them apart, the later counts.
     fn latest(&self, own: u64, now: Instant) -> u64 {
-        match self.undisputed.is_none().then(|| self.middle(own, now)) {
-            Some([early, late]) if late - early > MAX_SKEW_MS => late,
-            _ => self.agreed(own, now),
+        let just_behind = own.saturating_sub(MAX_SKEW_MS)..=own;
+        if self.peers.values().all(|peer| just_behind.contains(&peer.by(now))) {
+            return own;
         }
+        let [early, late] = self.middle(own, now);
+        let is_undecided = late - early > MAX_SKEW_MS && !self.has_jumped(late - early, now);
+        let believed = if is_undecided { late } else { self.agreed(own, now) };
+        let clocks = self.sorted(own, now);
+        let near = believed.max(clocks[(clocks.len() - 1) / 2]).saturating_add(MAX_SKEW_MS);
+        let lowest = clocks.iter().take(self.minority.max(clocks.len() / 2) + 1);
+        lowest.copied().filter(|&it| it <= near).fold(believed, u64::max)
+    }
+
+    /// A leader that is behind would otherwise hold up expiries, which no entry makes before its time.
+    fn stamp(&mut self, own: u64, now: Instant) -> Times {
+        let witnessed_ms = self.witnessed(own, now).unwrap_or_default();
+        Times { unix_ms: self.agreed(own, now).max(witnessed_ms), witnessed_ms }
     }
 
     /// A time that is not too early even if `own` is behind by too little to be outvoted.
@@ -136,9 +164,7 @@ impl Readings {
         if self.peers.values().all(|peer| peer.by(now) <= own) {
             return latest;
         }
-        let [_, late] = self.middle(own, now);
-        let median = if late.abs_diff(latest) <= MAX_SKEW_MS { late.max(latest) } else { latest };
-        median + median.saturating_sub(own).min(DELAY_MS)
+        latest + latest.saturating_sub(own).min(DELAY_MS)
     }
 }
 
@@ -153,14 +179,20 @@ impl WallClock {
         self.0.lock().hear(peer, Reading { unix_ms, at: Instant::now() }, Self::local_ms());
     }
 
-    /// Forgets the peers that have left the cluster.
-    pub fn retain(&self, is_member: impl Fn(NodeName) -> bool) {
-        self.0.lock().peers.retain(|&peer, _| is_member(peer));
+    /// Forgets the peers that have left the cluster, and notes the size of its roster.
+    pub fn follow(&self, membership: &Membership) {
+        let mut readings = self.0.lock();
+        readings.peers.retain(|&peer, _| membership.nodes.iter().any(|it| it.name == peer));
+        readings.minority = membership.roster.majority() - 1;
     }
 
-    /// The time by which to end grants, once a `majority` of clocks judge it, this node's included.
-    pub fn witnessed_ms(&self, majority: usize) -> Option<u64> {
-        self.0.lock().witnessed(Self::local_ms(), Instant::now(), majority)
+    /// The time by which to end grants, once a majority's clocks judge it, this node's included.
+    pub fn witnessed_ms(&self) -> Option<u64> {
+        self.0.lock().witnessed(Self::local_ms(), Instant::now())
+    }
+
+    pub(crate) fn stamp(&self) -> Times {
+        self.0.lock().stamp(Self::local_ms(), Instant::now())
     }
 
     /// The latest that the time may be. Servers refuse what has expired by then (C8), so a grant
@@ -300,6 +332,22 @@ mod tests {
     }
 
     #[test]
+    fn nor_one_whose_error_passes_the_limit_between_two_readings() {
+        let at = Instant::now();
+        let right = 1_000_000;
+        for [own, peer] in [[right, right - MAX_SKEW_MS], [right + MAX_SKEW_MS, right]] {
+            let mut readings = Readings { minority: 1, ..Readings::default() };
+            readings.hear(1.into(), Reading { unix_ms: peer, at }, own);
+            let times = readings.witnessed(own + 1, at).unwrap()..=readings.latest(own + 1, at);
+            assert_eq!(times, peer..=own + 1);
+
+            readings.hear(1.into(), Reading { unix_ms: own, at }, peer);
+            let times = readings.witnessed(peer - 1, at).unwrap()..=readings.latest(peer - 1, at);
+            assert_eq!(times, peer - 1..=own);
+        }
+    }
+
+    #[test]
     fn a_dead_nodes_wrong_clock_does_not_side_with_the_next_wrong_one() {
         let began = Instant::now();
         let at = |ms| began + Duration::from_millis(ms);
@@ -353,7 +401,8 @@ mod tests {
         for (peer, &unix_ms) in (1_u64..).zip(peers) {
             readings.hear(peer.into(), Reading { unix_ms, at }, own);
         }
-        readings.witnessed(own, at, 3)
+        readings.minority = 2;
+        readings.witnessed(own, at)
     }
 
     #[test]
@@ -395,9 +444,39 @@ mod tests {
     #[test]
     fn there_is_no_time_to_expire_by_until_a_majoritys_clocks_have_been_heard() {
         let clock = WallClock::default();
-        assert_eq!(clock.witnessed_ms(2), None);
+        clock.0.lock().minority = 1;
+        assert_eq!(clock.witnessed_ms(), None);
         clock.hear(1.into(), 0);
-        assert!(clock.witnessed_ms(2).unwrap() < WallClock::local_ms() / 2);
-        assert_eq!(clock.witnessed_ms(3), None);
+        assert!(clock.witnessed_ms().unwrap() < WallClock::local_ms() / 2);
+        clock.0.lock().minority = 2;
+        assert_eq!(clock.witnessed_ms(), None);
+    }
+
+    /// Every way for a minority's clocks to be up to 4 s off, while any majority runs.
+    #[test]
+    fn small_errors_neither_end_a_grant_nor_prolong_one_and_delay_it_only_if_too_few_are_right() {
+        let at = Instant::now();
+        let right = 1_000_000_u64;
+        for (minority, running) in [(1, 2), (1, 3), (2, 3), (2, 4), (2, 5)] {
+            for scene in 0..5_usize.pow(running) {
+                let error = |node| [0, -4_000, -1_000, 1_000, 4_000][scene / 5_usize.pow(node) % 5];
+                let clocks = (0..running).map(|node| right.saturating_add_signed(error(node)));
+                let clocks: Vec<_> = clocks.collect();
+                let good = clocks.iter().filter(|&&it| it == right).count();
+                let is_narrow =
+                    clocks.iter().all(|a| clocks.iter().all(|b| a.abs_diff(*b) <= 5_000));
+                if clocks.len() - good > minority || !is_narrow {
+                    continue;
+                }
+                let mut readings = Readings { minority, ..Readings::default() };
+                for (peer, &unix_ms) in (1_u64..).zip(&clocks[1..]) {
+                    readings.hear(peer.into(), Reading { unix_ms, at }, clocks[0]);
+                }
+                let Times { unix_ms, witnessed_ms } = readings.stamp(clocks[0], at);
+                let span = witnessed_ms..=readings.latest(clocks[0], at);
+                assert!(span.contains(&right), "{clocks:?}: {span:?}");
+                assert!(good <= minority || unix_ms.min(witnessed_ms) == right, "{clocks:?}");
+            }
+        }
     }
 }

@@ -116,6 +116,8 @@ pub struct Stamp {
     pub run_id: u64,
     /// The leader's [`WallClock`](crate::WallClock), which may go back.
     pub unix_ms: u64,
+    /// How far that is past the time that a majority's clocks had reached, by which grants end.
+    pub lead_ms: u64,
     /// The leader's monotonic clock. It compares only with other stamps of the same run.
     pub steady_ms: u64,
 }

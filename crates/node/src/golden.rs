@@ -50,7 +50,7 @@ fn samples() {
         let command = write(day, changes);
         let mut consequences = Consequences::default();
         golden = golden.bytes("an entry", &command);
-        let stamp = Stamp { run_id: 1, unix_ms: day * DAY_MS, steady_ms: day };
+        let stamp = Stamp { run_id: 1, unix_ms: day * DAY_MS, lead_ms: 0, steady_ms: day };
         let body = Body::Proposed { stamp, command: Some(command) };
         let entry = Committed { position: state.ledger.position().next(), term: 1, body };
         state.apply(&entry, &mut consequences).unwrap();

@@ -74,7 +74,7 @@ impl Replay {
         let action = Administration::Restore {};
         let act = Act::new(Actor::root(), action, None);
         let command = Some(Command::Act(Box::new(act), InForceStamp::default(), None).encode());
-        let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms(), steady_ms: 0 };
+        let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms(), lead_ms: 0, steady_ms: 0 };
         let position = self.history().position().next();
         let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
         self.apply(&last)?;

@@ -73,7 +73,7 @@ impl Standalone {
 
     /// Applies an [encoded](Entry::encode) entry at the next position.
     pub fn apply(&mut self, entry: &Bytes) -> Applied {
-        let stamp = Stamp { run_id: 0, unix_ms: self.now_ms, steady_ms: self.now_ms };
+        let stamp = Stamp { run_id: 0, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(entry.clone()) };
         let entry = Committed { position: self.ledger().position().next(), term: 1, body };
         let mut consequences = Consequences::default();

@@ -68,6 +68,8 @@ pub(crate) struct State {
 pub(crate) struct At {
     pub(crate) position: Position,
     pub(crate) unix_ms: u64,
+    /// See [`inforce_log::Stamp::lead_ms`].
+    pub(crate) lead_ms: u64,
 }
 
 /// What a batch of entries means for others.
@@ -248,7 +250,7 @@ impl State {
                 self.head.history.date(stamp.unix_ms.max(term));
                 self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
-                    let at = At { position, unix_ms: stamp.unix_ms };
+                    let at = At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms };
                     reply = self.execute(at, command, consequences)?;
                 }
             }

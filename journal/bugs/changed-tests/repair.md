@@ -40,3 +40,11 @@ In one of those, each agent had been starved for over 1 s, at different times. I
 | `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` | It makes the same calls and expects the same answers. The order of its histories is given by lists, and not by dates. |
 | `a_restore_changes_the_origin_and_keeps_the_cluster` | It calls `contradicts`, which is stricter, since `excludes` is gone. |
 | `receiver::tests::longest_request` | It fills the field `follows`, which has taken the place of `generation`. |
+
+## When entries began to carry the time of a majority's clocks
+
+| test | change |
+| --- | --- |
+| The tests in the log's `clock.rs` | They give the size of the roster to the clock, and no longer to each call. Their assertions are the same. |
+| Fixtures that make a `Stamp` or an `At` | They set `lead_ms` to 0, which keeps their meaning. |
+| `poison::supervised` | It also restarts a node that a forced excuse has stopped, for the new tests. The earlier ones excuse nobody by force. |

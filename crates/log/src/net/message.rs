@@ -175,7 +175,7 @@ mod tests {
         let vote = Vote::new(3, 1.into());
         let members = Addresses::from([(1.into(), "a:1".into())]);
         let proposal = Proposal {
-            stamp: Stamp { run_id: 1, unix_ms: 2, steady_ms: 3 },
+            stamp: Stamp { run_id: 1, unix_ms: 2, lead_ms: 0, steady_ms: 3 },
             command: Some("x".into()),
         };
         let membership = EntryPayload::Membership(Membership::from(members.clone()));

@@ -215,7 +215,6 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
     membership.mark_changed();
     while membership.changed().await.is_ok() {
         let nodes = membership.borrow_and_update().nodes.clone();
-        leases.wall_clock.retain(|peer| nodes.iter().any(|node| node.name == peer));
         listeners.retain(|peer, _| nodes.contains(peer));
         for peer in nodes.into_iter().filter(|peer| peer.name != leases.name) {
             listeners.entry(peer.clone()).or_insert_with(|| {

@@ -23,7 +23,7 @@ impl State {
     /// Gives the actor the access that the act asks for, and enters it in the review list.
     pub(super) fn break_glass(
         &mut self,
-        At { position, unix_ms: now_ms }: At,
+        At { position, unix_ms: now_ms, .. }: At,
         act: Box<Act>,
         delta: &mut Delta,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
@@ -73,7 +73,7 @@ impl State {
     /// Marks the access at `of` as reviewed by the act's actor.
     pub(super) fn review(
         &mut self,
-        At { position, unix_ms: now_ms }: At,
+        At { position, unix_ms: now_ms, .. }: At,
         act: &Act,
         of: Position,
         unjustified: bool,

@@ -55,7 +55,7 @@ struct Invitation {
 
 impl Enrolments {
     /// Does its part of an act that its actor had the right to.
-    pub(crate) fn note(&mut self, act: &Act, At { position, unix_ms: issued_ms }: At) {
+    pub(crate) fn note(&mut self, act: &Act, At { position, unix_ms: issued_ms, .. }: At) {
         // Or a stolen issuer could sign these keys into the name's next generation.
         if let Administration::RevokeServer { server } = act.action {
             self.servers.remove(&Identity::Cache(server).to_string());
@@ -190,7 +190,10 @@ mod tests {
         all.spend("ghost.cache.inforce", token, "key", 0, |_, _| true).unwrap_err();
 
         let revoke = Administration::RevokeServer { server: "web".parse().unwrap() };
-        all.note(&Act::new(Actor::root(), revoke, None), At { position: Position(1), unix_ms: 0 });
+        all.note(
+            &Act::new(Actor::root(), revoke, None),
+            At { position: Position(1), unix_ms: 0, lead_ms: 0 },
+        );
         all.spend(web, token, "key", 0, |_, _| true).unwrap_err();
         all.spend(web, ("unused", Position(0)), "key", 0, |_, _| true).unwrap_err();
         all.renew(web, "key", 0).unwrap_err();

@@ -39,7 +39,7 @@ impl State {
 
     fn carry_out(
         &mut self,
-        at @ At { position, unix_ms }: At,
+        at @ At { position, unix_ms, .. }: At,
         decoded: Command,
         rest: Bytes,
         consequences: &mut Consequences,
@@ -109,7 +109,7 @@ impl State {
 
     fn act(
         &mut self,
-        at @ At { position, unix_ms: now_ms }: At,
+        at @ At { position, unix_ms: now_ms, .. }: At,
         act: Box<Act>,
         rest: &[u8],
         consequences: &mut Consequences,
@@ -158,7 +158,7 @@ impl State {
 
     fn write(
         &mut self,
-        At { position, unix_ms }: At,
+        At { position, unix_ms, lead_ms }: At,
         credential: Credential,
         timely: Result<(), Refusal>,
         encoded: &Bytes,
@@ -177,6 +177,11 @@ impl State {
             }
             Ok(None) => {}
         }
+        // The ledger dates a new store by this. Otherwise it ends the grants that are already due.
+        let unix_ms = match request.changes[..] {
+            [Op::CreateStore { .. }] => unix_ms,
+            _ => unix_ms.saturating_sub(lead_ms),
+        };
         // A repeat, or a request whose precondition fails, has no receipt of its own to pay for.
         if let Some(receipts) = receipts
             && self.ledger.dry_run(request, None) == Outcome::Applied

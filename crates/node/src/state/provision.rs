@@ -30,7 +30,7 @@ impl State {
     /// Carries out an operation, and returns its [`Answer`].
     pub(crate) fn provision(
         &mut self,
-        At { position, unix_ms }: At,
+        At { position, unix_ms, .. }: At,
         Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,

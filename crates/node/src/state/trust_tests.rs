@@ -44,7 +44,7 @@ impl Node {
 
     fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
         let position = self.state.ledger.position().next();
-        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(entry.to_vec().into()) };
         let mut consequences =
             Consequences { receipts: self.receipts.clone(), ..Default::default() };
@@ -59,7 +59,7 @@ impl Node {
     }
 
     fn reply_within(&mut self, cost: Cost, entry: &[u8]) -> (bytes::Bytes, Consequences) {
-        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, steady_ms: self.now_ms };
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(command::within(cost, entry)) };
         let entry = Committed { position: self.state.ledger.position().next(), term: 1, body };
         let mut consequences = Consequences::default();
@@ -430,9 +430,28 @@ fn a_leaders_clock_ends_no_grant_before_the_time_that_was_witnessed() {
     let mut grant = on_ward("grant", "locum");
     grant["expires_at"] = json!(inforce_api::time(end_ms));
     assert_eq!(node.write(&Actor::root(), "1", json!([grant])), APPLIED);
-    let stamp = Stamp { run_id: 1, unix_ms: end_ms + 3_000, steady_ms: node.now_ms };
+    let stamp = Stamp { run_id: 1, unix_ms: end_ms + 3_000, lead_ms: 0, steady_ms: node.now_ms };
     for (witnessed_ms, allows) in [(end_ms - 1, true), (end_ms, false)] {
         let command = Some(Command::Expire(InForceStamp::default(), witnessed_ms).encode());
+        let body = Body::Proposed { stamp, command };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        node.state.apply(&entry, &mut Consequences::default()).unwrap();
+        assert_eq!(node.allows("locum"), allows);
+    }
+}
+
+#[test]
+fn nor_does_it_take_a_short_grant_for_one_that_has_ended() {
+    let mut node = Node::new();
+    let end_ms = node.now_ms + 1_000;
+    let mut grant = on_ward("grant", "locum");
+    grant["expires_at"] = json!(inforce_api::time(end_ms));
+    for (lead_ms, allows) in [(3_001, true), (3_000, false)] {
+        let request = json!({"id": lead_ms.to_string(), "changes": [grant]});
+        let request = serde_json::from_value(request).unwrap();
+        let command =
+            Some(super::command::write(&Actor::root(), &request, InForceStamp::default()));
+        let stamp = Stamp { run_id: 1, unix_ms: end_ms + 3_000, lead_ms, steady_ms: node.now_ms };
         let body = Body::Proposed { stamp, command };
         let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
         node.state.apply(&entry, &mut Consequences::default()).unwrap();

@@ -223,8 +223,10 @@ impl Cluster {
         let leads = self.leads(node);
         let log = Some(&mut self.nodes[node].memory).filter(|_| leads)?;
         let id = log_id(log.term(), log.last().next_index());
-        let barrier =
-            Proposal { stamp: Stamp { run_id: 0, unix_ms: 0, steady_ms: 0 }, command: None };
+        let barrier = Proposal {
+            stamp: Stamp { run_id: 0, unix_ms: 0, lead_ms: 0, steady_ms: 0 },
+            command: None,
+        };
         let payload = members.map_or(EntryPayload::Normal(barrier), EntryPayload::Membership);
         let parent = log.last();
         log.edit(Edit::Append(vec![Entry { log_id: id, payload }]));

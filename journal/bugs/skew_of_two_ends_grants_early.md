@@ -1,0 +1,16 @@
+# A leader whose clock was under 5 s off still ended grants early, or late
+
+State: mended.
+
+**How it showed.** [An earlier fix](small_skew_ends_grants_early.md) left these cases, and the guarantees assumed them away. With only 2 nodes running, a leader that was 3 s ahead revoked 3 s early.
+A grant that was written with less than that left acted as a revocation, however many nodes ran. A leader that was 3 s behind revoked 3 s late. With 2 nodes running, servers went on allowing meanwhile.
+
+**Cause.** Of 2 clocks that were under 5 s apart, the leader's counted. Writes went by the leader's stamp alone, and no entry expired anything before its own stamp. A lease carried its own node's clock.
+
+**Fix.** Grants end by the time that a majority of the roster's clocks have reached, which a right clock has therefore reached too. Every entry carries that time, and writes go by it as well.
+A stamp is never earlier than it. A lease carries the time that a majority of the clocks have not passed, so servers refuse from the right time on, or sooner.
+
+**Test.** `small_errors_neither_end_a_grant_nor_prolong_one_and_delay_it_only_if_too_few_are_right` in `inforce-log`, and `nor_does_it_take_a_short_grant_for_one_that_has_ended` in `inforce-node`.
+
+**Cost.** With a bare majority running, a follower's clock that is behind now delays expiries, and one that is ahead makes servers refuse before them. [No rule can avoid that](../../docs/limits.md#failures).
+With right clocks, an expiry is then later by one way of the slowest link among those nodes. Each entry is 1 byte longer, so the formats of the log and the archive changed.
