@@ -38,6 +38,7 @@ An acknowledged change, or its audit trail, was lost.
 | [A dead node's wrong clock sided with the next wrong one, and ended grants for good](dead_nodes_clock_votes.md) | mended |
 | [A leader whose clock was under 5 s ahead ended grants that much early](small_skew_ends_grants_early.md) | mended |
 | [A leader whose clock was under 5 s off still ended grants early, or late](skew_of_two_ends_grants_early.md) | mended |
+| [After a power cut, 2 wrong clocks of 5 outvoted the only right one that was up](two_wrong_clocks_outvote_the_third.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |

@@ -36,6 +36,8 @@ struct Readings {
     gap_ms: u64,
     /// The last time that a majority of all the nodes' clocks had reached, give or take the skew.
     confirmed: Option<Reading>,
+    /// The last time on which such a majority agreed, so that a right clock was among them.
+    settled: Option<Reading>,
 }
 
 /// What a wall clock read at one moment. It runs on by the monotonic clock.
@@ -72,6 +74,11 @@ impl Readings {
         };
         self.undisputed = believed.map(|unix_ms| Reading { unix_ms, at });
         self.gap_ms = late - early;
+        let clocks = self.sorted(own, at);
+        let mut majorities = clocks.windows(self.minority + 1);
+        if let Some(agreeing) = majorities.find(|it| it[self.minority] - it[0] <= MAX_SKEW_MS) {
+            self.settled = Some(Reading { unix_ms: agreeing[self.minority / 2], at });
+        }
     }
 
     /// Whether the halves, now `gap_ms` apart, have parted at once. Of two that have drifted apart,
@@ -109,7 +116,7 @@ impl Readings {
         let is_far_past = |time: u64| unix_ms.saturating_sub(time) > MAX_SKEW_MS;
         if !is_far_past(reached) {
             self.confirmed = Some(Reading { unix_ms, at: now });
-        } else if self.confirmed.is_some_and(|it| is_far_past(it.by(now))) {
+        } else if self.confirmed.is_none_or(|it| is_far_past(it.by(now))) {
             return Some(reached);
         }
         Some(unix_ms)
@@ -149,7 +156,11 @@ impl Readings {
         let clocks = self.sorted(own, now);
         let near = believed.max(clocks[(clocks.len() - 1) / 2]).saturating_add(MAX_SKEW_MS);
         let lowest = clocks.iter().take(self.minority.max(clocks.len() / 2) + 1);
-        lowest.copied().filter(|&it| it <= near).fold(believed, u64::max)
+        let latest = lowest.copied().filter(|&it| it <= near).fold(believed, u64::max);
+        // Most of the clocks that are heard may be a minority. They outvote another only if they are
+        // still where a majority was.
+        let is_settled = self.settled.is_some_and(|it| it.by(now).abs_diff(latest) <= MAX_SKEW_MS);
+        if is_settled { latest } else { latest.max(clocks[self.minority.min(clocks.len() - 1)]) }
     }
 
     /// A leader that is behind would otherwise hold up expiries, which no entry makes before its time.
@@ -398,10 +409,10 @@ mod tests {
 
     /// Hears `peers` at `at`, and returns the time by which a node of 5 would then end grants.
     fn witness(readings: &mut Readings, at: Instant, own: u64, peers: &[u64]) -> Option<u64> {
+        readings.minority = 2;
         for (peer, &unix_ms) in (1_u64..).zip(peers) {
             readings.hear(peer.into(), Reading { unix_ms, at }, own);
         }
-        readings.minority = 2;
         readings.witnessed(own, at)
     }
 
@@ -439,6 +450,30 @@ mod tests {
         assert_eq!(witness(&mut readings, at, right, &[right, right]), Some(right));
         assert_eq!(witness(&mut readings, at, right, &[right, 0]), Some(right));
         assert_eq!(witness(&mut readings, at, 2 * right, &[2 * right; 2]), Some(2 * right));
+    }
+
+    #[test]
+    fn two_clocks_of_five_that_are_wrong_from_the_start_do_not_outvote_the_only_other() {
+        let at = Instant::now();
+        let right = 1_000_000;
+        for wrong in [0, 2 * right] {
+            for [own, peer] in [[wrong, right], [right, wrong]] {
+                let mut readings = Readings::default();
+                let earliest = witness(&mut readings, at, own, &[peer, wrong]).unwrap();
+                assert!((earliest..=readings.latest(own, at)).contains(&right), "{own}, {wrong}");
+                assert!(readings.not_early(own, at) >= right);
+            }
+        }
+    }
+
+    #[test]
+    fn one_clock_of_three_that_jumps_ahead_makes_no_expiry_overdue() {
+        let at = Instant::now();
+        let right = 1_000_000;
+        let mut readings = Readings::default();
+        witness(&mut readings, at, right, &[right, right]);
+        witness(&mut readings, at, right, &[right, 2 * right]);
+        assert_eq!(readings.latest(right, at), right);
     }
 
     #[test]
