@@ -33,8 +33,10 @@ fn open(dir: &Path) -> Disk {
 
 fn entry(term: u64, index: u64) -> Entry {
     let command = Some(format!("command {term}/{index}").into());
-    let proposal =
-        Proposal { stamp: Stamp { run_id: term, unix_ms: index, steady_ms: 0 }, command };
+    let proposal = Proposal {
+        stamp: Stamp { run_id: term, unix_ms: index, lead_ms: 0, steady_ms: 0 },
+        command,
+    };
     Entry { log_id: log_id(term, index), payload: EntryPayload::Normal(proposal) }
 }
 
@@ -210,7 +212,8 @@ fn long_entry(index: u64) -> Entry {
 
 fn entry_of(index: u64, bytes: usize) -> Entry {
     let command = Some(vec![b'x'; bytes].into());
-    let proposal = Proposal { stamp: Stamp { run_id: 1, unix_ms: 0, steady_ms: 0 }, command };
+    let proposal =
+        Proposal { stamp: Stamp { run_id: 1, unix_ms: 0, lead_ms: 0, steady_ms: 0 }, command };
     Entry { log_id: log_id(1, index), payload: EntryPayload::Normal(proposal) }
 }
 

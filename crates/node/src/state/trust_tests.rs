@@ -191,7 +191,7 @@ fn an_appointment_is_remembered_however_many_follow_it() {
 fn the_keys_clock_does_not_follow_a_leaders_wall_clock() {
     let mut node = Node::new();
     for entry in 1..=100 {
-        let stamp = Stamp { run_id: 1, unix_ms: entry * 1_000, steady_ms: entry * 50 };
+        let stamp = Stamp { run_id: 1, unix_ms: entry * 1_000, lead_ms: 0, steady_ms: entry * 50 };
         let body = Body::Proposed { stamp, command: None };
         let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
         node.state.apply(&entry, &mut Consequences::default()).unwrap();
