@@ -121,7 +121,8 @@ pub(crate) async fn serve_cache(
     let mut permit = None;
     let mut open_link = OpenLink { leases, server, last: None };
     loop {
-        let (incarnation, request) = match link.receive_within(IDLE_TIMEOUT).await? {
+        let message = link.receive_within(IDLE_TIMEOUT).await?;
+        let (incarnation, request) = match message {
             ToGrantor::Request(request) => (request.incarnation, Some(request)),
             ToGrantor::Left(incarnation) => (incarnation, None),
             ToGrantor::Heard(origin) => {
