@@ -24,6 +24,7 @@ No attacker was needed. These are bursts of 20,000 requests of one change each, 
 | deactivations that rename | 4,919 in 30 s, and 4,954 got a 429 | 17 s, and none was refused. The longest wait was 2.3 s |
 
 Plain revocations, by root or by a scope, took 6 s before and 8 s after, with waits of up to 1.5 s, which shows how slow the machine and the test build were. No request of any burst ended as `unknown`.
+At 2 to 3 busy threads to a core, a second run of the two SCIM bursts waited 1.9 s at most. No release build was measured after the fix.
 
 **Cause.** [The leader's window](costly_requests_add_up.md) judged these requests by their kind, and so let in 1 or 4 at a time however little they did. An offboarding counted as costly from 2,000 facts on, shared among all the changes of its request, although it removed only 5,000 at most.
 
