@@ -21,5 +21,5 @@ From 20,000 greenlets of gevent, all writes to a stand-in came into force, with 
 
 **Cost.** Under gevent and eventlet, a write can return a quarter later than its reply came. While a finalizer writes from the loop's thread, the process's other writes wait. The conformance suite needs both libraries.
 
-**Review.** This was found and fixed in a review, and has had no second reader of its own.
+**Review.** This was found and fixed in a review, and a further reader then read the fix.
 By reading, `not_applied` is still said only of a write that was never sent and is not in doubt, closing a dropped client touches only idle connections, and no new test depends on a race. Nothing was found.
