@@ -9,3 +9,5 @@ State: mended.
 **Fix.** The message names both causes, and the runbook says to empty all the new nodes first. The refusal itself is right, since a restore never overwrites a log.
 
 **Test.** `backups::a_backup_taken_under_load_is_restored_into_other_nodes_once_the_old_ones_are_stopped` holds the message.
+
+**Review.** A second reader ran `restore-interrupted` and `restore-failing-syncs` with 3 nodes, 5 times in all. The restore stuck 8 times, the repeat gave the new message, and emptying the nodes and restoring again worked each time, with nothing lost. In 6 of those the watermarks were left in place, as the runbook leaves them. Only the message is mended: such a restore still needs that step by hand.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** The request is listed among those that `apply` cannot repeat.
 
 **Test.** `commands::restore::left_out::tests::a_request_whose_changes_are_only_counted_is_named` in `inforce`. It makes up the trail's entry, and sends no request of that size.
+
+**Review.** By reading only, a second reader found no other request that is in neither the file nor the list.

@@ -11,3 +11,5 @@ State: mended.
 **Test.** `relations::conditions::a_condition_that_fails_on_an_overdue_tuple_is_blamed_on_the_expiry` in `inforce-ledger`.
 
 **Cost.** Such a call is evaluated twice. A call that has answers pays nothing.
+
+**Review.** By reading only, a second reader found nothing. The second evaluation can only turn one error into another, and never gives an answer.

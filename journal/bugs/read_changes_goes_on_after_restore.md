@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `openfga::a_token_for_changes_from_before_a_restore_is_refused_however_far_the_log_has_come`.
 
 **Cost.** The token is 17 characters longer. After a restore, a skip or a forced excuse, a client must read the store again.
+
+**Review.** By reading only, a second reader found nothing. A node has one origin for as long as it runs, and reads it here after it has caught up. A filter that holds a hyphen cannot be confused with the origin, whose length is fixed.

@@ -361,7 +361,7 @@ Three artefacts of the checker are not counted, as above: an entry that is dated
 
 The cases `excuse_after_wrong_clock` and `restore_after_wrong_clock`, which have no load, passed. The other cases of known bugs were not run.
 
-These variants ran twice, and the table has the second run. Nobody else has checked the changes to their scenes.
+These variants ran twice, and the table has the second run. A second reader has checked the changes to their scenes, as told below.
 
 | variant | the first run | what changed |
 | --- | --- | --- |
@@ -373,6 +373,17 @@ These variants ran twice, and the table has the second run. Nobody else has chec
 | `far` and `clocks-far`, 5 nodes | Both **failed** `Wait`, `Lease` and `Expiry`, with only 63 and 80 writes, at a load of about 300. | The same. |
 | `clocks`, 5 nodes | **Failed** `Lease` once, with a write of 0.71 s, at that load. | The same. |
 | `thawed-leader`, 5 nodes | **Failed** `Suppress`, as the second run did. | The same. |
+
+The second reader compared the scenes with their earlier versions, and read the records of the first runs. **No limit was loosened, and no loss or wrong answer was hidden. One change did remove a failure.**
+
+| change | verdict |
+| --- | --- |
+| the three `torn` scenes | They are stricter, and the change found a bug. |
+| `clock-and-power` | **It is weaker.** The first run showed a real outage: one node that boots with its clock before the start of the certificates keeps a cluster of 3 from recovering. Promise 18 ruled that out, and its assumptions said that clocks need not agree. It is not fixed, since such a node cannot tell which certificates have expired. [The limits](../../docs/limits.md#failures) and the assumptions now state it. |
+| the two restores | They are as strict about loss, and the failure is reported above. A stuck restore no longer fails the scene, which only counts it. The scene also removed the watermarks, which the runbook does not, but it passes without that too. `restore-interrupted` now also waits for its backup, for up to 20 s more. |
+| `excuse-interrupted` and `founder-empty` | They are as strict about loss. The steps are among those that `status` gives, and the documents say that an interrupted forced excuse, or 2 bad disks of 3, may need them. |
+| the judge, which the table above leaves out | The second run of `founder-empty` first **failed** `Disk`, 11 times. That rule repeats the breaches of `Once`, and these were retries that got the same position under the new history's token, which `Once` already spares. `Disk` now spares the same ones and no others, and the record passes. |
+| the 5 runs on idle cores | Both results are reported. The second runs do not show that load caused the first failures of `Wait`, `Lease` and `Expiry`, though that is likely. |
 
 ### `verify` at a quarter of its full size
 
