@@ -4,10 +4,13 @@ State: mended.
 
 **How it showed.** By reading, and then against a stand-in for the cluster. A restore, a skip or a forced excuse between two batches can lose the earlier ones, which hold the blocks. `import` still exited with 0. `store migrate --follow`, which may run for days, still printed "caught up, and in force", although tuples that it had deleted could be back.
 
-**Cause.** Neither command looked at the origin in its replies.
+**Cause.** Nothing tied a batch to the history of those before it.
 
-**Fix.** Both fail at the first reply from another history than that of their first write. That one batch has applied, and the message says to start again. A migration that has nothing to copy sends nothing, so it finds out at its next change.
+**Fix.** Both name the history of their first write in the header `Inforce-Origin`, and a node of any other refuses the request before it reaches the log. The message says to start again. A migration that follows its source also asks every 2 s, with an empty dry run.
 
-**Test.** The cluster tests `import::an_import_does_not_go_on_in_a_history_that_may_lack_its_start` and `migration::a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caught_up`.
+**Test.** The cluster tests `import::an_import_does_not_go_on_in_a_history_that_may_lack_its_start` and `migration::a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caught_up`, against a stand-in, and `migration::a_restore_ends_an_idle_migration_and_takes_no_write_for_the_lost_history`, on real nodes.
 
-**Cost.** They also fail after a restore from a seal, which has lost nothing.
+**Cost.** They also fail after a restore from a seal, which has lost nothing. `/v1/changes` reads one more header, and a migration that follows adds an empty entry to the log every 2 s.
+
+**Review.** The first fix only compared the origins of the replies, so one batch still applied in the new history. A second reader showed on real nodes that this gave access. An export of 240,000 grants had 240 suspensions, and the cluster was restored from an empty backup amid its import. After the release, a server allowed 20 of the suspended people.
+An idle migration also went on running, with "caught up, and in force" as its last word. The header replaced that fix, and the same case then allowed nobody. The test on real nodes failed against nodes without it. The two tests against the stand-in were not run with the header switched off.

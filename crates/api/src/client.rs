@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use inforce_protocol::Backoff;
+use inforce_protocol::{Backoff, Origin};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Serialize;
@@ -38,7 +38,8 @@ pub use self::reads::Export;
 use self::transport::{SILENCE, SILENCE_BEHIND_UPLOADS, SILENCE_BEHIND_WRITES, node_url, to_nodes};
 pub use self::transport::{secure_url, trusting};
 use crate::{
-    AGE_HEADER, ChangesReply, Outcome, Problem, ProblemKind, SLOW_HEADER, WriteReply, WriteRequest,
+    AGE_HEADER, ChangesReply, ORIGIN_HEADER, Outcome, Problem, ProblemKind, SLOW_HEADER,
+    WriteReply, WriteRequest,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -71,6 +72,8 @@ pub struct Client {
     timeout: Duration,
     /// See [`first_sent_at`](Self::first_sent_at).
     first_sent_at: Option<SystemTime>,
+    /// See [`in_history`](Self::in_history).
+    origin: Option<Origin>,
 }
 
 /// One call, through all its attempts.
@@ -121,6 +124,7 @@ impl Client {
             budget: Arc::new(RetryBudget::full()),
             timeout: DEFAULT_TIMEOUT,
             first_sent_at: None,
+            origin: None,
         })
     }
 
@@ -135,6 +139,13 @@ impl Client {
     #[must_use]
     pub fn first_sent_at(&self, time: SystemTime) -> Self {
         Self { first_sent_at: Some(time), ..self.clone() }
+    }
+
+    /// A client whose changes apply only in the history of `origin`, for those that rely on earlier
+    /// ones. After a restore, a skip or a forced excuse they fail as [`ProblemKind::Gone`].
+    #[must_use]
+    pub fn in_history(&self, origin: Origin) -> Self {
+        Self { origin: Some(origin), ..self.clone() }
     }
 
     /// The nodes, in the order that they were given.
@@ -213,7 +224,10 @@ impl Client {
         sent: FirstSent,
     ) -> Result<T, Error> {
         let request = http.post(self.url(node, path)).header(AGE_HEADER, sent.age().as_secs());
-        let request = request.header(CONTENT_TYPE, "application/json").body(body);
+        let mut request = request.header(CONTENT_TYPE, "application/json").body(body);
+        if let Some(origin) = self.origin {
+            request = request.header(ORIGIN_HEADER, origin.to_string());
+        }
         let response = sent.while_young(send(request)).await?;
         if response.headers().contains_key(SLOW_HEADER) && node == self.preferred() {
             self.pass_over(node);

@@ -92,6 +92,7 @@ pub use write::{
 pub const POSITION_HEADER: &str = "inforce-position";
 
 /// The header that says which history that position is in. A restore starts another.
+/// In a request for changes, it names the only history in which they may apply.
 pub const ORIGIN_HEADER: &str = "inforce-origin";
 
 /// The header by which a node says that it is much slower than the others, so that clients leave it.

@@ -10,7 +10,6 @@ mod commands;
 mod connection;
 mod download;
 mod failure;
-mod history;
 mod https;
 mod key;
 mod member;

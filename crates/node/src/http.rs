@@ -17,6 +17,7 @@ mod health;
 mod metrics;
 mod oidc;
 mod openfga;
+mod origin;
 mod problems;
 mod questions;
 mod request_log;

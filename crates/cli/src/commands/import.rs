@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use inforce_api::client::Client;
+use inforce_api::client::{self, Client};
 use inforce_api::{
-    Change, ChangesReply, Reason, Safeguard, StoreName, StoresQuery, WriteRequest, WriteVerdict,
+    Change, ChangesReply, ProblemKind, Reason, Safeguard, StoreName, StoresQuery, WriteRequest,
+    WriteVerdict,
 };
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
@@ -24,7 +25,6 @@ pub(super) use self::source::Source;
 use super::change::receipt::warnings;
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED, Unfinished};
-use crate::history::History;
 use crate::output::{Output, count, warn};
 use crate::times::system_time;
 
@@ -93,8 +93,8 @@ pub(super) async fn send(
 ) -> Result<Imported> {
     // An empty write names the cluster's history, which a bookmark is only good for.
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
-    let history = History::default();
-    history.follow(&last)?;
+    // Another may have lost the earlier batches, and with them what blocks the later ones.
+    let client = &client.in_history(last.token.origin);
     let sender = client.whoami().await?.name;
     let bookmark = Bookmark::open(source.digest, last.token.origin, sender, resume)?;
     let grants = source.grants;
@@ -113,12 +113,7 @@ pub(super) async fn send(
     while let Some(reply) = replies.next().await {
         let mut bookmark = run.bookmark.borrow_mut();
         let done = bookmark.grants_done;
-        let (end, reply) = reply.with_context(|| {
-            Unfinished(format!(
-                "stopped with the first {done} of {grants} grants in force; go on with --resume"
-            ))
-        })?;
-        history.follow(&reply.write).inspect_err(|_| bookmark.discard())?;
+        let (end, reply) = reply.map_err(|error| stopped(error, done, grants))?;
         bookmark.fell_short |= is_judged && reply.verdict != WriteVerdict::Verified;
         bookmark.advance(end);
         bar.set_position(end);
@@ -129,6 +124,15 @@ pub(super) async fn send(
     bookmark.discard();
     let unverified = bookmark.fell_short;
     Ok(Imported { grants, position: last.position, token: last.token, unverified })
+}
+
+/// Says what has become of an import that `error` has stopped after `done` of its `grants`.
+fn stopped(error: anyhow::Error, done: u64, grants: u64) -> anyhow::Error {
+    let fate = match error.downcast_ref().and_then(client::Error::kind) {
+        Some(ProblemKind::Gone) => format!("after {done} of {grants} grants, and cannot go on"),
+        _ => format!("with the first {done} of {grants} grants in force; go on with --resume"),
+    };
+    error.context(Unfinished(format!("stopped {fate}")))
 }
 
 /// What the batches of one import share.

@@ -8,10 +8,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
-use inforce_api::{Grant, GrantsReader, GrantsWriter, Timestamp, WriteReply};
+use inforce_api::{
+    Grant, GrantsReader, GrantsWriter, ORIGIN_HEADER, Problem, ProblemKind, Timestamp, WriteReply,
+};
 use inforce_protocol::{Origin, Position, Token};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
@@ -197,14 +200,18 @@ async fn a_stores_export_carries_what_denies_from_outside_it() {
 /// The URL of a stand-in for a cluster that is restored from a backup after its first `writes`.
 pub(crate) async fn restored_after(writes: u64) -> String {
     let written = Arc::new(AtomicU64::new(0));
-    let write = move || async move {
+    let write = move |headers: HeaderMap| async move {
         let origin = Origin(u64::from(written.fetch_add(1, Relaxed) >= writes));
+        if headers.get(ORIGIN_HEADER).is_some_and(|named| *named != origin.to_string()) {
+            let ended = Problem::new(ProblemKind::Gone, "the cluster has begun a new history");
+            return (StatusCode::GONE, Json(json!(ended)));
+        }
         let token = Token { origin, position: Position(1) };
         let write =
             WriteReply { position: token.position, token, waited_ms: 0, caches: 0, fenced: 0 };
         let mut reply = json!(write);
         reply["verdict"] = "verified".into();
-        Json(reply)
+        (StatusCode::OK, Json(reply))
     };
     let root = Json(json!({"name": "root", "rights": {}, "tokens": []}));
     let routes = Router::new().route("/v1/whoami", get(root)).fallback(write);

@@ -6,13 +6,14 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::{Json, Router};
 use bytes::Bytes;
-use inforce_api::{AuditQuery, Change};
+use inforce_api::{AuditQuery, Change, ProblemKind, WriteRequest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
-use crate::harness::{Cluster, Ran, inforce};
+use crate::harness::{Cluster, Ran, inforce, reader};
 use crate::import::restored_after;
 use crate::openfga::key;
 use crate::stores::model;
@@ -130,6 +131,29 @@ async fn a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caugh
     let ran = migrate.env("INFORCE_TOKEN", "t").run().await;
     ran.ended(1, "has begun a new history");
     ran.ended(1, "the unfinished copy has been deleted");
+}
+
+#[tokio::test]
+async fn a_restore_ends_an_idle_migration_and_takes_no_write_for_the_lost_history() {
+    let cluster = Cluster::start(0).await;
+    cluster.inforce("backup monday.backup").run().await.succeeded();
+    let source = Source { tuples: vec!["user:ana blocked patient:1"], ..Source::default() };
+    let migrate = Arc::new(source).serve().await;
+    let mut follower = cluster.inforce(&format!("{migrate} --follow")).spawn();
+    // It prints nothing before it has caught up.
+    follower.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let lost = cluster.write([]).await.token.origin;
+
+    cluster.restore_from(0, "").await.succeeded();
+    let grant = WriteRequest::new(vec![reader("ana").grant()]);
+    let refused = cluster.client.in_history(lost).write(&grant).await;
+    assert_eq!(refused.unwrap_err().kind(), Some(ProblemKind::Gone));
+    assert!(cluster.export().await.is_empty());
+    Ran::wait(follower).await.ended(1, "has begun a new history");
+
+    let restored = cluster.write([]).await.token.origin;
+    cluster.client.in_history(restored).write(&grant).await.unwrap();
+    assert_eq!(cluster.export().await.len(), 1);
 }
 
 /// What is written for a blocked nurse, in order. A command that is killed may stop anywhere in it.

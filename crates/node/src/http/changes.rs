@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::auth::Caller;
+use super::origin::SameHistory;
 use super::problems::unavailable;
 use super::{Api, Shared};
 use crate::state::command::FirstSent;
@@ -37,6 +38,7 @@ const LARGE_BODY_BYTES: usize = 2 << 20;
 /// within 1 hour and with the seconds since its first attempt in the header `Inforce-Age`.
 /// The reply is a receipt that says what the changes did, and its `verdict` says whether they took
 /// away all that they were meant to. `dry_run` gives the receipt alone. Both need the right `read`.
+/// With the header `Inforce-Origin`, the changes apply only in that history of the cluster.
 #[utoipa::path(
     post,
     path = "/v1/changes",
@@ -47,6 +49,7 @@ pub(super) async fn write(
     State(api): Shared,
     caller: Caller,
     first_sent: FirstSent,
+    _: SameHistory,
     body: Body,
 ) -> Result<Json<ChangesReply>, Problem> {
     let arrived = Instant::now();

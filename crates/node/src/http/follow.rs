@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::auth::Caller;
+use super::origin::SameHistory;
 use super::{Api, Shared};
 use crate::state::command::FirstSent;
 
@@ -47,6 +48,7 @@ pub(super) async fn follow(
     State(api): Shared,
     caller: Caller,
     first_sent: FirstSent,
+    _: SameHistory,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let arrived = Instant::now();

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteReply, WriteRequest};
 use inforce_model::{Plan, Tuple};
@@ -25,7 +25,6 @@ use self::source::{Current, Source, changes_from, names};
 use self::spool::Spool;
 use crate::connection::Connection;
 use crate::failure::BadInput;
-use crate::history::History;
 use crate::output::{Output, count, warn};
 use crate::runtime::interrupted;
 
@@ -36,6 +35,9 @@ const BATCH: usize = 5_000;
 const CLOCK_MARGIN: Duration = Duration::from_secs(60);
 
 const POLL: Duration = Duration::from_millis(500);
+
+/// How often a migration that follows its source asks whether the cluster still has its history.
+const HISTORY_POLL: Duration = Duration::from_secs(2);
 
 /// Copy a store from a running OpenFGA: its id, its newest 64 models and its tuples
 ///
@@ -80,8 +82,8 @@ struct Migration {
     source: Source,
     /// How far the source's changes have been followed.
     place: ReadChanges,
+    /// It writes only to the history that has the store, and so all that was copied before.
     client: Client,
-    history: History,
     store: StoreName,
     /// The models that have been copied, the oldest first.
     plans: Vec<(Ulid, Plan)>,
@@ -102,32 +104,30 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     );
     let client = args.connection.client()?;
     let store = args.store.parse()?;
+    let place = changes_from(Some(now - CLOCK_MARGIN))?;
+    let interrupted = interrupted()?;
+    let mut interrupted = pin!(async {
+        interrupted.await;
+        Err(anyhow!("interrupted"))
+    });
+    let create = Change::CreateStore { name, id: Some(args.store), allow_same_name: true };
+    let origin = write(&client, vec![create]).await?.token.origin;
     let mut migration = Migration {
         source,
-        place: changes_from(Some(now - CLOCK_MARGIN))?,
-        client,
-        history: History::default(),
+        place,
+        client: client.in_history(origin),
         store,
         plans: Vec::new(),
         newest: None,
         batch: Vec::new(),
         tally: Tally::default(),
     };
-    let interrupted = interrupted()?;
-    let mut interrupted = pin!(async {
-        interrupted.await;
-        Err(anyhow!("interrupted"))
-    });
-    migration
-        .send(vec![Change::CreateStore { name, id: Some(args.store), allow_same_name: true }])
-        .await?;
     let copied = tokio::select! {
         copied = migration.copy() => copied,
         interrupted = &mut interrupted => interrupted,
     };
     if let Err(error) = copied {
-        let undone =
-            migration.write(vec![Change::DeleteStore { store: migration.store.clone() }]).await;
+        let undone = write(&client, vec![Change::DeleteStore { store: migration.store }]).await;
         let fate = if undone.is_ok() { "has been deleted" } else { "must be deleted" };
         return Err(error.context(format!("the unfinished copy {fate}")));
     }
@@ -137,9 +137,28 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     }
     tokio::select! {
         failed = migration.follow(output) => failed,
+        ended = until_history_ends(client.in_history(origin)) => ended,
         interrupted = interrupted => interrupted,
     }
     .context("the copy no longer follows its source")
+}
+
+/// Returns only if it fails. While the source does not change, no write would find out.
+async fn until_history_ends(client: Client) -> Result<()> {
+    loop {
+        tokio::time::sleep(HISTORY_POLL).await;
+        match client.write(&WriteRequest { dry_run: true, ..WriteRequest::new(Vec::new()) }).await {
+            // Without its outcome, which may be unknown, and would then advise another try.
+            Err(error) if error.kind() == Some(ProblemKind::Gone) => bail!("{error}"),
+            // An outage loses nothing.
+            Ok(_) | Err(_) => {}
+        }
+    }
+}
+
+async fn write(client: &Client, changes: Vec<Change>) -> Result<WriteReply> {
+    let reason = Some("migrated from OpenFGA".parse()?);
+    Ok(client.write(&WriteRequest { reason, ..WriteRequest::new(changes) }).await?)
 }
 
 fn describe(Tally { models, tuples, changes, left_out }: Tally) -> String {
@@ -334,12 +353,7 @@ impl Migration {
     }
 
     async fn send(&self, changes: Vec<Change>) -> Result<()> {
-        self.history.follow(&self.write(changes).await?)
-    }
-
-    async fn write(&self, changes: Vec<Change>) -> Result<WriteReply> {
-        let reason = Some("migrated from OpenFGA".parse()?);
-        Ok(self.client.write(&WriteRequest { reason, ..WriteRequest::new(changes) }).await?)
+        write(&self.client, changes).await.map(drop)
     }
 }
 
