@@ -38,7 +38,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | cost | measured | fix |
 | --- | --- | --- |
 | Only one large request is in the log at a time, so imports are slower. | 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window; [with all the fixes](#before-and-after), 2.9 s instead of 2.3 s for 1 million | [pacing](large_requests_queue_up.md) |
-| Requests of 2 MiB or more get at most about half of the log's time. The audit trail and snapshots yield the CPU to the log. | no | [rests](one_request_holds_the_log.md) |
+| Requests of 2 MiB or more get at most about half of the log's time, and each waits for the audit record of the last. A reply comes later, since its receipt is begun only once the request is in force. The audit trail and snapshots yield the CPU to the log. | a quarter fewer requests of 250,000 changes in the same time, with 5 nodes on 8 cores | [rests](one_request_holds_the_log.md) |
 | Short requests that may be costly commit 64 at a time in the whole cluster. Those that prove to be costly take 2 entries, or 3 with a deactivation, and then take turns with large ones. | no | [quotas](change_admin_stalls_lockouts.md), [links](scoped_links_stall_lockouts.md), [their sum](costly_requests_add_up.md), [a first try](cheap_requests_wait_among_costly_ones.md) |
 | An offboarding leaves its facts to the sweep from 2,000 on, where it did from 5,000. | no | [a first try](cheap_requests_wait_among_costly_ones.md) |
 | Each dial takes one more signature, and a crowded listener checks 2 or 3 more. | no | [handshakes](handshake_flood_keeps_a_node_out.md) |

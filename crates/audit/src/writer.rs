@@ -36,6 +36,7 @@ enum Job {
     Record { inputs: Vec<TrailInput>, through: Position, weight: usize },
     Copy(mpsc::Sender<Trail>),
     Replace(Box<Trail>),
+    Call(Box<dyn FnOnce() + Send>),
 }
 
 #[derive(Default)]
@@ -82,6 +83,11 @@ impl TrailWriter {
         self.send(Job::Record { inputs, through, weight });
     }
 
+    /// Has the thread run `call` once it has written all so far, and before it writes any more.
+    pub fn then(&self, call: impl FnOnce() + Send + 'static) {
+        self.send(Job::Call(Box::new(call)));
+    }
+
     /// The trail as of now, for a snapshot. The function waits until its segments are durable.
     pub fn copy(&self) -> impl FnOnce() -> io::Result<Trail> + Send + use<> {
         let (reply, copy) = mpsc::channel();
@@ -115,6 +121,7 @@ fn work(
                 backlog.state.lock().queued_bytes -= weight;
                 backlog.drained.notify_all();
             }
+            Job::Call(call) => call(),
             Job::Copy(reply) => drop(reply.send(trail.clone())),
             Job::Replace(restored) => {
                 trail = *restored;

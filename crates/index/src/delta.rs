@@ -94,13 +94,9 @@ impl Delta {
 
     /// Extends the delta over the positions that follow it.
     pub fn merge(&mut self, later: Self) {
-        if self.is_empty() {
-            *self = later;
-        } else {
-            self.names.extend(later.names);
-            later.ended_sets.into_iter().for_each(|(relation, from)| self.end_set(relation, from));
-            self.edges.extend(later.edges);
-        }
+        overwrite(&mut self.names, later.names);
+        later.ended_sets.into_iter().for_each(|(relation, from)| self.end_set(relation, from));
+        overwrite(&mut self.edges, later.edges);
     }
 
     /// The number of assignments.
@@ -137,6 +133,10 @@ impl Delta {
         let roles = onward.take_while(|(edge, _)| edge.relation == Relation::Roles);
         roles.filter_map(|(edge, &deadline)| Some((edge.reversed()?, deadline))).collect()
     }
+}
+
+fn overwrite<K: Ord, V>(map: &mut BTreeMap<K, V>, later: BTreeMap<K, V>) {
+    if map.is_empty() { *map = later } else { map.extend(later) }
 }
 
 fn encode_names(out: &mut Vec<u8>, section: &[(Space, Id, Option<&str>)]) {

@@ -147,14 +147,34 @@ impl<'a> View<'a> {
     /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
     /// for their cache misses together.
     pub fn prefetch_names<'n>(self, names: impl Iterator<Item = (Space, &'n str)>) {
-        let state = self.state;
+        self.prefetched(names.take(MAX_PREFETCH));
+    }
+
+    /// The [id](Self::id) of each of these names, which wait for their cache misses together.
+    ///
+    /// # Panics
+    /// If there are over 96.
+    pub fn ids<'n>(
+        self,
+        names: impl Iterator<Item = (Space, &'n str)>,
+    ) -> ArrayVec<Option<Id>, MAX_PREFETCH> {
+        let find = |&(space, name, hash)| intact(self.state.find_hashed(space, name, hash));
+        self.prefetched(names).iter().map(|it| find(it).map(|(id, _)| id)).collect()
+    }
+
+    fn prefetched<'n>(
+        self,
+        names: impl Iterator<Item = (Space, &'n str)>,
+    ) -> ArrayVec<(Space, &'n [u8], Hash), MAX_PREFETCH> {
         let region = self.state.region;
-        let hashed = |(space, name): (_, &str)| (space, Hash::of(region, name.as_bytes()));
-        let hashes: ArrayVec<_, MAX_PREFETCH> = names.take(MAX_PREFETCH).map(hashed).collect();
-        hashes.iter().for_each(|&(space, hash)| intact(state.names(space)).prefetch(region, hash));
-        self.prefetch_ids(hashes.iter().filter_map(|&(space, hash)| {
-            Some((space, intact(state.names(space)).first_hinted(hash)?))
-        }));
+        let table = |space| intact(self.state.names(space));
+        let names = names.map(|(space, name)| (space, name.as_bytes()));
+        let hashed =
+            ArrayVec::from_iter(names.map(|(space, it)| (space, it, Hash::of(region, it))));
+        hashed.iter().for_each(|&(space, _, hash)| table(space).prefetch(region, hash));
+        let hinted = |&(space, _, hash)| Some((space, table(space).first_hinted(hash)?));
+        self.prefetch_ids(hashed.iter().filter_map(hinted));
+        hashed
     }
 
     /// The same, for reading the names or the edges of these ids.

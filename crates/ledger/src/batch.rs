@@ -6,6 +6,7 @@
 
 mod conditions;
 mod fresh;
+mod lookups;
 mod preview;
 mod removals;
 mod stores;
@@ -19,17 +20,18 @@ use inforce_api::DEACTIVATED;
 use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation, Space, View};
 
 use self::fresh::FreshNames;
+use self::lookups::look_up;
 pub(crate) use self::preview::Preview;
 use crate::effects::{Ending, Implication};
 use crate::expiries::Expiries;
 use crate::fact::kind_of;
 use crate::lockouts::{Kept, kept_locked_out};
 use crate::names::{Names, mentioned_by};
-use crate::reads::{STRIDE, prefetched};
-use crate::request::{Op, Triple};
-use crate::stores::{Home, KnownLabels, Stores};
+use crate::reads::prefetched;
+use crate::request::Op;
+use crate::stores::Stores;
 use crate::suspensions::{self, covered};
-use crate::{Effects, Fact};
+use crate::{Effects, Fact, Threads};
 
 /// Stands for the change of a step that no change asked for, and that no receipt tells of.
 const UNASKED: u32 = u32::MAX;
@@ -77,6 +79,7 @@ pub(crate) struct Batch<'a> {
     /// How many changes have been pushed.
     changes: u32,
     is_preview: bool,
+    pub(crate) threads: Threads,
 }
 
 #[derive(Clone, Copy)]
@@ -136,6 +139,7 @@ impl<'a> Batch<'a> {
             offboarded: Vec::new(),
             changes: 0,
             is_preview: false,
+            threads: Threads::One,
         }
     }
 
@@ -159,17 +163,18 @@ impl<'a> Batch<'a> {
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         let mut kept = kept_locked_out(self.view, ops).into_iter().peekable();
         self.steps.reserve(ops.len() * (1 + self.stores.bindings.len()));
-        let mut indices = 0..;
-        let mut labels = KnownLabels::default();
-        for ops in ops.chunks(STRIDE) {
-            let homes = self.prefetch(ops, &mut labels);
-            for ((op, home), index) in ops.iter().zip(homes).zip(&mut indices) {
+        let mut turns = ops.iter().enumerate();
+        // No change in a batch alters which stores and labels there are.
+        let stores = self.stores.clone();
+        self.threads.pipe(look_up(self.view, &stores, ops), |lookups| {
+            for (lookup, (index, op)) in lookups.into_iter().zip(&mut turns) {
                 while let Some(Kept { name, .. }) = kept.next_if(|it| it.change == index) {
                     self.suspension(&name, PRESENT);
                 }
-                self.push(op, home, unix_ms);
+                let edge = lookup.map(|it| self.edge_of(it));
+                self.push(op, edge, unix_ms);
             }
-        }
+        });
     }
 
     pub(crate) fn add(&mut self, edge: Edge) {
@@ -188,12 +193,16 @@ impl<'a> Batch<'a> {
     /// Settles the expiries and the ids, and returns what the index must apply and what that does.
     pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
-        expiries.assign(steps.iter().map(|it| (it.edge, it.outcome.and_then(Deadline::expiry))));
-        let differences = self.differences(&steps);
+        let times = steps.iter().map(|it| (it.edge, it.outcome.and_then(Deadline::expiry)));
+        self.threads.join(|| expiries.assign(times), || self.settle(&steps)).1
+    }
+
+    /// What the last `steps` come to.
+    fn settle(mut self, steps: &[Step]) -> (Delta, Effects) {
+        let differences = self.differences(steps);
         let mut changed = Vec::with_capacity(differences.len());
         changed.extend(differences.iter().filter_map(Difference::change));
-        let mut effects = effects(self.changes, &steps, &changed);
-        drop(steps);
+        let mut effects = effects(self.changes, steps, &changed);
         self.imply_tombstones(&changed, &mut effects);
         self.imply_rewrites(&changed, &mut effects);
         if let Some(facts) = self.restructured.take() {
@@ -202,8 +211,15 @@ impl<'a> Batch<'a> {
         }
         self.dropped_labels.iter().for_each(|label| _ = self.stores.labels.remove(label));
         let mut delta = self.end(&mut effects);
-        delta.merge(differences.iter().map(|it| (it.edge, it.after)).collect());
+        let edges = || delta.merge(differences.iter().map(|it| (it.edge, it.after)).collect());
+        let ((), names) = self.threads.join(edges, || self.settle_names(&differences));
+        delta.merge(names);
+        (delta, effects)
+    }
 
+    /// The names that come and go with these `differences`.
+    fn settle_names(self, differences: &[Difference]) -> Delta {
+        let mut delta = Delta::default();
         // Only once every new mention is counted can a name be seen to have none left.
         let added = differences.iter().filter(|it| it.before.is_none() && it.after.is_some());
         added.for_each(|it| self.names.mention_all(it.edge));
@@ -213,43 +229,35 @@ impl<'a> Batch<'a> {
         delta.set_names(unused.map(|(space, id)| (space, id, None)));
         let fresh = self.fresh.into_names().filter(|it| !self.names.release(it.0, it.1));
         delta.set_names(fresh.map(|(space, id, name)| (space, id, Some(name.into()))));
-        (delta, effects)
+        delta
     }
 
-    /// Asks for the memory that `ops` will need to find their names. Returns the home of each one's
-    /// tuple, if it has a tuple whose store has its label.
-    fn prefetch(&self, ops: &[Op<'a>], labels: &mut KnownLabels<'a>) -> Vec<Option<Home>> {
-        self.view.prefetch_names(ops.iter().flat_map(Op::costly_names));
-        let home = |op: &Op<'a>| self.stores.home_among(self.view, op.tuple()?, labels);
-        let homes = Vec::from_iter(ops.iter().map(home));
-        let ends = homes.iter().flatten().flat_map(|home| &home.ends);
-        self.view.prefetch_names(ends.map(|end| (Space::Subject, &**end)));
-        homes
-    }
-
-    fn push(&mut self, op: &Op<'a>, home: Option<Home>, unix_ms: u64) {
+    /// `edge` is the one that `op` spells out. A tuple has none if its store lacks its label.
+    fn push(&mut self, op: &Op<'a>, edge: Option<Edge>, unix_ms: u64) {
+        let spelled = || edge.expect("it has been looked up");
         let now = Deadline::at(unix_ms).max(self.clock);
         let until = |expiry: Option<u64>| {
             Some(expiry.map_or(Deadline::NEVER, Deadline::at)).filter(|it| it.is_after(now))
         };
         match *op {
-            Op::Grant { grant, expires_unix_ms } => self.grant(grant, until(expires_unix_ms)),
-            Op::Revoke { grant } => self.grant(grant, None),
+            Op::Grant { expires_unix_ms, .. } => self.step(spelled(), until(expires_unix_ms)),
+            Op::Revoke { .. } | Op::UnsetParent { .. } => self.step(spelled(), None),
             Op::RevokeAll { subject } => covered(subject).for_each(|it| self.revoke_all(&it)),
             Op::Suspend { subject } => self.suspension(subject, PRESENT),
             Op::Resume { subject } => self.suspension(subject, None),
-            Op::Join { subject, group } => self.membership(subject, group, PRESENT),
-            Op::Leave { subject, group } => self.membership(subject, group, None),
+            Op::Join { subject, group } => self.membership(spelled(), [subject, group], PRESENT),
+            Op::Leave { subject, group } => self.membership(spelled(), [subject, group], None),
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
-            Op::SetParent { resource, parent } => self.parent(resource, parent, PRESENT),
-            Op::UnsetParent { resource, parent } => self.parent(resource, parent, None),
+            Op::SetParent { .. } => self.step(spelled(), PRESENT),
             Op::WriteTuple { expires_unix_ms, condition, tombstone, .. } => {
-                let written = self.tuple(home, until(expires_unix_ms), condition);
-                if let Some(tuple) = written.filter(|_| tombstone) {
-                    self.write_tombstone(tuple);
+                if let Some(tuple) = edge {
+                    self.tuple(tuple, until(expires_unix_ms), condition);
+                    if tombstone {
+                        self.write_tombstone(tuple);
+                    }
                 }
             }
-            Op::DeleteTuple { .. } => _ = self.tuple(home, None, None),
+            Op::DeleteTuple { .. } => edge.into_iter().for_each(|it| self.tuple(it, None, None)),
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
@@ -308,27 +316,12 @@ impl<'a> Batch<'a> {
         self.view.deadlines()(edge).filter(|deadline| deadline.is_after(self.clock))
     }
 
-    fn grant(&mut self, grant: Triple<'a>, outcome: Presence) {
-        let subject = self.id(Space::Subject, grant.subject);
-        let action = self.id(Space::Action, grant.action);
-        let resource = self.id(Space::Resource, grant.resource);
-        self.step(Edge::grant(subject, action, resource), outcome);
-    }
-
-    /// Returns the tuple's edge, if it has a home.
-    fn tuple(
-        &mut self,
-        home: Option<Home>,
-        outcome: Presence,
-        terms: Option<(&'a str, &'a str)>,
-    ) -> Option<Edge> {
-        let edge = home?.edge(|end| Some(self.built_id(Space::Subject, end)))?;
+    fn tuple(&mut self, edge: Edge, outcome: Presence, terms: Option<(&'a str, &'a str)>) {
         match terms {
             Some(terms) => self.terms.insert(edge, terms),
             None => self.terms.remove(&edge),
         };
         self.step(edge, outcome);
-        Some(edge)
     }
 
     fn suspension(&mut self, subject: &str, outcome: Presence) {
@@ -337,10 +330,8 @@ impl<'a> Batch<'a> {
         }
     }
 
-    fn membership(&mut self, subject: &'a str, group: &'a str, outcome: Presence) {
-        let names = [subject, group];
-        let [subject, group] = names.map(|name| self.id(Space::Subject, name));
-        let membership = Edge::link(Relation::Groups, subject, group);
+    fn membership(&mut self, membership: Edge, names: [&str; 2], outcome: Presence) {
+        let group = membership.to;
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
             let is_disbanded = self.emptied.contains(&Owner::Subject(group));
@@ -354,11 +345,6 @@ impl<'a> Batch<'a> {
             }
         }
         self.step(membership, outcome);
-    }
-
-    fn parent(&mut self, resource: &'a str, parent: &'a str, outcome: Presence) {
-        let [resource, parent] = [resource, parent].map(|name| self.id(Space::Resource, name));
-        self.step(Edge::link(Relation::Parents, resource, parent), outcome);
     }
 
     fn revoke_all(&mut self, subject: &str) {
@@ -420,17 +406,17 @@ impl<'a> Batch<'a> {
 
     /// A name that ends up in no edge, as in a revocation of nothing, gives its id back.
     fn id(&mut self, space: Space, name: &'a str) -> Id {
-        self.id_or_fresh(space, name, || name.into())
+        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.into()))
     }
 
     /// The same, for a name that the request does not spell out.
     fn built_id(&mut self, space: Space, name: &str) -> Id {
-        self.id_or_fresh(space, name, || name.to_owned().into())
+        self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.to_owned().into()))
     }
 
-    fn id_or_fresh(&mut self, space: Space, name: &str, kept: impl FnOnce() -> Cow<'a, str>) -> Id {
-        let fresh = || self.fresh.id_or_take((space, name), kept, || self.names.take(space));
-        self.view.id(space, name).unwrap_or_else(fresh)
+    /// The id of a name that the state does not have.
+    fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
+        self.fresh.id_or_take(space, name, || self.names.take(space))
     }
 }
 

@@ -22,7 +22,7 @@ use crate::search_cache::SearchCache;
 use crate::size::name_bytes_after;
 use crate::snapshot::OwnPart;
 use crate::stores::Stores;
-use crate::{Effects, Hazard, Objection, Pin, Snapshot};
+use crate::{Effects, Hazard, Objection, Pin, Snapshot, Threads};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -168,6 +168,19 @@ impl Ledger {
         unix_ms: u64,
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
+        self.apply_on(Threads::One, position, unix_ms, request, |_| ())
+    }
+
+    /// The same on so many `threads`. If the request applies, `meanwhile` is given the encoded delta
+    /// as soon as that is known, and runs while the index takes it in.
+    pub fn apply_on(
+        &mut self,
+        threads: Threads,
+        position: Position,
+        unix_ms: u64,
+        request: &Request<'_>,
+        meanwhile: impl FnOnce(&[u8]) + Send,
+    ) -> Result<(Outcome, Delta), Error> {
         self.pass(position);
         let created = request.created(position);
         // An id that this position gives may have been chosen earlier, as by an import.
@@ -179,6 +192,7 @@ impl Ledger {
             return Ok((outcome, Delta::default()));
         }
         let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
+        batch.threads = threads;
         match &request.changes[..] {
             [op] if op.stands_alone() => {
                 batch.restructure(op, created.as_deref().unwrap_or_default(), unix_ms);
@@ -186,7 +200,7 @@ impl Ledger {
             changes => batch.extend(changes, unix_ms, || self.reverse.pin()),
         }
         let finished = batch.finish(&mut self.expiries);
-        Ok((outcome, self.publish(finished)?))
+        Ok((outcome, self.publish_on(threads, finished, meanwhile)?))
     }
 
     /// Applies the changes of an [opening](Self::opening), which has no idempotency key here.
@@ -319,13 +333,32 @@ impl Ledger {
         failed.map_or(or, FirstOutcome::PreconditionFailed)
     }
 
-    pub(crate) fn publish(&mut self, (delta, effects): (Delta, Effects)) -> Result<Delta, Error> {
+    pub(crate) fn publish(&mut self, finished: (Delta, Effects)) -> Result<Delta, Error> {
+        self.publish_on(Threads::One, finished, |_| ())
+    }
+
+    fn publish_on(
+        &mut self,
+        threads: Threads,
+        (delta, effects): (Delta, Effects),
+        meanwhile: impl FnOnce(&[u8]) + Send,
+    ) -> Result<Delta, Error> {
         let before = effects.implies_any().then(|| self.index.pin());
-        if !delta.is_empty() {
-            self.name_bytes = name_bytes_after(self.name_bytes, self.index.view(), &delta);
-            self.index.apply(&delta.encode(), self.position)?;
-            self.reverse.follow(&delta)?;
-            self.parents.follow(delta.edges());
+        if delta.is_empty() {
+            meanwhile(&[]);
+        } else {
+            let view = self.index.view();
+            let count = || name_bytes_after(self.name_bytes, view, &delta);
+            let (name_bytes, encoded) = threads.join(count, || delta.encode());
+            self.name_bytes = name_bytes;
+            let aside = || {
+                meanwhile(&encoded);
+                self.parents.follow(delta.edges());
+                self.reverse.follow(&delta)
+            };
+            let (reverse, index) =
+                threads.join(aside, || self.index.apply(&encoded, self.position));
+            index.and(reverse)?;
             self.search_cache.follow(self.index.view(), &delta);
         }
         self.reverse.forward = self.stores.remains.has_sets().then(|| self.index.pin());

@@ -42,6 +42,7 @@ mod subjects;
 mod subtree;
 mod suspensions;
 mod sweep;
+mod threads;
 
 pub use ancestry::AncestryError;
 pub use crowding::Crowded;
@@ -64,3 +65,4 @@ pub use stores::{
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};
+pub use threads::Threads;

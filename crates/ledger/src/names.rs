@@ -3,8 +3,7 @@
 //! A new name gets the lowest id that is not in use. That depends only on the edges, so a node
 //! that starts from a snapshot chooses the same ids as one that applied the whole log.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 
 use inforce_index::{Edge, Id, Relation, Space, View};
 
@@ -22,14 +21,36 @@ struct Ids {
     mentions: Vec<u32>,
     /// The sum of `mentions`.
     total: u64,
-    free: BinaryHeap<Reverse<Id>>,
+    free: FreeIds,
+}
+
+/// Bits, in the words that have any. Taking 500,000 ids from a heap missed the CPU's cache for each.
+#[derive(Default)]
+struct FreeIds(BTreeMap<u32, u64>);
+
+impl FreeIds {
+    fn insert(&mut self, Id(id): Id) {
+        *self.0.entry(id / u64::BITS).or_default() |= 1 << (id % u64::BITS);
+    }
+
+    fn take_lowest(&mut self) -> Option<Id> {
+        let mut first = self.0.first_entry()?;
+        let bit = first.get().trailing_zeros();
+        let id = Id(first.key() * u64::BITS + bit);
+        *first.get_mut() ^= 1 << bit;
+        if *first.get() == 0 {
+            first.remove();
+        }
+        Some(id)
+    }
 }
 
 impl Names {
     pub(crate) fn of(mentions: Mentions) -> Self {
         Self(mentions.map(|mentions| {
             let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
-            let free = unused.map(|(id, _)| Reverse(Id(id))).collect();
+            let mut free = FreeIds::default();
+            unused.for_each(|(id, _)| free.insert(Id(id)));
             let total = mentions.iter().copied().map(u64::from).sum();
             Ids { skipped: 0, mentions, total, free }
         }))
@@ -53,9 +74,9 @@ impl Names {
     pub(crate) fn take(&mut self, space: Space) -> Id {
         let Ids { skipped, mentions, total, free } = self.ids(space);
         *total += 1;
-        let Reverse(id) = free.pop().unwrap_or_else(|| {
+        let id = free.take_lowest().unwrap_or_else(|| {
             mentions.push(0);
-            Reverse(Id(mentions.len() as u32 - 1))
+            Id(mentions.len() as u32 - 1)
         });
         mentions[id.0 as usize] = 1;
         Id(*skipped + id.0)
@@ -85,7 +106,7 @@ impl Names {
         let count = &mut mentions[id.0 as usize];
         *count -= 1;
         if *count == 0 {
-            free.push(Reverse(id));
+            free.insert(id);
         }
         *count == 0
     }
@@ -119,4 +140,22 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
     // The target of a text's edge is only a number.
     let second = if edge.relation == Relation::Text { edge.action } else { edge.to };
     spaces.iter().copied().zip([edge.from, second, edge.action])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_free_id_is_taken_first_and_each_only_once() {
+        let mut names = Names::default();
+        (0..5_000).for_each(|id| assert_eq!(names.take(Space::Subject), Id(id)));
+        for id in [4_000, 64, 0, 127, 63, 128, 1] {
+            assert!(names.release(Space::Subject, Id(id)));
+        }
+        for mut names in [Names::of(names.mentions()), names] {
+            let taken = [(); 9].map(|()| names.take(Space::Subject).0);
+            assert_eq!(taken, [0, 1, 63, 64, 127, 128, 4_000, 5_000, 5_001]);
+        }
+    }
 }

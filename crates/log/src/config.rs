@@ -31,4 +31,7 @@ pub struct Config {
     /// How far everybody who follows the log has got. As leader, this node keeps a long command out
     /// of the log while they are busy with others. With no sender, it waits for nobody.
     pub in_force: watch::Receiver<Position>,
+    /// How many very long commands have left work that this node has not done yet. As leader, it
+    /// keeps the next out of the log for a while. With no sender, it waits for nothing.
+    pub leftovers: watch::Receiver<usize>,
 }

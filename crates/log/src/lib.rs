@@ -39,7 +39,7 @@ pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use excuse::{Excused, excuse};
-pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES};
+pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES, VERY_LONG_BYTES};
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
 pub use operate::{REDIAL_TIME, init};

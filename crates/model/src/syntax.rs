@@ -85,6 +85,12 @@ impl Deref for SubjectName {
     }
 }
 
+impl From<SubjectName> for String {
+    fn from(name: SubjectName) -> Self {
+        name.0.into()
+    }
+}
+
 impl<'a> Object<'a> {
     /// Checks the spelling. The id may be a wildcard.
     #[inline]

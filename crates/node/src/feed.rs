@@ -18,7 +18,7 @@ use inforce_protocol::{FromFeeder, Position, Range};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub(crate) use self::batcher::Batcher;
+pub(crate) use self::batcher::{Batcher, Express};
 use self::saved::SavedRanges;
 pub(crate) use self::snapshots::{Snapshot, Snapshots};
 pub(crate) use self::subscriber::Subscriber;
@@ -109,6 +109,13 @@ impl Feed {
 
     fn round(&self) -> Duration {
         self.pacer.lock().round()
+    }
+
+    /// The end and the bytes of each range so far.
+    #[cfg(test)]
+    pub(crate) fn ranges(&self) -> Vec<(Position, usize)> {
+        let window = self.window.borrow();
+        window.after(Position::ZERO).unwrap().map(|(upto, range)| (upto, range.bytes())).collect()
     }
 
     pub(crate) fn load(&self) -> FeedLoad {

@@ -21,6 +21,7 @@ mod receipts;
 mod registrar;
 mod replay;
 mod revocations;
+mod right_of_way;
 mod roster;
 mod runtimes;
 pub mod standalone;

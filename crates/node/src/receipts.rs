@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 
+use crate::right_of_way::RightOfWay;
+
 /// The requests that may wait for their receipts. The log never waits, so further ones get none.
 const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
@@ -30,7 +32,12 @@ pub(crate) struct Receipts {
     slots: Mutex<Slots>,
     backlog: Arc<Semaphore>,
     /// Bounded by `backlog`.
-    queue: mpsc::Sender<Arc<Slot>>,
+    queue: mpsc::Sender<Task>,
+}
+
+enum Task {
+    Finish(Arc<Slot>),
+    GiveWay(RightOfWay),
 }
 
 #[derive(Default)]
@@ -55,15 +62,20 @@ struct Job {
 impl Receipts {
     /// Starts a thread, which ends when the last clone is dropped.
     pub(crate) fn start() -> io::Result<Arc<Self>> {
-        let (queue, waiting) = mpsc::channel::<Arc<Slot>>();
+        let (queue, waiting) = mpsc::channel();
         let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES));
         let receipts = Arc::new(Self { slots: Mutex::default(), backlog, queue });
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
             let _priority = UsualPriority::take();
-            for slot in waiting {
-                let bytes = footprint(slot.finish());
-                Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
+            for task in waiting {
+                match task {
+                    Task::Finish(slot) => {
+                        let bytes = footprint(slot.finish());
+                        Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
+                    }
+                    Task::GiveWay(right) => right.give_way(),
+                }
             }
         })?;
         Ok(receipts)
@@ -91,7 +103,12 @@ impl Receipts {
         let job = Box::new(Job { baseline, request: request.clone(), unix_ms, _permit });
         let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
         self.slots.lock().by_position.insert(position, slot.clone());
-        _ = self.queue.send(slot);
+        _ = self.queue.send(Task::Finish(slot));
+    }
+
+    /// Has the thread put off the receipts that are begun from now on, while `right` holds.
+    pub(crate) fn give_way(&self, right: RightOfWay) {
+        _ = self.queue.send(Task::GiveWay(right));
     }
 
     /// The receipt of a write that this node has applied, if the node still has it.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use inforce_api::WriteRequest;
 use inforce_audit::{InForceStamp, Trail, TrailInput};
 use inforce_index::Delta;
-use inforce_ledger::{Baseline, Ledger, Op, Outcome};
+use inforce_ledger::{Baseline, Ledger, Op, Outcome, Threads};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Administrators, Refusal};
@@ -24,6 +24,8 @@ use crate::state::{Consequences, State};
 pub struct Standalone {
     /// The leader's clock, in milliseconds since 1970.
     pub now_ms: u64,
+    /// How many threads apply each write. A node takes two for a very long one.
+    pub threads: Threads,
     state: State,
 }
 
@@ -68,7 +70,8 @@ pub struct Applied {
 impl Standalone {
     /// An empty state.
     pub fn new(now_ms: u64) -> Self {
-        Self { now_ms, state: State::empty().expect("there is memory for an empty state") }
+        let state = State::empty().expect("there is memory for an empty state");
+        Self { now_ms, threads: Threads::One, state }
     }
 
     /// Applies an [encoded](Entry::encode) entry at the next position.
@@ -76,7 +79,7 @@ impl Standalone {
         let stamp = Stamp { run_id: 0, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
         let body = Body::Proposed { stamp, command: Some(entry.clone()) };
         let entry = Committed { position: self.ledger().position().next(), term: 1, body };
-        let mut consequences = Consequences::default();
+        let mut consequences = Consequences { threads: self.threads, ..Consequences::default() };
         let reply = self.state.apply(&entry, &mut consequences).expect("the entry applies");
         Applied { reply, delta: consequences.delta, news: consequences.news }
     }

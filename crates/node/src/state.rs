@@ -27,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
-use inforce_ledger::{Ledger, Pin};
+use inforce_ledger::{Ledger, Pin, Threads};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
     Author, CertificateId, Head, Membership, NodeAddress, NodeName, Origin, Position, Roster,
@@ -42,6 +42,7 @@ use self::capacity::Ceiling;
 use self::enrolments::Enrolments;
 use self::mode::Mode;
 pub(crate) use self::shared_rights::{AppliedRights, SharedRights};
+use crate::feed::Express;
 use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -81,6 +82,10 @@ pub(crate) struct Consequences {
     pub(crate) news: Vec<TrailInput>,
     /// Is told of each write before the write applies, so that its receipt is ready in time.
     pub(crate) receipts: Option<Arc<Receipts>>,
+    /// How many threads apply a write. The state does not depend on that.
+    pub(crate) threads: Threads,
+    /// Is given a write's delta before the index has it. Only for a batch of one entry.
+    pub(crate) express: Option<Express>,
 }
 
 impl Consequences {

@@ -33,20 +33,20 @@ impl<'a> FreshNames<'a> {
         self.find(space, name, self.hash(name))
     }
 
-    /// The id of `name`. If it has none, it is `kept` with one that `take` gives.
+    /// The id of `name`. If it has none, it is kept with one that `take` gives.
     pub(super) fn id_or_take(
         &mut self,
-        (space, name): (Space, &str),
-        kept: impl FnOnce() -> Cow<'a, str>,
+        space: Space,
+        name: Cow<'a, str>,
         take: impl FnOnce() -> Id,
     ) -> Id {
-        let hash = self.hash(name);
-        self.find(space, name, hash).unwrap_or_else(|| {
+        let hash = self.hash(&name);
+        self.find(space, &name, hash).unwrap_or_else(|| {
             let names = &mut self.names[space as usize];
             let place = Place { hash, index: names.len() as u32 };
             self.places[space as usize].insert_unique(widened(hash), place, |it| widened(it.hash));
             let id = take();
-            names.push((id, kept()));
+            names.push((id, name));
             id
         })
     }
@@ -86,7 +86,7 @@ mod tests {
         let mut ids = (0..).map(Id);
         for (id, name) in (0..).map(Id).zip(&names) {
             let mut intern =
-                || fresh.id_or_take((Space::Subject, name), || name.into(), || ids.next().unwrap());
+                || fresh.id_or_take(Space::Subject, name.into(), || ids.next().unwrap());
             assert_eq!([intern(), intern()], [id; 2]);
         }
         for ((_, id, name), expected) in fresh.iter().zip(&names) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use inforce_api::{MAX_CHANGES, WriteRequest};
-use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
+use inforce_ledger::{Ledger, Op, Outcome, Request, Threads, Triple};
 use inforce_protocol::Position;
 use rand::prelude::*;
 
@@ -96,5 +96,48 @@ fn of_many_changes_to_the_same_grants_the_last_decides_when_each_expires() {
         let mut snapshot = Vec::new();
         ledgers[1].snapshot().write(&mut snapshot).unwrap();
         ledgers[1] = Ledger::restore(&snapshot[..]).unwrap();
+    }
+}
+
+fn snapshot_of(ledger: &Ledger) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ledger.pin().write_cache_snapshot(&mut bytes).unwrap();
+    bytes
+}
+
+/// Names come and go all the time here, so a lookup that was out of turn would change some id.
+#[test]
+fn a_second_thread_changes_nothing_and_the_delta_that_is_told_early_is_whole() {
+    let mut random = StdRng::seed_from_u64(0);
+    let names = Vec::from_iter((0..20_000).map(|n| format!("name-{n}")));
+    let mut ledgers = [Threads::One, Threads::Two].map(|it| (it, Ledger::new().unwrap()));
+    for now in 0..6 {
+        let change = |_| {
+            let [subject, other] = [(); 2].map(|()| names.choose(&mut random).unwrap().as_str());
+            let grant = Triple { subject, action: &other[..6], resource: &subject[..6] };
+            match random.random_range(0..9) {
+                0 => Op::Grant { grant, expires_unix_ms: None },
+                1 => Op::Grant { grant, expires_unix_ms: Some(random.random_range(0..9)) },
+                2 => Op::Revoke { grant },
+                3 => Op::Join { subject, group: other },
+                4 => Op::SetParent { resource: subject, parent: other },
+                5 => Op::Suspend { subject },
+                6 => Op::Resume { subject },
+                _ => Op::RevokeAll { subject },
+            }
+        };
+        let request = WriteRequest::new(Vec::new());
+        let changes = (0..names.len()).map(change).collect();
+        let request = Request { changes, ..Request::new(&request, "root") };
+        let [alone, helped] = ledgers.each_mut().map(|(threads, ledger)| {
+            let mut early = Vec::new();
+            let tell = |encoded: &[u8]| early = encoded.to_vec();
+            let position = ledger.position().next();
+            let (_, delta) = ledger.apply_on(*threads, position, now, &request, tell).unwrap();
+            assert!(early == delta.encode() && !early.is_empty());
+            let effective = ledger.take_effects().effective().to_vec();
+            (early, effective, ledger.size(), ledger.next_expiry(), snapshot_of(ledger))
+        });
+        assert!(alone == helped, "they went different ways at {now}");
     }
 }

@@ -7,9 +7,11 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
 use inforce_http::Failures;
+use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position, Token, Version};
 use inforce_rights::{Need, Refusal};
+use serde::{Deserialize, Deserializer};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -66,6 +68,20 @@ pub(super) struct Draft {
     model: Option<Change>,
 }
 
+/// A large request, which is parsed and encoded without the node's raised priority. That would take
+/// the CPU from the one that is in the log, which every expiry and write waits for.
+struct Unhurried {
+    request: WriteRequest,
+    _priority: UsualPriority,
+}
+
+impl<'de> Deserialize<'de> for Unhurried {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let _priority = UsualPriority::take();
+        Ok(Self { request: WriteRequest::deserialize(from)?, _priority })
+    }
+}
+
 impl Api {
     /// Reads a request for changes, if the caller may make any, and says whether it is a dry run.
     pub(super) async fn receive(
@@ -79,10 +95,12 @@ impl Api {
             Ok((encode(&request)?, request.dry_run.then_some(request.changes)))
         };
         let bytes = self.bodies.bytes(body).await?;
-        if bytes.len() > LARGE_BODY_BYTES {
+        let (draft, tried) = if bytes.len() > LARGE_BODY_BYTES {
             self.node.writer.await_recovery().await?;
-        }
-        let (draft, tried) = self.bodies.parse_into(bytes, encode).await?;
+            self.bodies.parse_into(bytes, |it: Unhurried| encode(it.request)).await?
+        } else {
+            self.bodies.parse_into(bytes, encode).await?
+        };
         let is_dry_run = tried.inspect(super::request_log::note_question).is_some();
         Ok((self.vet(caller, draft).await?, is_dry_run))
     }

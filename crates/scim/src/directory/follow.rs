@@ -8,12 +8,18 @@ use inforce_ledger::{Ledger, Op};
 use super::{Directory, active_text};
 
 impl Directory {
-    /// Takes note of an administrator's `changes`, which `ledger` has just applied.
-    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+    /// Takes note of the groups that an administrator's `changes` give members, if those apply.
+    /// Unlike [`follow`](Self::follow), this need not wait for the ledger.
+    pub fn note_groups(&mut self, changes: &[Op<'_>]) {
         self.plain_groups.extend(changes.iter().filter_map(|change| match *change {
             Op::Join { group, .. } => Some(group),
             _ => None,
         }));
+    }
+
+    /// Takes note of whom an administrator's `changes`, which `ledger` has just applied, have
+    /// deactivated or let back in.
+    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
         self.note_deactivations(changes, ledger);
         self.note_reactivations(changes, ledger);
     }

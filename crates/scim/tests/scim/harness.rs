@@ -54,6 +54,7 @@ impl Hospital {
         self.write(changes.clone());
         let changes = Vec::from_iter(changes.iter().map(Op::from));
         self.directory.forget_vacated(&changes);
+        self.directory.note_groups(&changes);
         self.directory.follow(&changes, &self.ledger);
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteRequest};
 use inforce_audit::{Reader, SegmentStore, Trail};
 use inforce_index::Delta;
-use inforce_ledger::{Outcome, Pin, Request};
+use inforce_ledger::{Outcome, Pin, Request, Threads};
 use inforce_node::standalone::{Answer, Applied, Entry, Progress, Standalone};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Refusal};
@@ -145,6 +145,9 @@ impl Node {
     }
 
     fn append(&mut self, entry: &Bytes) -> Bytes {
+        // No write here is long enough for a node to take a second thread, so some are just given one.
+        let has_helper = self.position().0.is_multiple_of(4);
+        self.machine.threads = if has_helper { Threads::Two } else { Threads::One };
         let Applied { reply, delta, news } = self.machine.apply(entry);
         self.delta.merge(delta);
         let recorded = self.trail.advance(news, self.position(), &self.segments);

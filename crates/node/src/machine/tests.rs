@@ -1,0 +1,139 @@
+//! How a very long command gets to the caches ahead of the node's other work.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use inforce_api::{Change, Name, WriteRequest};
+use inforce_audit::{InForceStamp, SharedTrail};
+use inforce_link::{Authority, Dialer, Identity};
+use inforce_log::{Body, Machine as _, Stamp};
+use inforce_protocol::policy::Suppression;
+use inforce_rights::Actor;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use super::*;
+use crate::feed::Feed;
+use crate::right_of_way::LONGEST_WAIT;
+use crate::runtimes::Runtimes;
+use crate::state::command;
+
+/// A node that grants leases. It has no roster, so nothing ever comes into force.
+struct Lone {
+    machine: Machine,
+    feed: Arc<Feed>,
+    trail: SharedTrail,
+    _data: TempDir,
+}
+
+fn start() -> Lone {
+    let data = tempfile::tempdir().unwrap();
+    let name = "n".parse().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let credentials = Credentials::load(&tls).unwrap();
+    let dialer = Dialer::new(credentials.clone(), Vec::new());
+    let lock = tempfile::tempfile().unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    let leases = crate::leases::start(name, lock, Suppression::trusting(None), dialer, &runtimes);
+    leases.confirm_read_index(Position::ZERO);
+    let (feed, batcher) = Feed::start(data.path(), leases.watch_in_force()).unwrap();
+    let (trail_writer, trail) = TrailWriter::start(&data.path().join("audit")).unwrap();
+    let state = State::empty().unwrap();
+    let machine = Machine {
+        revocations: Revocations::load(data.path(), credentials.clone()),
+        credentials,
+        rights: SharedRights::new(state.applied_rights()),
+        state: Arc::new(Mutex::new(state)),
+        leases,
+        batcher,
+        next_expiry: NextExpiry::none(),
+        trail_writer,
+        receipts: Receipts::start().unwrap(),
+        stamper: Arc::default(),
+        right_of_way: None,
+        leftovers: watch::Sender::new(0),
+    };
+    Lone { machine, feed, trail, _data: data }
+}
+
+fn locum(nth: usize) -> Name {
+    format!("{nth:01000}").parse().unwrap()
+}
+
+fn suspensions(position: u64, count: usize) -> Committed {
+    let changes = (0..count).map(|nth| Change::Suspend { subject: locum(nth) }).collect();
+    let write = WriteRequest::new(changes);
+    let command = Some(command::write(&Actor::root(), &write, InForceStamp::default()));
+    let stamp = Stamp { run_id: 1, unix_ms: 1_800_000_000_000, steady_ms: 0, lead_ms: 0 };
+    Committed { position: Position(position), term: 1, body: Body::Proposed { stamp, command } }
+}
+
+fn very_long(position: u64) -> Committed {
+    suspensions(position, VERY_LONG_BYTES / 1_000)
+}
+
+fn wait_until(what: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60), "never: {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_very_long_write_is_fed_before_the_node_has_finished_it_and_only_once() {
+    let Lone { mut machine, feed, _data, .. } = start();
+    let rights = machine.rights.clone();
+    let is_fed_up_to = |end| feed.ranges().last().is_some_and(|&(upto, _)| upto == Position(end));
+    machine.apply(&[suspensions(1, 1)]).unwrap();
+    thread::scope(|scope| {
+        // The machine cannot finish an entry while the rights are held.
+        rights.update(|_| {
+            scope.spawn(|| machine.apply(&[very_long(2)]).unwrap());
+            wait_until("it is fed ahead", || is_fed_up_to(2));
+        });
+    });
+    assert!(rights.get().locks_out(&locum(7)));
+    machine.apply(&[suspensions(3, 1)]).unwrap();
+    wait_until("the next entry is fed", || is_fed_up_to(3));
+    let is_long = feed.ranges().into_iter().map(|(upto, bytes)| (upto.0, bytes > 1 << 20));
+    assert_eq!(Vec::from_iter(is_long), [(1, false), (2, true), (3, false)]);
+}
+
+/// Notes when it is first written to.
+struct FirstWrite(Option<Instant>);
+
+impl io::Write for FirstWrite {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.get_or_insert_with(Instant::now);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever() {
+    let Lone { mut machine, trail, _data, .. } = start();
+    let entry = very_long(1);
+    let began = Instant::now();
+    machine.apply(&[entry]).unwrap();
+    let write_snapshot = machine.snapshot();
+    let Machine { receipts, leftovers, .. } = &machine;
+    let is_done_late = |what, is_done: &(dyn Fn() -> bool + Sync)| {
+        wait_until(what, is_done);
+        assert!(began.elapsed() >= LONGEST_WAIT, "it did not give way: {what}");
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| is_done_late("the receipt", &|| receipts.are_finished(Position(1))));
+        scope.spawn(|| is_done_late("the record", &|| trail.latest().unstamped().is_some()));
+        scope.spawn(|| is_done_late("the leftovers", &|| *leftovers.borrow() == 0));
+        let mut out = FirstWrite(None);
+        write_snapshot(&mut out).unwrap();
+        assert!(out.0 >= Some(began + LONGEST_WAIT), "it did not give way: the snapshot");
+    });
+}
