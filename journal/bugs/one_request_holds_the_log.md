@@ -2,7 +2,8 @@
 
 State: open.
 
-It is mended in part. The request itself, and the expiries behind it, still miss their 1 s, and by more on a busy machine. Small writes now keep their 2 s, unless the nodes are starved of cores.
+It is mended in part. On a busy machine the request itself, and the expiries behind it, still miss their 1 s. Small writes now keep their 2 s, unless the nodes are starved of cores.
+[A second attempt](#the-second-attempt) has the latest figures.
 
 **How it showed.** On a node with 4 cores and 2 bound stores, 250,000 joins kept other writes waiting for 1.2 to 1.6 s, where 1 s is promised.
 [Checks from outside](../runs/promise-checks.md), with all nodes and servers on 8 cores, saw a small write wait for 4.0 s behind requests of 250,000 changes, and an expiry arrive 3.0 s late.
@@ -58,9 +59,8 @@ No healthy server refused in those runs, but for overdue expiries. In an earlier
 
 On 36e2528f, with cores that the full CI shared, a write waited **1.4 s** behind 250,000 joins on one node.
 
-The profile of applying is now flat, and no function in it takes over 6%. Holding a request back until the expiries are done cannot help, since under such a load some fall due in every second.
-Looking its names up beforehand would gain under half, by the profile. Only staging its application would make the wait independent of its size, with edges that stay invisible on nodes and caches
-until a last entry judges rights, safeguards and preconditions again. That is a redesign, and neither it nor the lookup has been tried. Lower limits would refuse requests that are promised.
+The profile of applying is flat, and no function in it takes over 6%. Holding a request back until the expiries are done cannot help, since under such a load some fall due in every second.
+Lower limits would refuse requests that are promised.
 
 **Test.** The node's `expiries_are_proposed_blindly_for_as_long_as_one_batch_hides_what_is_due`, the log's `a_very_long_command_is_followed_by_a_rest_as_long_as_it_took`,
 and the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, and the cluster test `receipts_the_trail_and_a_snapshot_do_without_the_nodes_priority` that each of those threads does so. The latter can fail only where a node may raise its priority.
@@ -76,3 +76,49 @@ On a debug build, 45 requests of over 2 MiB at once were all applied within 15 s
 By reading, a blind expiry ends nothing that the median clock has not reached. `the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole` passed 8 of 8 times at a load average of 75 on 32 cores, with both kinds of lease.
 The fuzzer at the limits passed seed 100, and seed 101 with the node's allocator. With the C library's, which no node uses, seed 101 failed twice: a sweep took 169 and 181 ms of CPU time, where 150 are allowed.
 That allocator charges a request for tidying what earlier ones have freed. The same sweeps take up to 14 ms in a fresh process, and took up to 102 ms in this one without the ledger's changes.
+
+## The second attempt
+
+**Cause.** With 5 nodes on 8 cores, the cores were full throughout a request, and 2 to 5 of them did work that nobody waited for: its own receipt, and the audit record, receipt and snapshot of the request before.
+Lower priority had hardly helped, since Linux shares cores between sessions first, and caches have no raised priority. The node and then the caches also each wrote the same changes into an index, one after the other.
+
+**Fix.** These apply to a command of 2 MiB or more.
+
+1. Its receipt, audit record and snapshot wait until it is in force, for up to 1.5 s. The next such command waits until the leader has written that record, for up to 1.5 s beyond the rest. Its JSON is parsed at the usual priority.
+2. The caches are sent its delta as soon as that is known, and apply it while the node's own index does.
+3. A second thread looks its names up ahead of their turn, and takes other parts that share nothing with the first: the expiries, the delta's edges and the directory's groups. Ids are still given out in order on one thread, so the state does not depend on the number of threads.
+
+For requests of any size, each name that a change spells out is hashed once less, and free ids are kept as bits instead of in a heap.
+
+**What is left.** The machine was never quiet: its other 24 cores ran builds at a load of 50 to 140, and its host took up to 27% of the 8 cores' time. Each figure is one run of a release build with tracing.
+The runs in each of the first three rows were minutes apart. **The bounds were not met, and have not been measured on a quiet machine**, where expiries had earlier been 1.04 to 1.32 s late.
+
+| case | promised | d33be3b7 | after |
+| --- | --- | --- | --- |
+| the latest expiry in `large`, with 5 nodes | 1 s | 1.43 s | **1.21 s** |
+| the same with 3 nodes | 1 s | 1.34 s | **1.18 s** |
+| a write behind 250,000 joins, on one node | 1 s, and 0.2 s for the write | 1.8 s | **1.5 s**, and later **1.2 s** |
+| the latest expiry in `large`, `replay` and `mass-expiry`, with 5 nodes, at a load of over 120 | 1 s | not run | **1.90 s**, **1.34 s** and kept |
+| the slowest small write in those | 2 s | not run | **2.16 s**, kept and kept |
+
+For 250,000 tuples with expiries and 5 nodes, about 0.25 s go on replicating the command, 0.6 s on finding its delta, and 0.2 s on a cache's applying. Two ways to make the wait independent of the size were thought through, and not built:
+
+- **Expiries that are logged ahead of the request, and dated into its future.** Each node would have to hide them until their time, and every later entry would need a later date. A mistake would end a grant early, where today's wait only refuses.
+- **Staging the application**, with edges that stay invisible until a last entry judges rights, safeguards and preconditions again. Entries in between take and free ids, so both the nodes' state and the feed would need a second, provisional form.
+
+**Test.** The node's `a_very_long_write_is_fed_before_the_node_has_finished_it_and_only_once` and `its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever`,
+and the log's `a_very_long_command_is_applied_in_a_batch_of_its_own` and `a_rest_lasts_until_the_leftovers_are_done_but_not_for_ever`. The ledger's `a_second_thread_changes_nothing_and_the_delta_that_is_told_early_is_whole` compares one thread with two,
+and the oracle applies every fourth entry on two. The fuzzer keeps to one, so that its budgets count all of the work. No test checks the priority of parsing, or that a node does take the second thread.
+
+**Cost.** With 5 nodes on 8 cores, a quarter fewer requests of 250,000 changes are applied in the same time. The reply to one comes later by the time that its receipt takes, and the audit trail shows it up to 1.5 s later.
+The second thread's time does not count towards the next snapshot, so a replay can take more CPU than the node reckons, though no more than 32 MiB of log take.
+A cache can now be sent an entry that then crashes its feeder's index. No format has changed.
+
+## Refusals behind large requests
+
+Two old cases of promise 16 were measured again after that attempt.
+
+| case | earlier | now |
+| --- | --- | --- |
+| 4 clusters, each of 3 nodes and 4 servers, share 8 cores under the load of `large` | Healthy servers refused for up to 13 s, behind requests of 120,000 changes or more. | In 82,582 checks, no healthy server refused but for overdue expiries. Expiries were up to 3.3 s late, and small writes waited up to 2.5 s. |
+| `inforce-lab bench burst-large`, with 300 servers on 8 cores | With 1,200 on 32 cores, up to 59 checks in 100,000 were refused. | None of 4,776,964 was. The two bursts took 4.3 and 3.6 s. The full size was not run again. |
