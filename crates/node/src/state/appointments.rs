@@ -131,8 +131,7 @@ impl State {
                 is_provider(subject) || also_covered(subject).is_some_and(|it| is_provider(&it))
             }
             Op::Join { subject, group } => {
-                let is_departure = group == DEACTIVATED && self.directory.has_user(subject);
-                is_provider(subject) || (is_departure && *one_is_unidentified)
+                is_provider(subject) || (group == DEACTIVATED && *one_is_unidentified)
             }
             _ => false,
         };

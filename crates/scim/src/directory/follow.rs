@@ -51,8 +51,12 @@ impl Directory {
     fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
         let mut seen = HashSet::new();
         for change in changes {
-            if let Op::Join { subject, group: DEACTIVATED } = *change
-                && seen.insert(subject)
+            let Op::Join { subject, group: DEACTIVATED } = *change else { continue };
+            // An unidentified provider may have been first to deactivate or delete her own user.
+            if self.has_had_leaver {
+                self.note_departure();
+            }
+            if seen.insert(subject)
                 && let Some((id, record)) = self.user(subject)
                 && ledger.is_member(subject, DEACTIVATED)
                 && !record.attributes.contains(active_text(false))

@@ -296,6 +296,25 @@ fn an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends() {
     }
 }
 
+/// As when a restore has lost root's deactivation, and she is quicker than whoever repeats it.
+#[test]
+fn an_unidentified_provider_does_not_forestall_a_deactivation_by_hand_with_her_own() {
+    let deletion = |it: Operation| Operation::Delete(id_of(&it));
+    for departure in [|it| it, deletion] {
+        let mut node = Node::new();
+        let maria = node.appoint_unidentified_provider("sub-of-maria");
+        let leaves = departure(node.hire(json!({"userName": "maria"})));
+        assert!(node.provision_as(&maria, &leaves));
+        let by_hand = json!([{"op": "join", "subject": "maria", "group": "scim/deactivated"}]);
+        let bo = node.appoint_as(&Actor::root(), "bo", json!({"change": true}), json!("outside"));
+        assert_eq!(bo, APPLIED);
+        let refused = node.write(&signed_in("bo"), "dodge", by_hand.clone());
+        assert_eq!(refused, Err(Refusal::StopsProvider(0)));
+        assert_eq!(node.write(&Actor::root(), "by hand", by_hand), APPLIED);
+        assert!(!node.may_provision(&maria), "she has kept her right");
+    }
+}
+
 #[test]
 fn an_unidentified_provider_is_listed_and_nobody_can_sign_in_as_it() {
     let mut node = Node::new();
