@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -34,6 +35,9 @@ pub(crate) struct Connection {
     /// Give up on a call after this long, retries included.
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// What `token_file` held. It may be a pipe, and some commands need two clients.
+    #[arg(skip)]
+    token_from_file: OnceLock<String>,
 }
 
 impl Connection {
@@ -58,9 +62,13 @@ impl Connection {
         }
         let cluster = self.cluster_file()?;
         let urls = cluster.as_ref().map_or(Ok(self.urls.clone()), |it| self.urls_within(it))?;
-        let token = match &self.token_file {
-            Some(file) => read(file)?,
-            None => std::env::var(TOKEN_VARIABLE)
+        let token = match (&self.token_file, self.token_from_file.get()) {
+            (_, Some(token)) => token.clone(),
+            (Some(file), None) => {
+                let token = read(file)?;
+                self.token_from_file.get_or_init(|| token).clone()
+            }
+            (None, None) => std::env::var(TOKEN_VARIABLE)
                 .ok()
                 .or(cluster.map(|cluster| cluster.token))
                 .context("give a token, with --token-file or INFORCE_TOKEN")?,

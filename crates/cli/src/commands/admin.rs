@@ -30,7 +30,8 @@ pub(crate) enum Command {
     /// Give an administrator exactly these rights
     #[command(after_help = "Examples:
   inforce admin appoint security-desk --read --change --cluster demo
-  inforce admin appoint maria --read --change-under ward/4 --cluster demo")]
+  inforce admin appoint maria --read --change-under ward/4 --cluster demo
+  inforce admin appoint okta --provision --outside-directory --cluster demo")]
     Appoint {
         /// Their name in the audit trail, and at the identity provider if they sign in there.
         name: Name,
@@ -114,7 +115,8 @@ pub(crate) struct RightsFlags {
     /// Change the roster, take backups, trim the audit trail, and appoint anyone to anything.
     #[arg(long)]
     operate: bool,
-    /// Keep users and groups through SCIM, as an identity provider does.
+    /// Keep users and groups through SCIM, as an identity provider does. Give the provider itself
+    /// --outside-directory too, or it stops when somebody else deactivates a user.
     #[arg(long)]
     provision: bool,
 }
@@ -143,7 +145,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             let rights = Rights { read, change, change_under, operate, provision };
             let outside = outside_directory.then_some(InDirectory::Outside);
             let directory = user.map(InDirectory::User).or(outside);
-            write.send_rights(RightsChange::Appoint { name, rights, directory }, output).await
+            appoint(name, rights, directory, write, output).await
         }
         Command::Dismiss { name, dry_run, write } => {
             let all = write.connection.client()?.administrators().await;
@@ -176,6 +178,38 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
             output.show(&you, describe(std::slice::from_ref(&you)))
         }
     }
+}
+
+/// Appoints somebody, and warns of a provider that a deactivation would stop.
+async fn appoint(
+    name: Name,
+    rights: Rights,
+    directory: Option<InDirectory>,
+    write: Write,
+    output: Output,
+) -> Result<()> {
+    let client = write.connection.client()?.with_timeout(LISTING_TIMEOUT);
+    let may_be_unidentified = rights.provision && directory.is_none();
+    let change = RightsChange::Appoint { name: name.clone(), rights, directory };
+    write.send_rights(change, output).await?;
+    let is_identified = |it: &Administrator| it.name == name && it.directory.is_some();
+    if may_be_unidentified
+        && !client
+            .administrators()
+            .await
+            .is_ok_and(|it| it.administrators.iter().any(is_identified))
+    {
+        let text = format!(
+            "unless it is known who {name:?} is, a deactivation that somebody else sends locks them \
+             out, and theirs then fail. Appoint the identity provider again with \
+             --outside-directory, and a person with --user."
+        );
+        match output {
+            Output::Text => warn(text),
+            Output::Json => warn(json!({"warning": text})),
+        }
+    }
+    Ok(())
 }
 
 async fn issue(args: Issue, output: Output) -> Result<()> {

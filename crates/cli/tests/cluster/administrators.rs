@@ -279,6 +279,32 @@ async fn status_warns_of_a_provider_that_still_sends_a_revoked_token_although_it
 }
 
 #[tokio::test]
+async fn whoever_omits_a_providers_flag_is_told_at_once_and_again_when_it_stops() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let appoint = "admin appoint okta --provision";
+    cluster.inforce(appoint).run().await.ended(0, "again with --outside-directory");
+    cluster.provider().create("Users", json!({"userName": "maria"})).await;
+    cluster.run_all(&["join maria scim/deactivated"]).await;
+    cluster.inforce("status").run().await.ended(0, "it could be a user who has left");
+
+    for line in [&format!("{appoint} --outside-directory"), appoint] {
+        assert_eq!(cluster.inforce(line).run().await.stderr, "", "{line}");
+    }
+    assert!(!cluster.inforce("status").run().await.succeeded().contains("STOPPED PROVIDER"));
+}
+
+#[tokio::test]
+async fn a_token_that_comes_through_a_pipe_revokes_dismisses_and_appoints() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let maria = cluster.appoint("maria", "--read").await;
+    let revoke = format!("revoke-token maria {}", maria.split('_').nth(1).unwrap());
+    for line in [&revoke, "dismiss maria", "appoint maria --read"] {
+        let piped = cluster.inforce(&format!("admin {line} --token-file /dev/stdin"));
+        piped.feed(cluster.token()).await.succeeded();
+    }
+}
+
+#[tokio::test]
 async fn an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let early = cluster.appoint("early", "--read").await;

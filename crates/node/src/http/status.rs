@@ -89,6 +89,12 @@ impl Api {
         let now_ms = self.leases.wall_clock.unix_ms();
         let context = inforce_rights::Context { now_ms, locked_out: &|it| rights.locks_out(it) };
         let mut stopped = rights.administrators.stopped_providers(context);
+        // No `resume` ends this lock-out, so the usual reason would mislead.
+        for provider in stopped.iter_mut().filter(|it| rights.directory.may_have_left(&it.name)) {
+            provider.why = "it could be a user who has left; if it is the identity provider, \
+                            appoint it again with --outside-directory"
+                .to_owned();
+        }
         let refused = self.token_expiry.stopped(&rights.administrators, inforce_api::time(now_ms));
         for provider in refused {
             if stopped.iter().all(|it| it.name != provider.name) {

@@ -40,7 +40,7 @@ export function appoint(everyone, who) {
     }),
     checkbox("Outside the directory", {
       name: "outside",
-      hint: "A program, or a person whom the identity provider does not send.",
+      hint: "The identity provider, another program, or a person whom the provider does not send.",
     }),
   ];
   const appointment = (values) => {

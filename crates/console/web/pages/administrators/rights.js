@@ -7,7 +7,10 @@ export const RIGHTS = {
   read: ["Read", "See people, resources and the audit trail."],
   change: ["Change", "Make any change to anybody's access."],
   operate: ["Operate", "Appoint anyone to anything, and run the cluster."],
-  provision: ["Provision", "Keep users and groups through SCIM."],
+  provision: [
+    "Provision",
+    "Keep users and groups through SCIM. Mark the identity provider as outside the directory, or it stops when somebody else deactivates a user.",
+  ],
 };
 
 export const describe = (rights) => [
