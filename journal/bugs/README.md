@@ -96,6 +96,7 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [With a stolen issuer, one spent token's serial number enrolled any name](spent_token_enrols_any_name.md) | mended |
 | [Revoking a leaked token left those working that had been issued with it](revoked_token_lives_on.md) | mended |
 | [Replaced tokens kept new ones from being issued, and an expired token could not be revoked](replaced_tokens_block_issuing.md) | mended |
+| [A token that came through a pipe could dismiss nobody and revoke no token](piped_token_cannot_dismiss.md) | mended |
 | [An appointment that only took rights away could be refused](taking_rights_away_is_refused.md) | mended |
 | [`audit verify` called a trail intact from which a segment had been removed](verify_misses_removed_segment.md) | mended |
 | [One entry with many control characters stopped every watch and audit export](scoped_admin_blinds_watch.md) | mended |

@@ -12,3 +12,5 @@ No answer depends on the log, which [prefers to lose lines](../../docs/decision-
 **Test.** `a_disk_that_hangs_keeps_nobody_from_flushing_or_closing_and_gets_the_lines_afterwards` in `crates/decisions`.
 
 **Cost.** An application that is ending loses the lines that the disk has not taken within 3 s.
+
+**Review.** By reading, a flush waits for a round that begins after it was asked for, and a forked child waits for none of its parent's threads. The conformance test of the decision log, which covers a fork and the exit, passes in all five languages.

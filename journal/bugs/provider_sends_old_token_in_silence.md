@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `status_warns_of_a_provider_that_still_sends_a_revoked_token_although_it_has_another`, and `a_providers_expired_token_is_still_known_as_its_once_the_next_is_issued` in `crates/rights`.
 
 **Cost.** Snapshots have a new format. The warning comes only with the provider's first refused request, and only on the node that refused it.
+
+**Review.** By reading, only a token whose secret is right raises the warning, and the log keeps 8 such hashes for each provider. A thief can raise the alert with a revoked token until it is revoked once more. Nothing else was found.

@@ -13,3 +13,6 @@ A token carries at most 64 ids. Beyond that the earlier ones become a range, so 
 **Test.** `replaced_tokens_take_no_room_and_revoking_any_of_them_ends_the_last_replacement` and `revoking_a_token_that_has_expired_and_is_forgotten_ends_those_that_were_issued_with_it`, in `crates/rights`.
 
 **Cost.** The range can end a token needlessly: one with over 64 predecessors, when an id between them that is no longer a token's is revoked under the name of one of its issuers. The command lists what has ended. Snapshots have a new format.
+
+**Review.** 300 random histories of 1,000 steps, with issues, expiries, revocations and dismissals, were compared with a model that keeps every token's ancestors. No token outlived root's revocation of an ancestor or the dismissal of an ancestor's holder, and no list grew past 64 ids.
+Only tokens with 64 or more ancestors ended needlessly.

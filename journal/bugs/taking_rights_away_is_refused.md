@@ -11,3 +11,5 @@ State: mended.
 **Test.** `a_member_of_a_group_can_be_left_with_only_provision_and_does_not_become_the_provider_by_that` in `crates/node`, and `a_full_table_of_keys_refuses_no_appointment_that_only_takes_rights_away` in `crates/rights`.
 
 **Cost.** None.
+
+**Review.** By reading, no such appointment adds a right or says who somebody is, and an equal one does not pass for it. It can leave a person with only `provision`, but she then acts as the provider only with a token from root, outside every group, and as its only holder. Nothing was found.

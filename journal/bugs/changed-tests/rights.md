@@ -14,4 +14,4 @@
 | `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out` | Their provider is appointed as outside the directory, since a person holds `provision` beside it. The assertions are the same. | As strict, and needed. The second no longer has a provider that is only presumed, but that one takes the same branch, and `nobody_prepares_a_providers_lock_out_before_its_first_write` covers the time before the presumption. |
 | `costly_requests_enter_the_log_one_at_a_time_…` | Its two providers are appointed as outside the directory, since only a sole one is presumed to be. Nothing else differs. | As strict, and needed. The flag changes no cost and no order. |
 | `upgrades/record.sh` | One administrator is appointed as outside the directory, and another as a user. | It was needed, and the fixture now holds both kinds. |
-| `during_a_hold_a_provider_locks_users_out_…`, `a_person_from_before_the_directory_does_not_pass_for_the_provider` and `whoever_is_presumed_to_be_the_provider_…` | Their unidentified provider uses an API token, since one who signs in is now refused at once. The second also asserts that her write is refused. The third is now `an_unidentified_provider_stays_alone_…`, and also asserts the lock-out once `provision` is taken. | Not yet checked. |
+| `during_a_hold_a_provider_locks_users_out_…`, `a_person_from_before_the_directory_does_not_pass_for_the_provider` and `whoever_is_presumed_to_be_the_provider_…` | Their unidentified provider uses an API token, since one who signs in is now refused at once. The second also asserts that her write is refused. The third is now `an_unidentified_provider_stays_alone_…`, and also asserts the lock-out once `provision` is taken. | As strict, and needed. No assertion is gone and two are new. A provider that signs in is covered by `an_unidentified_provider_is_listed_and_nobody_can_sign_in_as_it`. |
