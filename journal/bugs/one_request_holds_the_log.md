@@ -91,13 +91,13 @@ Lower priority had hardly helped, since Linux shares cores between sessions firs
 For requests of any size, each name that a change spells out is hashed once less, and free ids are kept as bits instead of in a heap.
 
 **What is left.** The machine was never quiet: its other 24 cores ran builds at a load of 50 to 140, and its host took up to 27% of the 8 cores' time. Each figure is one run of a release build with tracing.
-The runs in each of the first three rows were minutes apart. **The bounds were not met, and have not been measured on a quiet machine**, where expiries had earlier been 1.04 to 1.32 s late.
+The first two figures in each of the first three rows were taken minutes apart. **The bounds were missed in most runs, and have not been measured on a quiet machine**, where expiries had earlier been 1.04 to 1.32 s late.
 
 | case | promised | d33be3b7 | after |
 | --- | --- | --- | --- |
 | the latest expiry in `large`, with 5 nodes | 1 s | 1.43 s | **1.21 s** |
-| the same with 3 nodes | 1 s | 1.34 s | **1.18 s** |
-| a write behind 250,000 joins, on one node | 1 s, and 0.2 s for the write | 1.8 s | **1.5 s**, and later **1.2 s** |
+| the same with 3 nodes | 1 s | 1.34 s | **1.18 s**, and later kept, as in `offboard` |
+| a write behind 250,000 joins, on one node | 1 s, and 0.2 s for the write | 1.8 s | **1.5 s**, and later **1.2 and 1.4 s** |
 | the latest expiry in `large`, `replay` and `mass-expiry`, with 5 nodes, at a load of over 120 | 1 s | not run | **1.90 s**, **1.34 s** and kept |
 | the slowest small write in those | 2 s | not run | **2.16 s**, kept and kept |
 
