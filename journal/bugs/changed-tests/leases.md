@@ -47,3 +47,11 @@ These changed with the fixes for TCP timeouts and for distant servers among near
 | `known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` | 800 ms is a case of the plain test, and the expected failure is at 1 s. |
 | `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` | It is a plain test, with its case and five more. |
 | `a_node_vouches_for_exactly_what_n3_allows`, `so_it_does_when_floors_rise` | A floor that rises must be exactly N2's for the time that it holds, and not for the whole length. Nothing changes for a floor that does not rise. |
+
+These changed with [the surplus](../spent_allowance_delays_recovery.md):
+
+| test | change |
+| --- | --- |
+| `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance` | It is a plain test, with the same case and limit. |
+| the other tests that `feed/pieces.rs` and `incarnations/allowance.rs` had | Their server gets no turn at the surplus, and their limits are the same. So those of recovery still show what a server can count on alone. Those of the rate now bound only its own allowance, and a new test bounds the surplus. They ask `is_overdrawn` in place of `admit_snapshot`. |
+| `join`, in `feed/snapshots/tests.rs` | It opens its link through a function that new tests share. |
