@@ -241,6 +241,7 @@ A promise about time or recovery was broken.
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
 | [A server that had spent its allowance for downloads could take over 5 s to answer again](spent_allowance_delays_recovery.md) | mended |
+| [A new agent went back to other servers after one had spoilt its first download](spoilt_first_download_is_shared_again.md) | mended |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |

@@ -55,10 +55,11 @@ enum Failure {
 pub(crate) async fn download(
     config: &Config,
     known: &mut Known,
+    may_share: bool,
 ) -> Result<Option<State>, CacheError> {
     let heard = known.histories().heard().to_vec();
     let _telling = lease_links::keep_telling(&config.dialer, &known.nodes, &heard);
-    let mut relay = open_relay(config);
+    let mut relay = if may_share { open_relay(config) } else { None };
     let mut dials = HedgedDials::default();
     let mut contested = BTreeSet::new();
     let mut nodes = known.nodes.clone();
@@ -77,7 +78,10 @@ pub(crate) async fn download(
         match attempt.await {
             Ok(state) => return Ok(Some(state)),
             Err(Failure::Cache(error)) => return Err(error),
-            Err(_) if known.histories().heard() != heard => return Ok(None),
+            Err(error) if known.histories().heard() != heard => {
+                tracing::warn!(%node, %error, "no snapshot yet");
+                return Ok(None);
+            }
             Err(error @ Failure::Contested) if contested.insert(node.name) => {
                 tracing::error!(%node, %error, "refusing checks")
             }

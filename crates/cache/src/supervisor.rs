@@ -180,8 +180,10 @@ impl Supervisor {
             }
             return Ok(state);
         }
+        // A peer may have spoilt an attempt, so only the first is shared.
+        let mut may_share = true;
         let state = loop {
-            match load::download(&self.config, known).await? {
+            match load::download(&self.config, known, std::mem::take(&mut may_share)).await? {
                 Some(state) => break state,
                 None => checkpoints.discard(known.histories()),
             }
