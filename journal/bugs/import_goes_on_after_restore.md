@@ -14,3 +14,7 @@ State: mended.
 
 **Review.** The first fix only compared the origins of the replies, so one batch still applied in the new history. A second reader showed on real nodes that this gave access. An export of 240,000 grants had 240 suspensions, and the cluster was restored from an empty backup amid its import. After the release, a server allowed 20 of the suspended people.
 An idle migration also went on running, with "caught up, and in force" as its last word. The header replaced that fix, and the same case then allowed nobody. The test on real nodes failed against nodes without it. The two tests against the stand-in were not run with the header switched off.
+
+A third reader found that the header had a gap. The founder of a skip or a forced excuse replays the old log, and so showed the old history until it had loaded the new one. A write for the old history that arrived meanwhile passed, waited for the new leader, and applied.
+Until it grants leases, a node now catches up before it compares. `disks::histories::no_write_for_the_old_history_applies_while_a_forced_excuse_founds_the_new_one` holds that, and failed without it.
+By reading, the 410's outcome is true of a retried batch: `not_applied` speaks of that attempt alone, and the client makes it `unknown` if an earlier one was in doubt. The OpenAPI document describes the header in words, as it does `Inforce-Age`, and its default reply covers the 410.

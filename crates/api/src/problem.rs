@@ -43,7 +43,8 @@ pub enum ProblemKind {
     LiftsLockout,
     /// A change would give members to an identity provider's user.
     NotAGroup,
-    /// What was asked for is no longer kept, or the request is older than its idempotency key lasts.
+    /// What was asked for is no longer kept, the request is older than its idempotency key lasts, or
+    /// the history that it names has ended.
     Gone,
     /// A precondition did not hold.
     PreconditionFailed,

@@ -6,4 +6,4 @@ These changes came with [the fix to torn logs](../torn_group_discards_the_log.md
 | --- | --- | --- | --- |
 | `disk::tests::a_hole_before_an_entry_and_a_flipped_bit_are_no_tears` | Its two flips are now `a_flipped_bit_is_no_tear`, unchanged. Its hole moved to `a_hole_is_a_tear_unless_an_entry_behind_it_was_written_after_its_sync`. | The hole's two entries shared a sync, which is the very case that a power cut leaves. The new test requires damage when the later entry followed a sync: in one run, across a restart, and in a later file. | It was needed, since the old test demanded the bug. It is as strict for every hole that the disk shows to have been synced. |
 
-The review of [the fix to imports](../import_goes_on_after_restore.md) changed the stand-in `import::restored_after`, which now refuses a write for another history, as a node does. The assertions of its two tests are unchanged. Nobody else has checked that change.
+The review of [the fix to imports](../import_goes_on_after_restore.md) changed the stand-in `import::restored_after`, which now refuses a write for another history, as a node does. The assertions of its two tests are unchanged. A second reader has checked that change, by reading. It was needed, since the commands no longer compare the replies. It is as strict: the stand-in accepts a write without the header, so a command that left it out would exit with 0 and fail both tests.

@@ -12,8 +12,8 @@ use inforce_api::{ORIGIN_HEADER, Problem, ProblemKind};
 use super::Api;
 use super::problems::unavailable;
 
-/// The request names no history, or this node's. A node keeps that for as long as it runs, and
-/// passes writes only to a leader of the same (D8).
+/// The request names no history, or this node's. A node that has caught up keeps that for as long as
+/// it runs, and passes writes only to a leader of the same (D8).
 pub(super) struct SameHistory;
 
 impl FromRequestParts<Arc<Api>> for SameHistory {
@@ -22,7 +22,8 @@ impl FromRequestParts<Arc<Api>> for SameHistory {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
         let Some(named) = request.headers.get(ORIGIN_HEADER) else { return Ok(Self) };
         let is_same = || *named == api.leases.origin().to_string();
-        if is_same() {
+        // Until it grants leases, it may be replaying the old history in order to found a new one.
+        if api.leases.is_granting() && is_same() {
             return Ok(Self);
         }
         // This node may not have loaded its state yet, or be the one whose history has ended.

@@ -1,13 +1,19 @@
 //! What servers and version tokens make of a history that another has replaced (H1, D4, D8).
 
-use inforce_api::{ProblemKind, WatchQuery};
+use std::pin::pin;
+use std::time::Duration;
+
+use inforce_api::{ORIGIN_HEADER, ProblemKind, WatchQuery, WriteRequest};
 use inforce_faults::Wipe;
 use inforce_faults::disk::reboot;
+use reqwest::Method;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::{copy, waits_for};
 use crate::backups::{CONFIRMED, restore};
 use crate::expiry::build_false_clock;
-use crate::harness::{Answer, Cluster, Inforce, eventually, reader};
+use crate::harness::{Answer, Cluster, Inforce, eventually, reader, reply};
 
 fn excuse(cluster: &Cluster, rest: &str) -> Inforce {
     let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
@@ -58,6 +64,39 @@ async fn a_forced_excuse_ends_the_old_tokens_and_frees_the_workers_of_a_restarte
         assert_eq!(refusal.kind(), Some(ProblemKind::Gone));
     }
     eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
+}
+
+/// The founder holds the old history's state from its replay until it has loaded the new one's, and
+/// a write that arrives meanwhile waits for the new leader.
+#[tokio::test]
+async fn no_write_for_the_old_history_applies_while_a_forced_excuse_founds_the_new_one() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    let old = cluster.write([]).await.token.origin;
+    cluster.wait_for_node(1).await.unwrap();
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    waits_for(&cluster, 0, "node-3").await;
+
+    let write = || {
+        let request = cluster.http(1, Method::POST, "/v1/changes");
+        let grant = WriteRequest::new(vec![reader("ana").grant()]);
+        reply(request.header(ORIGIN_HEADER, old.to_string()).json(&grant))
+    };
+    let mut writes = JoinSet::new();
+    let mut excusing = pin!(excuse(&cluster, "node-3 --force").run());
+    let ran = loop {
+        tokio::select! {
+            ran = &mut excusing => break ran,
+            () = sleep(Duration::from_millis(50)) => drop(writes.spawn(write())),
+        }
+    };
+    ran.ended(0, "A new history begins from the log of node-2");
+    eventually("it refuses for good", async || write().await.0 == 410).await;
+    let applied = writes.join_all().await.into_iter().filter(|(status, _)| *status == 200);
+    assert_eq!(applied.count(), 0);
+    assert!(cluster.export().await.is_empty());
 }
 
 /// Nothing shows that node 1's disk is old, and its log is as long as the server's, in an older term.
