@@ -75,6 +75,22 @@ async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
 }
 
 #[tokio::test]
+async fn replacing_the_only_node_is_refused_at_once_with_a_way_that_works() {
+    let cluster = start(1, 2).await;
+    cluster.write([reader("ana").grant()]).await;
+    let (only, spares) = cluster.nodes().split_at(1);
+    spares.iter().for_each(|spare| spare.start().unwrap());
+    let replace = format!("roster replace node-1 {} --wait-up-to 10s", spares[0].address);
+    cluster.inforce(&replace).run().await.ended(2, "add 2 nodes and then remove it");
+    for spare in spares {
+        roster(&cluster, &format!("add {}", spare.address)).await;
+    }
+    assert_eq!(roster(&cluster, "remove node-1").await, json!(["node-2", "node-3"]));
+    only[0].kill();
+    assert_eq!(cluster.export().await.len(), 1);
+}
+
+#[tokio::test]
 async fn a_member_moves_to_another_address() {
     let cluster = start(3, 1).await;
     let nodes = cluster.nodes();

@@ -43,6 +43,11 @@ pub(crate) enum Refusal {
     NoChange,
     #[error("that would leave fewer than {MIN_VOTERS} nodes; add one first")]
     TooFew,
+    #[error(
+        "{0} is the only node, so no other could take over from it; add 2 nodes and then remove \
+         it, or restore a backup on the new node"
+    )]
+    OnlyNode(NodeName),
     #[error("{0} is not a member")]
     Stranger(NodeName),
     #[error("{0} is the address of {1}")]
@@ -104,6 +109,9 @@ impl View {
             && ![joining, change.remove].contains(&Some(old.name))
         {
             return Err(Refusal::AddressTaken(old.address.clone(), old.name));
+        }
+        if let Some(only) = change.remove.filter(|name| self.roster.0.iter().eq([name])) {
+            return Err(Refusal::OnlyNode(only));
         }
         let staying = self.roster.0.iter().copied().filter(|name| Some(*name) != change.remove);
         let goal: BTreeSet<_> = staying.chain(joining).collect();
@@ -249,6 +257,19 @@ mod tests {
         let remove = |n: u64| RosterChange { add: None, remove: Some(n.into()), force: true };
         waits_for(view.step_towards(&remove(2)), "node-3");
         assert!(matches!(view.step_towards(&remove(3)), Ok(Step::Change(Change::SetVoters(_)))));
+    }
+
+    #[test]
+    fn the_only_node_is_not_replaced_but_may_be_joined_and_a_learner_may_leave_it() {
+        let change = |add, remove| RosterChange { add, remove, force: false };
+        let mut view = view(1);
+        let replace = change(Some(node(2)), Some(1.into()));
+        assert_eq!(view.step_towards(&replace), Err(Refusal::OnlyNode(1.into())));
+        let joins = Ok(Step::Change(Change::AddLearner(node(2))));
+        assert_eq!(view.step_towards(&change(Some(node(2)), None)), joins);
+        view.members.push(node(2));
+        let leaves = Ok(Step::Change(Change::RemoveLearner(2.into())));
+        assert_eq!(view.step_towards(&change(None, Some(2.into()))), leaves);
     }
 
     #[test]
