@@ -238,6 +238,8 @@ A promise about time or recovery was broken.
 | [A node that had missed an election suppressed servers that had never failed](thawed_node_suppresses_servers.md) | mended |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
 | [A power cut amid one sync of several entries made nodes discard their logs](torn_group_discards_the_log.md) | mended |
+| [One node that booted with its clock before the certificates kept a whole cluster down](clock_before_certificates.md) | mended |
+| [`roster replace` of a cluster's only node never finished](only_node_is_never_replaced.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
 | [A server that had spent its allowance for downloads could take over 5 s to answer again](spent_allowance_delays_recovery.md) | mended |
@@ -282,6 +284,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)
 - [Changed tests: expiry, admission and elections](changed-tests/time.md)
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
+- [The fix for clocks that are before the certificates](changed-tests/certificates.md)
 - [Tests that were added for earlier fixes](changed-tests/added.md)
 
 ## Adding a page

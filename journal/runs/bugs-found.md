@@ -291,7 +291,7 @@ Each test fails without its fix.
 | **An issuer could certify any IP address, and so pose as a node's https port to administrators.** | Its name constraint excludes all addresses. | `a_nodes_issuer_can_certify_no_ip_address` in `crates/cli/tests/cluster/enrolment.rs` |
 | **`cert revoke-server` with a misspelt name said "revoked", and locked out nobody.** | A name that `status` does not list needs `--allow-unknown`. | `revoking_a_misspelt_server_is_an_error` in `crates/cli/tests/cluster/enrolment.rs` |
 | A node went on signing useless tokens and certificates with a revoked issuer. `cert renew` kept that issuer, and one from another authority too. | The node declines, and the renewal replaces the issuer. | `a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it` in `crates/cli/tests/cluster/enrolment.rs` |
-| A node whose clock was days ahead replaced a server's good certificate with one that no other node accepted. | The server first tries a new certificate on another node. | `a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead` in `crates/cli/tests/cluster/enrolment.rs` |
+| A node whose clock was days ahead replaced a server's good certificate with one that no other node accepted. | The server first tries a new certificate on another node. | `a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong` in `crates/cli/tests/cluster/enrolment.rs` |
 | The console's audit page and its export failed at the first entry about a store or a tuple. | They have words for each. | "the trail tells of stores, models, tuples and their expiry" in `crates/console/tests/stores.test.js` |
 | **One refused tuple, from any administrator, crashed each node that was then asked for the audit trail.** Its context had serde_json's reserved key, which sorting put first. A model could do the same, also by growing past its limit. | JSON enters the log only if it reads back as the same. | `no_json_enters_the_log_that_a_node_cannot_read_again` in `crates/cli/tests/cluster/stores.rs` |
 | A model with a field `id` that is no ULID crashed the node that showed it through OpenFGA's API. | The stored id replaces the field before it is read. | the same test |

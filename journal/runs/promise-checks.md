@@ -318,7 +318,7 @@ The earlier variants were repeated, except for `torn`, `torn-large`, `hung-disks
 | `full-in-repair` | An empty or old disk fills up during its repair, and the leader dies. |
 | `hung-leaders` | Each leader's disk hangs in turn, and it is cut off or not. The pending syncs then succeed or fail, and the last leader loses power. |
 | `restore-failing-syncs` | Syncs fail on all members during a restore and its release. Then power fails. |
-| `clock-and-power` | Power fails 6 times. Each time another minority boots 2 days ahead or 12 hours behind, while grants have a day left. |
+| `clock-and-power` | Power fails 6 times. Each time another minority boots 2 days ahead or behind, while grants have a day left. The runs in the table had 12 hours behind, as told below. |
 
 The runs with 3 nodes have the seed 8101, and those with 5 have 8102. Most shared 24 cores with builds, at a load of 60 to 330. Each cell gives the decisions and the writes, and then any verdict but a pass.
 Three artefacts of the checker are not counted, as above: an entry that is dated early under a wrong clock but is right by its position, a retry that gets a new history's token, and a request that the seal rejected. Checks that deny a grant with a day left were searched for, and there were none.
@@ -366,7 +366,7 @@ These variants ran twice, and the table has the second run. A second reader has 
 | variant | the first run | what changed |
 | --- | --- | --- |
 | `torn-tails`, `torn-pages` and `torn-roster`, 3 nodes | They passed, but the appends that they tore were only a few sectors long. | Power now fails while a large append is pending. |
-| `clock-and-power`, 3 nodes | **Failed** to recover twice. A clock that was 2 days behind made the certificates not yet valid, so the rebooted nodes waited as for a dead one. | That clock is now 12 hours behind. |
+| `clock-and-power`, 3 nodes | **Failed** to recover twice. A clock that was 2 days behind made the certificates not yet valid, so the rebooted nodes waited as for a dead one. | That clock was 12 hours behind in the second run. It is now 2 days behind again. |
 | `restore-interrupted` and `restore-failing-syncs`, 3 nodes | Neither finished, because of the interrupted restore above. | If that happens, the scene empties the nodes and restores again. |
 | `excuse-interrupted` and `founder-empty`, 3 nodes | Both **failed** to recover, and so left no log to judge by. The nodes waited for an operator, as [nodes.md](../../docs/nodes.md#excusing-a-dead-node) says. | The scenes now do what `inforce status` says. |
 | `skip-interrupted`, 5 nodes | It did not set its scene, since one node was not parked with the other four. | Nothing, but it ran on 8 cores of its own. |
@@ -379,7 +379,7 @@ The second reader compared the scenes with their earlier versions, and read the 
 | change | verdict |
 | --- | --- |
 | the three `torn` scenes | They are stricter, and the change found a bug. |
-| `clock-and-power` | **It is weaker.** The first run showed a real outage: one node that boots with its clock before the start of the certificates keeps a cluster of 3 from recovering. Promise 18 ruled that out, and its assumptions said that clocks need not agree. It is not fixed, since such a node cannot tell which certificates have expired. [The limits](../../docs/limits.md#failures) and the assumptions now state it. |
+| `clock-and-power` | **It was weaker.** The first run showed a real outage: one node that boots with its clock before the start of the certificates keeps a cluster of 3 from recovering. Promise 18 ruled that out, and its assumptions said that clocks need not agree. [It is now fixed](../bugs/clock_before_certificates.md), and the scene is 2 days behind again. With 3 nodes and seed 8101, `d33be3b7` failed it again, and a test build with the fix passed, with 58,076 decisions and 1,978 writes. |
 | the two restores | They are as strict about loss, and the failure is reported above. A stuck restore no longer fails the scene, which only counts it. The scene also removed the watermarks, which the runbook does not, but it passes without that too. `restore-interrupted` now also waits for its backup, for up to 20 s more. |
 | `excuse-interrupted` and `founder-empty` | They are as strict about loss. The steps are among those that `status` gives, and the documents say that an interrupted forced excuse, or 2 bad disks of 3, may need them. |
 | the judge, which the table above leaves out | The second run of `founder-empty` first **failed** `Disk`, 11 times. That rule repeats the breaches of `Once`, and these were retries that got the same position under the new history's token, which `Once` already spares. `Disk` now spares the same ones and no others, and the record passes. |

@@ -112,7 +112,7 @@ impl Server {
     }
 
     /// What the first of `judges` that answers says to `chain`. A server that kept a certificate
-    /// which others reject, as from a node whose clock is days ahead, could not even renew it.
+    /// which others reject, as from a node whose clock is months behind, could not even renew it.
     async fn try_out(
         &self,
         chain: &str,

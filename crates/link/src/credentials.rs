@@ -1,5 +1,6 @@
 //! A member's certificate, key and trust, reloaded when their files change.
 
+mod dates;
 mod files;
 mod peers;
 pub(crate) mod proof;
@@ -16,6 +17,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{ClientConfig, CommonState, ServerConfig};
 use tokio_util::sync::CancellationToken;
 
+use self::dates::ClusterTime;
 use self::files::Loaded;
 pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
 use self::peers::{Peer, Peers};
@@ -36,6 +38,7 @@ struct CredentialsDir {
     loaded: Reloader<Arc<Loaded>>,
     newest_version: Version,
     cluster_version: RwLock<Version>,
+    cluster_time: ClusterTime,
     peers: Mutex<Peers>,
     spent: Mutex<Spent>,
 }
@@ -50,7 +53,8 @@ impl Credentials {
     pub fn load_speaking(dir: &Path, newest: Version) -> Result<Self, CredentialsError> {
         let path = dir.to_owned();
         let files = [CA_FILE, CERT_FILE, KEY_FILE, CRL_FILE].map(|name| path.join(name));
-        let read = || Loaded::read(&path, newest).map(Arc::new);
+        let cluster_time = ClusterTime::default();
+        let read = || Loaded::read(&path, newest, &cluster_time).map(Arc::new);
         let loaded = Reloader::new(files.into(), RECHECK_INTERVAL, read)?;
         let identity = loaded.current(read).identity.clone();
         Ok(Self(Arc::new(CredentialsDir {
@@ -59,6 +63,7 @@ impl Credentials {
             loaded,
             newest_version: newest,
             cluster_version: RwLock::default(),
+            cluster_time,
             peers: Mutex::default(),
             spent: Mutex::default(),
         })))
@@ -111,6 +116,12 @@ impl Credentials {
         *known = cluster_version.max(*known);
     }
 
+    /// Notes the time that the nodes agree on. It tells a member whose own clock is before the start
+    /// of a certificate whether that has expired.
+    pub fn note_time(&self, unix_ms: u64) {
+        self.0.cluster_time.set(unix_ms);
+    }
+
     /// The other end and the version of each open link.
     pub fn open_links(&self) -> Vec<(Identity, Version)> {
         self.0.peers.lock().linked().map(|it| (it.certificate.holder.clone(), it.version)).collect()
@@ -153,7 +164,7 @@ impl Credentials {
 
     fn current(&self) -> Arc<Loaded> {
         self.0.loaded.current(|| {
-            let new = Loaded::read(&self.0.path, self.0.newest_version)
+            let new = Loaded::read(&self.0.path, self.0.newest_version, &self.0.cluster_time)
                 .map_err(|error| error.to_string())?;
             if new.identity != self.0.identity {
                 return Err(format!("{} now holds {}'s", self.0.path.display(), new.identity));

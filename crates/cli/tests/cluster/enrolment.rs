@@ -322,13 +322,12 @@ async fn a_revoked_issuer_signs_nothing_and_renewing_its_node_replaces_it() {
 }
 
 #[tokio::test]
-async fn a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead() {
+async fn a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong() {
     let cluster = Cluster::start(0).await;
     cluster.make_tokens("web-1").await;
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
     let wrong = &cluster.nodes()[2];
     let ahead = cluster.dir().join("ahead");
-    fs::write(&ahead, (10 * 86_400).to_string()).unwrap();
     let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
     let prefix = ["env".to_owned(), preload, format!("AHEAD={}", ahead.display())];
     wrong.edit_argv(|argv| drop(argv.splice(..0, prefix)));
@@ -338,7 +337,9 @@ async fn a_server_keeps_no_certificate_from_a_node_whose_clock_is_days_ahead() {
     // It asks the nodes in a random order, and each answers once a second.
     let nodes = Vec::from_iter(cluster.node_addresses().iter().map(ToString::to_string));
     let renew = format!("cert enrol --tls web-1 --node {}", nodes.join(","));
-    for _ in 0..6 {
+    // The others accept what it issues while it is ahead. While it is behind, that has expired.
+    for days in [10; 6].into_iter().chain([-200; 6]) {
+        fs::write(&ahead, (days * 86_400).to_string()).unwrap();
         cluster.inforce(&renew).run().await.succeeded();
         let server = dialer(&cluster.dir().join("web-1"));
         server.dial(&cluster.nodes()[0].address, Purpose::Lease).await.unwrap();

@@ -312,3 +312,28 @@ async fn nor_does_a_node_go_by_the_earlier_of_two_clocks() {
     })
     .await;
 }
+
+/// As with dead clock batteries. After a power cut, the nodes wait for each other.
+#[tokio::test]
+async fn a_node_and_a_server_that_boot_years_before_every_certificate_recover_unaided() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    let node = &cluster.nodes()[0];
+    let server = cluster.server(0);
+    let behind = cluster.dir().join("behind");
+    std::fs::write(&behind, (-20 * 365 * 86_400).to_string()).unwrap();
+    let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
+    let prefix = ["env".to_owned(), preload, format!("AHEAD={}", behind.display())];
+    node.edit_argv(|argv| drop(argv.splice(..0, prefix.clone())));
+    server.edit_argv(|argv| drop(argv.splice(..0, prefix)));
+
+    server.kill();
+    cluster.nodes().iter().for_each(|node| node.kill());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    server.start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.write([reader("ben").grant()]).await;
+    let mut worker = cluster.worker(0);
+    eventually("the server answers", async || worker.check(&reader("ben")).await == Allow).await;
+    assert_eq!(worker.check(&reader("ana")).await, Allow);
+}

@@ -15,6 +15,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use webpki::{BorrowedCertRevocationList, CertRevocationList, EndEntityCert};
 
+use super::dates::{ClusterTime, Dated};
 use super::proof::Prover;
 use crate::certificate::certificate_id;
 use crate::{Identity, Purpose};
@@ -53,7 +54,11 @@ pub(super) struct Loaded {
 }
 
 impl Loaded {
-    pub(super) fn read(dir: &Path, newest: Version) -> Result<Self, CredentialsError> {
+    pub(super) fn read(
+        dir: &Path,
+        newest: Version,
+        time: &ClusterTime,
+    ) -> Result<Self, CredentialsError> {
         let provider = Arc::new(provider());
         let (identity, key) = read_own(dir, &provider)?;
         let roots = Arc::new(read_roots(&dir.join(CA_FILE))?);
@@ -64,9 +69,10 @@ impl Loaded {
         let dialers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .with_crls(lists.clone())
             .allow_unknown_revocation_status();
-        let dialers = dialers.build().map_err(blame(dir))?;
+        let dialers = Dated::new(dialers.build().map_err(blame(dir))?, &certificate, time);
         let (client, mut server) =
-            configure(provider, roots, lists, dialers.clone(), key.clone()).map_err(blame(dir))?;
+            configure(provider, roots, lists, dialers.clone(), key.clone(), time)
+                .map_err(blame(dir))?;
         let key = Arc::new(key);
         server.alpn_protocols = Purpose::ALL.iter().flat_map(|it| it.protocols(newest)).collect();
         Ok(Self {
@@ -147,14 +153,17 @@ fn configure(
     lists: Vec<CertificateRevocationListDer<'static>>,
     dialers: Arc<dyn ClientCertVerifier>,
     key: CertifiedKey,
+    time: &ClusterTime,
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    let key = Arc::new(SingleCertAndKey::from(key));
     let nodes = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
         .with_crls(lists)
         .allow_unknown_revocation_status();
+    let nodes = Dated::new(nodes.build()?, &key.cert[0], time);
+    let key = Arc::new(SingleCertAndKey::from(key));
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_webpki_verifier(nodes.build()?)
+        .dangerous()
+        .with_custom_certificate_verifier(nodes)
         .with_client_cert_resolver(key.clone());
     client.resumption = Resumption::disabled();
 

@@ -247,6 +247,7 @@ async fn hear(
         let Message { gossip, service, unix_ms, probe, in_force, rivals } =
             link.receive_within(PEER_TIMEOUT).await?;
         leases.wall_clock.hear(peer.name, unix_ms);
+        dialer.credentials().note_time(leases.wall_clock.unix_ms());
         rivals.into_iter().for_each(|origin| leases.rivals.note(boottime(), None, origin));
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
