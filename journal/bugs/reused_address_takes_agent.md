@@ -6,10 +6,11 @@ State: mended.
 
 **Cause.** A cache left for any later generation that a node showed, unless that node was a learner, and a reload took any later snapshot.
 
-**Fix.** Half of an origin names the cluster. A cache ignores another cluster's replies until they come under the names of a majority of its roster, as they do after `init --force`. Grants that such a cluster's feeder relays do not count. A reload likewise takes another cluster's snapshot only once most of the nodes have offered one. A cache whose checkpoint is in doubt follows its seed, even if the checkpoint calls that node a learner.
+**Fix.** Half of an origin names the cluster. A reload takes another cluster's snapshot only once most of the nodes have offered one, as they do after `init --force`. Grants that such a cluster's feeder relays do not count. A cache whose checkpoint is in doubt follows its seed, even if the checkpoint calls that node a learner.
+At first a running cache also ignored a minority of such nodes. [That gave stale answers](init_on_few_addresses_lets_old_nodes_return.md), so it now refuses until root has released its own cluster, and ignores them only then.
 
-**Test.** `another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster` and `a_cache_in_doubt_follows_its_seed_to_any_cluster` in the protocol's `recoveries.rs`, and `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` in `cache/src/known.rs`.
+**Test.** `another_clusters_feeder_takes_no_cache` and `a_cache_in_doubt_follows_its_seed_to_any_cluster` in the protocol's `recoveries.rs`, and `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` in `cache/src/known.rs`.
 
-**Cost.** If a cluster is founded anew on a minority of its old nodes, its agents need their checkpoints deleted, and their logs say so. A rehearsal names the same cluster, and a restore to new nodes looks just like one, so that stays among [the limits](../../docs/limits.md#failures).
+**Cost.** If a cluster is founded anew on a minority of its old nodes, its agents need their data directories emptied, and their logs say so. A rehearsal names the same cluster, and a restore to new nodes looks just like one, so that stays among [the limits](../../docs/limits.md#failures).
 
-**Review.** By reading, a minority of another cluster's nodes moves neither a running cache nor a reload, and a restore of the same cluster is followed as before. Nothing was found.
+**Review.** By reading, a minority of another cluster's nodes moves neither a running cache nor a reload, and a restore of the same cluster is followed as before. Nothing was found then. A later reader found the stale answers above.

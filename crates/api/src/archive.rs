@@ -21,6 +21,17 @@ pub struct LogQuery {
     pub backup_unix_ms: u64,
 }
 
+/// The query of `POST /v1/release`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReleaseQuery {
+    /// Confirms that this cluster is the right one, and that no node of another history that servers
+    /// know of runs, or will again. A cluster that is not held replaces none without it.
+    #[serde(default)]
+    pub other_nodes_are_stopped: bool,
+}
+
 /// The body of `POST /v1/seal`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

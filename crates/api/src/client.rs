@@ -354,7 +354,9 @@ impl Client {
 
     fn url(&self, node: usize, path: &str) -> Url {
         let mut url = self.node(node).clone();
+        let (path, query) = path.split_once('?').map_or((path, None), |(a, b)| (a, Some(b)));
         url.set_path(path);
+        url.set_query(query);
         url
     }
 

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use inforce_protocol::cache::Histories;
-use inforce_protocol::{Head, Moment, NodeAddress, NodeName};
+use inforce_protocol::{Head, Moment, NodeAddress, NodeName, Roster};
 
 pub(crate) struct Known {
     pub(crate) nodes: Vec<NodeAddress>,
+    /// The last incarnation's roster.
+    pub(crate) roster: Roster,
     /// The last incarnation's last pause, for the next to tell the nodes of.
     pub(crate) last_pause: Option<Range<Moment>>,
     histories: Histories,
@@ -19,6 +21,7 @@ impl Known {
     pub(crate) fn new(nodes: Vec<NodeAddress>) -> Self {
         Self {
             nodes,
+            roster: Roster::default(),
             last_pause: None,
             histories: Histories::default(),
             outsiders: BTreeSet::new(),
@@ -39,18 +42,23 @@ impl Known {
 
     /// Whether `node`'s snapshot at `head` may be loaded. Another cluster may have come by the
     /// address of a node that is down or retired, so it must have taken the place of most of them.
+    /// It may also have replaced this one from a single address, so it is heard in any case.
     pub(crate) fn admits(&mut self, node: NodeName, head: &Head) -> bool {
         let origin = head.history.origin();
+        self.histories.hear(origin);
         if self.histories.is_outsider(origin) {
             self.outsiders.insert(node);
-            if self.outsiders.len() * 2 <= self.nodes.len() {
-                return false;
-            }
         } else {
             self.outsiders.remove(&node);
         }
-        self.histories.hear(origin);
-        self.histories.admit(head)
+        !self.is_lone_outsider(node) && self.histories.admit(head)
+    }
+
+    /// Whether `node` is of another cluster, which has the place of too few nodes to be loaded.
+    pub(crate) fn is_lone_outsider(&self, node: NodeName) -> bool {
+        self.outsiders.contains(&node)
+            && self.outsiders.len() * 2 <= self.nodes.len()
+            && !self.roster.reached_by_majority(|it| self.outsiders.contains(it))
     }
 }
 
@@ -91,6 +99,27 @@ mod tests {
         assert!(!known.admits(b, &trial));
         assert!(!known.admits(a, &other) && !known.admits(a, &other));
         assert!(known.admits(b, &other));
+    }
+
+    #[test]
+    fn one_node_of_another_cluster_keeps_a_reload_from_its_own_until_that_has_replaced_it() {
+        let (mut known, [a, b, _]) = three_nodes();
+        let own = founded(1, 0, &[]);
+        let other = founded(2, 0, &[&own]);
+        known.follow(&Histories::following(&own));
+        assert!(!known.admits(a, &other));
+        assert!(!known.admits(b, &own), "the old nodes are followed");
+        assert!(!known.admits(a, &other));
+        assert!(known.admits(b, &founded(1, 0, &[&other])));
+    }
+
+    #[test]
+    fn retired_seeds_keep_no_reload_from_a_cluster_that_has_the_place_of_the_roster() {
+        let (mut known, [a, ..]) = three_nodes();
+        let own = founded(1, 0, &[]);
+        known.follow(&Histories::following(&own));
+        known.roster = Roster([a].into());
+        assert!(known.admits(a, &founded(2, 0, &[&own])));
     }
 
     #[test]

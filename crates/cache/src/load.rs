@@ -39,11 +39,19 @@ enum Failure {
     Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
-    #[error("the node holds a history that has been replaced, or another cluster's")]
+    #[error("the node holds a history that has been replaced")]
     Stray,
     #[error(
+        "the node is of another cluster. If that is the right one, and it does not have the place \
+         of most old nodes, stop this process, empty its data directory, and start it with the new \
+         nodes' addresses. If not, stop the node for good, and then run `inforce release \
+         --other-nodes-are-stopped` at the right one"
+    )]
+    Outsider,
+    #[error(
         "this cache knows of two histories, and the node's has not replaced the other. Stop the \
-         nodes of the wrong one for good, and then run `inforce release` at the right one"
+         nodes of the wrong one for good, and then run `inforce release --other-nodes-are-stopped` \
+         at the right one"
     )]
     Contested,
     #[error(transparent)]
@@ -82,7 +90,9 @@ pub(crate) async fn download(
                 tracing::warn!(%node, %error, "no snapshot yet");
                 return Ok(None);
             }
-            Err(error @ Failure::Contested) if contested.insert(node.name) => {
+            Err(error @ (Failure::Contested | Failure::Outsider))
+                if contested.insert(node.name) =>
+            {
                 tracing::error!(%node, %error, "refusing checks")
             }
             Err(error) if failures % LOG_ONE_IN == 0 => {
@@ -122,8 +132,13 @@ async fn load(
         return Err(Failure::NoSnapshot);
     };
     if !known.admits(node, &head) {
-        let is_heard = known.histories().heard().contains(&head.history.origin());
-        return Err(if is_heard { Failure::Contested } else { Failure::Stray });
+        return Err(if known.histories().is_replaced(head.history.origin()) {
+            Failure::Stray
+        } else if known.is_lone_outsider(node) {
+            Failure::Outsider
+        } else {
+            Failure::Contested
+        });
     }
     // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);

@@ -171,7 +171,12 @@ impl Supervisor {
         known: &mut Known,
     ) -> Result<State, CacheError> {
         let path = self.config.layout.path();
-        if let Some(state) = checkpoints.load(path).await {
+        let mut checkpoint = checkpoints.load(path).await;
+        // A crash may have undone the removal of a checkpoint whose history the cache had left (H1).
+        if checkpoint.take_if(|it| !known.histories().admit(&it.head)).is_some() {
+            checkpoints.discard(known.histories());
+        }
+        if let Some(state) = checkpoint {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
             if state.is_doubtful {
                 tracing::info!(

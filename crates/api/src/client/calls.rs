@@ -93,6 +93,8 @@ calls! {
     set_ceiling(request: CeilingRequest) = post "/v1/ceiling" -> WriteReply;
     /// Lets servers answer again after a restore that held them.
     release() = post "/v1/release" -> WriteReply;
+    /// The same, and confirms that the nodes of any other history that servers know of are stopped.
+    release_over_others() = post "/v1/release?other_nodes_are_stopped=true" -> WriteReply;
 }
 
 impl Client {

@@ -9,18 +9,24 @@ use crate::output::Output;
 ///
 /// First repeat every revocation that the restore may have lost. It needs the root token, since the
 /// restore may have brought back an administrator who had been dismissed.
-///
-/// It also declares that this cluster has replaced any other history for which servers refuse, as
-/// `inforce status` then says. Stop the other history's nodes first.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce release --cluster demo")]
 pub(crate) struct Args {
+    /// Confirm that this cluster is the right one, and that no node of another history for which
+    /// servers refuse runs, or will again. `inforce status` says when this is needed.
+    #[arg(long)]
+    other_nodes_are_stopped: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let reply = args.connection.client()?.release().await?;
+    let client = args.connection.client()?;
+    let reply = if args.other_nodes_are_stopped {
+        client.release_over_others().await?
+    } else {
+        client.release().await?
+    };
     output
         .confirm(&reply, format!("Released at position {}. Servers answer again.", reply.position));
     Ok(())

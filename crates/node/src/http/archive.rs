@@ -5,7 +5,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{Administration, LogQuery, Problem, ProblemKind, SealRequest, WriteReply};
+use inforce_api::{
+    Administration, LogQuery, Problem, ProblemKind, ReleaseQuery, SealRequest, WriteReply,
+};
 use inforce_archive::Batch;
 use inforce_http::{Charge, Failures, Query};
 use inforce_log::{Committed, Phase};
@@ -107,20 +109,32 @@ pub(super) async fn seal(
 /// Let servers answer again, after a restore that held them
 ///
 /// Needs the root token. It also declares that this cluster has replaced any other for which servers
-/// refuse. Otherwise it changes nothing if the cluster is not held.
+/// refuse. A cluster that is not held does so only with `other_nodes_are_stopped`, and otherwise
+/// changes nothing.
 #[utoipa::path(
     post,
     path = "/v1/release",
+    params(ReleaseQuery),
     responses((status = OK, description = "In force.", body = WriteReply), Failures)
 )]
 pub(super) async fn release(
     State(api): Shared,
     caller: Caller,
+    Query(ReleaseQuery { other_nodes_are_stopped }): Query<ReleaseQuery>,
 ) -> Result<Json<WriteReply>, Problem> {
     if caller.0.credential != Credential::Root {
         api.admit(&caller, Need::Nothing).await?;
         return Err(Refusal::RootOnly.into());
     }
-    rivals::replace(api.node.log(), api.leases.rivals()).await.map_err(WriteError::from)?;
+    let rivals = api.leases.rivals();
+    if other_nodes_are_stopped || api.leases.membership().held {
+        rivals::replace(api.node.log(), rivals).await.map_err(WriteError::from)?;
+    } else if !rivals.is_empty() && api.leases.is_granting() {
+        // The release that follows a restore may have come to old nodes that have returned.
+        let why = "this cluster is not held, and servers know of another history, so these may be \
+                   old nodes. If so, stop them. If not, stop the other history's nodes for good, \
+                   and add --other-nodes-are-stopped";
+        return Err(Problem::bad_request(why));
+    }
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }

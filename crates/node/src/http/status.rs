@@ -113,9 +113,9 @@ impl Api {
         let summary = "Servers refuse checks, because they know of another history, which this one \
                        has not replaced.";
         let advice = "If the last restore or `init` made this cluster, stop the other history's \
-                      nodes for good, and then run `inforce release` with the root token. If these \
-                      are the old nodes, stop them. See \"When servers know of two histories\" \
-                      in docs/nodes.md.";
+                      nodes for good, and then run `inforce release --other-nodes-are-stopped` \
+                      with the root token. If these are the old nodes, stop them. See \"When \
+                      servers know of two histories\" in docs/nodes.md.";
         Some(Outage { summary: summary.to_owned(), advice: advice.to_owned() })
     }
 

@@ -32,11 +32,10 @@ impl Histories {
         self.replaced.contains(&origin)
     }
 
-    /// Whether `origin` may be in use, but descends from another `init` than all that were heard (C9).
+    /// Whether `origin` may be in use, but descends from another `init` than the first heard (C9).
     pub fn is_outsider(&self, origin: Origin) -> bool {
-        !self.heard.is_empty()
+        self.heard.first().is_some_and(|own| !own.is_same_cluster(origin))
             && !self.is_replaced(origin)
-            && !self.heard.iter().any(|it| it.is_same_cluster(origin))
     }
 
     /// Notes that a node serves `origin`.

@@ -197,19 +197,29 @@ fn beside_another_cluster() -> (Stage, Vec<(usize, LeaseReply)>) {
     (stage, replies)
 }
 
-/// C9. Node 3 is a seed that has left the roster, and node 0 is a member.
+/// C9. Node 3 is a seed that has left the roster, and node 0 is a member. Either may be the one
+/// address that a forced `init` has kept, and the other nodes old ones that have returned.
 #[test]
-fn another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster() {
+fn one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own() {
+    for number in [3, 0] {
+        let (mut stage, replies) = beside_another_cluster();
+        let reply = replies[0].1;
+        stage.deliver(vec![(number, reply)]);
+        reconnect(&mut stage);
+        assert_eq!(stage.check(), None, "the cache answers from the old cluster");
+        let known = stage.cache.histories();
+        assert!(has_reloaded(&stage) && !known.admit(stage.cache.head()));
+        assert!(known.is_outsider(reply.origin) && known.heard().last() == Some(&reply.origin));
+    }
+}
+
+/// C9. It may be a learner, and speaks for its own cluster's nodes, whatever their names.
+#[test]
+fn another_clusters_feeder_takes_no_cache() {
     let (mut stage, replies) = beside_another_cluster();
-    let reply = replies[0].1;
-    stage.deliver(vec![(3, reply), (0, reply)]);
-    let relayed = [0, 1, 2].map(|number| Grant { node: node(number), reply });
+    let relayed = [0, 1, 2].map(|number| Grant { node: node(number), reply: replies[0].1 });
     stage.tell_cache(|cache, now| cache.grants(now, &relayed));
     assert!(!has_reloaded(&stage) && stage.check().is_some());
-
-    stage.deliver(vec![(1, reply)]);
-    assert!(has_reloaded(&stage));
-    assert_eq!(stage.cache.histories().heard().last(), Some(&reply.origin));
 }
 
 /// The other cluster's log calls node 2 a learner, which says nothing of the node that was given.

@@ -214,6 +214,9 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
         cluster.inforce("release").run().await.succeeded();
     };
     cluster.inforce("backup monday").run().await.succeeded();
+    let checkpoint = server.data.join("checkpoint");
+    eventually("it has a checkpoint", async || checkpoint.exists()).await;
+    let old_checkpoint = std::fs::read(&checkpoint).unwrap();
     first.kill();
     restore_onto(1).await;
     cluster.write([ana.clone().grant()]).await;
@@ -230,10 +233,12 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
         log.lines().any(|it| it.contains(words) && it.contains(&node.name))
     };
     eventually("it has heard the new node", async || logs(new, "knows of two histories")).await;
-    eventually("its disk says so", async || !server.data.join("checkpoint").exists()).await;
+    let says_so = async || !checkpoint.exists() && server.data.join("histories").exists();
+    eventually("its disk says so", says_so).await;
 
-    // It restarts, and then hears only the old node.
+    // It restarts after a power cut that brings a checkpoint back, and then hears only the old node.
     server.kill();
+    std::fs::write(&checkpoint, old_checkpoint).unwrap();
     new.freeze();
     old.start().unwrap();
     server.start().unwrap();
@@ -243,14 +248,20 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
     })
     .await;
 
+    let way_out = "release --other-nodes-are-stopped";
+    let names_the_way_out = async |index| {
+        let outage = cluster.client.only(index).status().await.ok().and_then(|it| it.outage);
+        outage.is_some_and(|it| it.advice.contains(&format!("run `inforce {way_out}`")))
+    };
+    eventually("the old node has the report", async || names_the_way_out(1).await).await;
+    let astray = cluster.client.only(1).release().await;
+    assert!(astray.unwrap_err().to_string().contains("these may be old nodes"));
+    assert_ne!(worker.check(&ana).await, Answer::Allow);
+
     old.kill();
     new.thaw();
-    eventually("status names the way out", async || {
-        let outage = cluster.client.only(2).status().await.ok().and_then(|it| it.outage);
-        outage.is_some_and(|it| it.advice.contains("run `inforce release`"))
-    })
-    .await;
-    cluster.inforce("release").run().await.succeeded();
+    eventually("status names the way out", async || names_the_way_out(2).await).await;
+    cluster.inforce(way_out).run().await.succeeded();
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
 
     old.start().unwrap();

@@ -1,0 +1,17 @@
+# After a forced `init` on a minority of the old addresses, servers followed old nodes that returned
+
+State: mended.
+
+**How it showed.** 2 nodes of 3 stalled. The third was emptied, and `init --force` made a cluster of it and 2 new nodes. That cluster acknowledged a revocation, and the server heard its one node.
+When the 2 old nodes ran again, the server allowed in 113 checks of 113. That broke promise 2.
+The simulation found another effect. If most of a cache's roster had been retired since such a founding, the cache ignored the new nodes for ever, and refused.
+
+**Cause.** [An earlier fix](reused_address_takes_agent.md) made a cache ignore another cluster until that answered for most of its roster, because one node might merely have come by an address.
+
+**Fix.** A server cannot tell those two cases apart, so it refuses in both. It leaves its history as soon as a node of another cluster answers, unless that node is a learner, and remembers that cluster like any other history (H1).
+It still loads that cluster's state only once most of its roster, or of the nodes that it knows, offer it. So a reused address gives no wrong answer, and takes no server away for good.
+
+**Test.** The protocol's `one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own`, and `one_node_of_another_cluster_keeps_a_reload_from_its_own_until_that_has_replaced_it` in `cache/src/known.rs`. On real processes the server now allowed in no check.
+
+**Cost.** If a node of another cluster, under the same authority, comes by the name and the address of a node that is down or retired, the servers that dial it refuse.
+That lasts [until root releases their own cluster](../../docs/nodes.md#when-servers-know-of-two-histories), and they ignore the node from then on. They used to go on answering.
