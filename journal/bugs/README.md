@@ -238,6 +238,7 @@ A promise about time or recovery was broken.
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
+| [Two faults were enough to get a server suppressed](two_faults_suppress.md) | mended |
 | [A node that had missed an election suppressed servers that had never failed](thawed_node_suppresses_servers.md) | mended |
 | [After a power cut amid very large requests, servers refused for over 5 s](power_cut_amid_large_requests.md) | mended |
 | [A power cut amid one sync of several entries made nodes discard their logs](torn_group_discards_the_log.md) | mended |
@@ -252,7 +253,7 @@ A promise about time or recovery was broken.
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
-| [A write could wait for longer than the last lease of a server that was cut off](lease_outlasts_its_renewal.md) | mended |
+| [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | mended |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
 | [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
 | [A client with a short timeout kept asking a node that had been removed](client_stays_with_removed_node.md) | mended |

@@ -52,6 +52,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A cache that is 100 ms or more from the nodes keeps a feed link open to each of them. | no | [distance](distant_server_refuses_for_seconds.md) |
 | With `--trusted-lease`, every write waits for a distant server's round trip, up to a third of that length. | no | [distance](distant_server_refuses_for_seconds.md) |
 | A server whose link keeps failing for under 1 s delays writes 12 to 23 times before it is suppressed, where it did 3 times. | one lease each | [TCP timeouts](tcp_timeouts_suppress.md) |
+| A server that fails in quick succession delays writes 3 times before it is suppressed, where it did twice. | one more fault's delay | [two faults](two_faults_suppress.md) |
 | In a slow wave with `--share`, each cache takes up to 2 MiB of samples from its node, and some then load from it. | no | [slow sources](slow_source_holds_up_a_start.md) |
 | A server that fails every 5 s or more is not suppressed, and so delays writes each time. | one lease | [pauses](short_pauses_suppress.md) |
 

@@ -42,3 +42,5 @@ Three tests are expected to fail: `known_issue_a_distant_cache_among_near_ones_i
 
 **Review.** The first rule made a cache at over 500 ms leave a sound feeder in the middle of a long range, which TCP sends in flights that are a round trip apart. It now bears one round trip more there, and `a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart` holds that.
 By reading, a cache whose first replies are all slow passes for distant until it next asks directly, within 10 s. That costs it a handshake with each other node.
+A later reader checked the rising floor by reading. Its reply is two leases: the short one has N2's floor for its own length, and the long one has all that the node has applied. The node records both, so neither can hold a write for over 2 s, or be vouched past.
+Without `--trusted-lease`, a false claim of distance earns only such a reply, and no leniency.

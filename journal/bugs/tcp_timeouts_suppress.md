@@ -14,12 +14,15 @@ In both cases the checks would have waited the fault out, and the suppression wa
 **Fix.** What a server has cost the writers cannot tell the cases apart: three such stalls cost three leases, and so do the three pauses after which a server must be suppressed. But the cache knows whether it was running, and now says so.
 
 - A cut that is shorter than the grace period is not held against the next outage, until the cuts of one run have cost 2 s. A lying server gains no more than that, and all its other accounts stand.
-- One stall adds at most 500 ms to a cache's lateness. After 750 ms the cache still gets no lease, so a write waits no longer than before, but it is let in as soon as it has caught up. If it leaves instead, its server is suppressed as before.
+- One stall adds [at most 312.5 ms](two_faults_suppress.md) to a cache's lateness. After 750 ms the cache still gets no lease, so a write waits no longer than before, but it is let in as soon as it has caught up. If it leaves instead, its server is suppressed as before.
 
 In virtual time, 3 stalls of 630 ms that are 1 s apart gave a lapse of 3.92 s, and now give 0.57 s, as do 8. The ninth is suppressed for lateness, on a link that is down for 63% of the time.
 On real processes, 4 such stalls 1.6 s apart had 522 checks refused, and now have none. The 1,200 machines have not been measured again.
 
-**Test.** The protocol's `a_server_that_meets_a_few_tcp_timeouts_refuses_nothing` and `one_stall_holds_a_write_for_under_a_second_and_only_a_second_stall_outlasts_its_end`.
+**Test.** The protocol's `a_server_that_meets_a_few_tcp_timeouts_refuses_nothing` and `one_stall_holds_a_write_for_under_a_second_and_only_a_third_stall_outlasts_its_end`.
 `short_cuts_that_keep_coming_are_suppressed_in_the_end`, `cuts_that_outlast_the_grace_period_are_outages_like_any_other` and `it_tells_of_a_cut_only_if_it_was_running_throughout` hold the bounds.
 
 **Cost.** `Pause` has the new field `was_cut`. A server whose link keeps failing for under 1 s delays writes 12 to 23 times before it is suppressed, where it did 3 times.
+
+**Review.** The second reader had a server call every fault a cut and claim to be distant, while it was silent, stuck or of an invented era, in 30 cases in virtual time. No write waited for over 2 s, and writes were held up for 12% of the time at most.
+`no_lie_holds_a_write_for_over_2_s_or_all_writes_for_over_a_quarter_of_the_time` keeps those cases. The later suppression breaks no promise: the guarantees say 3 faults or more, and each delay is one lease. Two stalls still suppressed, which was [another bug](two_faults_suppress.md).

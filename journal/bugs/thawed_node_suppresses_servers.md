@@ -7,8 +7,11 @@ State: mended.
 **Cause.** A node credits a report only as far as it matches its own log (H1), and so not at all if it is from a later leader's era. Each cache seemed stuck where the node had last heard it, and those that seemed to trail the rest were late for ever.
 The node withheld their leases, although they were ahead of it.
 
-**Fix.** While most of the servers that a node hears report an era that it does not know, its policy judges those by the positions that they report. One server's claim changes nothing. Floors and vouches still count only what matches.
+**Fix.** While most of the servers that a node hears report an era that it does not know, its policy judges those by the positions that they report. One server's claim changes nothing, unless the node hears no other. Floors and vouches still count only what matches.
 
 **Test.** The protocol's `a_node_that_has_missed_an_election_holds_it_against_no_cache` and `one_server_that_claims_a_later_era_is_judged_by_what_it_is_known_to_have`.
 
 **Cost.** None is known.
+
+**Review.** In virtual time, a server that invents an era gains nothing over one that is simply stuck. By reading, floors and vouches do not use the reported position.
+If most servers lie so, they keep their leases, and N2 bounds each write's wait by 2 s. They could do as much before, by reporting a slow gain.

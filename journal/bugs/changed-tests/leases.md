@@ -40,13 +40,22 @@ The third and its new variant draw random cases, and passed 200,000 each.
 
 These changed with the fixes for TCP timeouts and for distant servers among near ones:
 
+| test | change | verdict |
+| --- | --- | --- |
+| the tests' `Line`, which has moved from `distance.rs` to `line.rs` | A lapse now ends only when a lease has arrived that is still running, which is stricter. Following one spare link no longer uses up the others, as in the driver. It can have 5 nodes. | It was needed. The lapse is stricter. The spare links are more lenient, and right: `Feed::follow` takes only that node's spare. By reading, the old model was wrong about the driver, and no limit has changed. |
+| `known_issue_a_server_that_meets_a_few_tcp_timeouts_is_suppressed` | It is a plain test in `cuts.rs`, with the same cases and limit, and two more cases. | It is as strict. |
+| `known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` | 800 ms is a case of the plain test, and the expected failure is at 1 s. | It is as strict: what was expected to fail must now pass. |
+| `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` | It is a plain test, with its case and five more. | It is as strict. |
+| `a_node_vouches_for_exactly_what_n3_allows`, `so_it_does_when_floors_rise` | A floor that rises must be exactly N2's for the time that it holds, and not for the whole length. Nothing changes for a floor that does not rise. | It was needed, and is as strict. It still demands the exact floor, and N2 applies to each of a reply's two leases. The longer one's floor is still demanded to be all that the node has applied. |
+
+The second reader of those changed the following, which demanded a suppression after [2 faults, where 3 are promised](../two_faults_suppress.md). Each now demands that there is none after the second, and one after the third.
+
 | test | change |
 | --- | --- |
-| the tests' `Line`, which has moved from `distance.rs` to `line.rs` | A lapse now ends only when a lease has arrived that is still running, which is stricter. Following one spare link no longer uses up the others, as in the driver. It can have 5 nodes. |
-| `known_issue_a_server_that_meets_a_few_tcp_timeouts_is_suppressed` | It is a plain test in `cuts.rs`, with the same cases and limit, and two more cases. |
-| `known_issue_a_cache_at_800_ms_refuses_when_its_feeder_freezes` | 800 ms is a case of the plain test, and the expected failure is at 1 s. |
-| `known_issue_a_distant_cache_among_near_ones_is_suppressed_when_its_feeder_freezes` | It is a plain test, with its case and five more. |
-| `a_node_vouches_for_exactly_what_n3_allows`, `so_it_does_when_floors_rise` | A floor that rises must be exactly N2's for the time that it holds, and not for the whole length. Nothing changes for a floor that does not rise. |
+| `one_outage_is_forgiven_however_long_and_a_third_soon_after_it_is_not` | It has one more outage, which earns the 4.5 s of a third. It was named for the second. |
+| `the_suppression_follows_the_third_crash_ends_within_five_seconds_and_decays` | It demands no suppression for 2 crashes and over 4 s for the third, in place of 3 times that grow. Its other limits are the same. |
+| `a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not` | It has one more outage. |
+| `one_stall_holds_a_write_for_under_a_second_and_only_a_third_stall_outlasts_its_end` | It has one more stall. It was named for the second. |
 
 These changed with [the surplus](../spent_allowance_delays_recovery.md):
 

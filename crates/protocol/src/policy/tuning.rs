@@ -61,6 +61,9 @@ pub(super) const WARN_AT: Threshold = Threshold(Duration::from_millis(125));
 /// A cache that has been late for this long is suppressed.
 pub(super) const SUPPRESS_AT: Threshold = Threshold(Duration::from_millis(750));
 
+/// The most that one stall adds to that, so that it takes three, as it does with outages.
+pub(super) const STALL_COST: Threshold = Threshold(Duration::from_micros(312_500));
+
 /// Lateness leaks away by 1 ms in this many, so a cache may be late for 3% of the time for ever.
 pub(super) const LATENESS_LEAK_ONE_IN: u32 = 32;
 
@@ -133,6 +136,7 @@ const _: () = {
     let outage = OUTAGE.0.as_micros();
     assert!(period * 8 / 7 < PAUSE.0.as_micros(), "a period must not pass for a pause");
     assert!(outage < SUPPRESS_AT.0.as_micros(), "one outage is forgiven");
+    assert!(2 * STALL_COST.0.as_micros() < SUPPRESS_AT.0.as_micros(), "so are two stalls");
     assert!(WARN_AT.0.as_micros() < SUPPRESS_AT.0.as_micros(), "the warning comes first");
     assert!(2 * LATENESS_SUPPRESSION.as_millis() < BACK_WITHIN.as_millis());
 };

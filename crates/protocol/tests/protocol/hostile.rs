@@ -6,7 +6,7 @@ use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::Suppression;
 use inforce_protocol::{
     Author, Health, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
-    Moment, Position, Renewal, Withheld,
+    Moment, Pause, Position, Renewal, Withheld,
 };
 
 use crate::stage::{Stage, log_of, request, server};
@@ -149,14 +149,14 @@ fn a_server_that_runs_for_a_fifth_of_the_time_on_short_leases_soon_stops_delayin
 
 /// It renews without applying, as it does while its feeder is frozen.
 #[test]
-fn one_stall_holds_a_write_for_under_a_second_and_only_a_second_stall_outlasts_its_end() {
+fn one_stall_holds_a_write_for_under_a_second_and_only_a_third_stall_outlasts_its_end() {
     let mut scene = Scene::new(Suppression::default());
     let renew = |it: &mut Scene, applied| {
         let mut asked = request(9, applied, LeaseLength::clamped(ms(100)));
         asked.health.renewal = Renewal::Relayed;
         it.node.request(it.now, server("rogue"), asked).floor.err()
     };
-    for then in [None, Some(Withheld::Suppressed)] {
+    for then in [None, None, Some(Withheld::Suppressed)] {
         scene.run(ms(500), |it| _ = renew(it, it.history.mark()));
         let stuck = scene.history.mark();
         scene.run(ms(1_500), |it| _ = renew(it, stuck));
@@ -254,6 +254,38 @@ fn one_server_that_claims_a_later_era_is_judged_by_what_it_is_known_to_have() {
     scene.waits.clear();
     scene.run(ms(5_000), |it| assert_eq!(it.ask(0, invented), None));
     assert_eq!(scene.waits.iter().max(), Some(&Duration::ZERO));
+}
+
+/// It claims to be distant, calls each fault a short cut, and is silent in it, stuck, or of a later era.
+#[test]
+fn no_lie_holds_a_write_for_over_2_s_or_all_writes_for_over_a_quarter_of_the_time() {
+    let spells = [(300, 300), (1_000, 630), (2_100, 900), (3_000, 700), (2_100, 2_500)];
+    let cases = spells.into_iter().flat_map(|it| [(it, 100), (it, 2_000)]);
+    for (((good, bad), length), fault) in cases.flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut scene = Scene::new(Suppression::default());
+        let ask = |it: &mut Scene, applied, began: Moment| {
+            let mut asked = request(9, applied, LeaseLength::clamped(ms(length)));
+            asked.health.renewal = Renewal::Relayed;
+            asked.health.distance = Some(Duration::MAX);
+            asked.health.pause =
+                Some(Pause { age: it.now.since(began), lasted: ms(1), was_cut: true });
+            it.node.request(it.now, server("rogue"), asked);
+        };
+        scene.run(ms(500), |it| ask(it, it.history.mark(), Moment::ZERO));
+        let start = scene.now;
+        let mut began = start;
+        while scene.now.since(start) < ms(60_000) {
+            scene.run(ms(good), |it| ask(it, it.history.mark(), began));
+            began = scene.now;
+            let invented = Mark { position: Position(began.0), hash: 1 };
+            let told = [None, Some(scene.history.mark()), Some(invented)][fault];
+            scene.run(ms(bad), |it| told.into_iter().for_each(|told| ask(it, told, began)));
+        }
+        let longest = scene.waits.iter().copied().fold(scene.waiting, Duration::max);
+        let all: Duration = scene.waits.iter().sum();
+        let case = format!("{longest:?} and {all:?} for fault {fault}, {good}, {bad}, {length} ms");
+        assert!(!all.is_zero() && longest <= MAX_LEASE && all < ms(60_000) / 4, "{case}");
+    }
 }
 
 #[test]

@@ -288,7 +288,7 @@ fn a_suppressed_cache_is_not_let_in_again_by_reloading() {
 fn a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not() {
     let mut stage = Stage::new();
     let mut answers = Vec::new();
-    for incarnation in [2, 3] {
+    for incarnation in [2, 3, 4] {
         let current = stage.commit().0 as usize;
         let request = request(incarnation, stage.log[current].history.mark(), LeaseLength::DEFAULT);
         stage.nodes[0].request(stage.now, server("ward"), request).floor.unwrap();
@@ -299,7 +299,7 @@ fn a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not()
         answers.push(stage.nodes[0].request(stage.now, server("ward"), request).floor);
         stage.nodes[0].report(stage.now, Report::Left(request.incarnation));
     }
-    assert_eq!(answers, [Err(Withheld::Behind), Err(Withheld::Suppressed)]);
+    assert_eq!(answers, [Withheld::Behind, Withheld::Behind, Withheld::Suppressed].map(Err));
 }
 
 /// Its last requests are granted after the write, with floors from before it.

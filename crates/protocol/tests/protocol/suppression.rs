@@ -245,7 +245,7 @@ fn a_reload_is_not_taken_for_another_crash() {
 }
 
 #[test]
-fn the_suppression_grows_ends_within_five_seconds_of_the_crash_and_decays() {
+fn the_suppression_follows_the_third_crash_ends_within_five_seconds_and_decays() {
     let mut ward = Ward::with([0]);
     let crash = |ward: &mut Ward, incarnation| {
         ward.fail(incarnation, LEASE, incarnation + 1);
@@ -254,8 +254,8 @@ fn the_suppression_grows_ends_within_five_seconds_of_the_crash_and_decays() {
         away
     };
     let away: Vec<_> = (0..10).map(|incarnation| crash(&mut ward, incarnation)).collect();
-    assert_eq!(away[0], LEASE + SURVEY_EVERY);
-    assert!(away[0] < away[1] && away[1] < away[2], "{away:?}");
+    assert_eq!(away[..2], [LEASE + SURVEY_EVERY; 2]);
+    assert!(away[2] > ms(4_000), "{away:?}");
     assert!(away.iter().all(|&it| it < ms(5_000) - LEASE / 2), "{away:?}");
 
     ward.run(ms(40_000));
@@ -440,16 +440,45 @@ fn the_suppression_is_in_proportion_to_what_the_earlier_outages_cost() {
 }
 
 #[test]
-fn one_outage_is_forgiven_however_long_and_a_second_soon_after_it_is_not() {
+fn it_takes_three_faults_however_close_together_they_are() {
+    let faults: [fn(&mut Ward, u8, Duration) -> u8; 3] = [
+        |ward, cache, span| (ward.fail(cache, span, cache), cache).1,
+        |ward, cache, span| (ward.fail(cache, span, cache + 1), cache + 1).1,
+        |ward, cache, span| (ward.lose_feed(cache, span), cache).1,
+    ];
+    for (kind, fault) in faults.into_iter().enumerate() {
+        for (span, gap) in
+            [600, 1_000].into_iter().flat_map(|it| [(it, 200), (it, 1_000), (it, 1_800)])
+        {
+            let mut ward = Ward::with([0]);
+            let mut cache = 0;
+            for count in 1..=3 {
+                cache = fault(&mut ward, cache, ms(span));
+                ward.running.insert(cache, false);
+                let away = ward.time_to_lease(cache);
+                let case =
+                    format!("{away:?} after {count} of kind {kind}, {span} ms, gaps of {gap} ms");
+                assert!(if count < 3 { away == SURVEY_EVERY } else { away >= ms(1_900) }, "{case}");
+                ward.run(ms(gap));
+            }
+        }
+    }
+}
+
+#[test]
+fn one_outage_is_forgiven_however_long_and_a_third_soon_after_it_is_not() {
     let mut ward = Ward::with([0]);
     for outage in [ms(59_000), ms(1_000)] {
         ward.run(ms(5_000));
         ward.fail(0, outage, 0);
         assert_eq!(ward.time_to_lease(0), SURVEY_EVERY);
     }
-    ward.run(ms(1_000));
-    ward.fail(0, ms(1_000), 0);
-    assert!((ms(2_000)..ms(2_200)).contains(&ward.time_to_lease(0)));
+    // The third earns 4.5 s from its start.
+    for away in [SURVEY_EVERY..2 * SURVEY_EVERY, ms(3_400)..ms(3_600)] {
+        ward.run(ms(1_000));
+        ward.fail(0, ms(1_000), 0);
+        assert!(away.contains(&ward.time_to_lease(0)));
+    }
 }
 
 #[test]

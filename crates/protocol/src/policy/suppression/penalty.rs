@@ -9,8 +9,8 @@ use std::time::Duration;
 use super::cache::Terms;
 use crate::Moment;
 use crate::policy::tuning::{
-    BACK_WITHIN, CUTS_FREE, LATENESS_LEAK_ONE_IN, LATENESS_SUPPRESSION, OUTAGE, OUTAGE_FACTOR,
-    PERIOD, SUPPRESS_AT, Scale, UNSEEN_FAULT, WARN_AT,
+    BACK_WITHIN, CUTS_FREE, LATENESS_LEAK_ONE_IN, LATENESS_SUPPRESSION, OUTAGE_FACTOR, PERIOD,
+    STALL_COST, SUPPRESS_AT, Scale, UNSEEN_FAULT, WARN_AT,
 };
 
 /// A crash, pause or silence that writes waited for, or would have if the cache had held a lease.
@@ -65,13 +65,13 @@ impl Penalty {
     }
 
     /// Returns what to charge for the part of `during` that is new. However long one stall lasts, it
-    /// costs no more than an outage, since the failure of a feeder is enough to cause it.
+    /// costs no more than [`STALL_COST`], since the failure of a feeder is enough to cause it.
     fn extend_stall(&mut self, during: Range<Moment>, scale: Scale) -> Duration {
         if std::mem::replace(&mut self.stall_began, during.start) != during.start {
             self.stall = Duration::ZERO;
         }
         let added = during.end.since(during.start.max(self.late_at));
-        let charge = added.min(OUTAGE.at(scale).saturating_sub(self.stall));
+        let charge = added.min(STALL_COST.at(scale).saturating_sub(self.stall));
         self.stall += added;
         charge
     }

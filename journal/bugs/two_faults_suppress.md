@@ -1,0 +1,16 @@
+# Two faults were enough to get a server suppressed
+
+State: mended.
+
+**How it showed.** The guarantees say that a server which fails again and again is suppressed after 3 faults or more. In virtual time, with leases of 500 ms, the second of two pauses, crashes or broken feeds kept it out for 2 s, if it came within 2 s of the first.
+Four tests demanded just that.
+
+**Cause.** The account of outages forgives two. But each fault was also charged as lateness, with up to 500 ms, and 750 ms of that suppress. With leases of 100 ms, a silence costs too little for that, and only stalls of the feed added up so.
+
+**Fix.** One stall adds at most 312.5 ms to the lateness. Two stay below the limit, and three exceed it unless 2 good seconds have cleared the account.
+
+A fault that does not end is still judged by the time for which it holds writes up, and not counted. So a server that is slow for one write after another is suppressed, as is one that has stalled for 750 ms and then leaves without having caught up.
+
+**Test.** The protocol's `it_takes_three_faults_however_close_together_they_are`. [Four tests changed](changed-tests/leases.md) from 2 faults to 3.
+
+**Cost.** A server that fails in quick succession delays writes 3 times, where it did twice.
