@@ -121,16 +121,20 @@ async fn a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up() {
     // Each takes 1,000,000 steps to refuse.
     let moves = Vec::from_iter(rooms.iter().map(|room| link("bay", room)));
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    for id in 0..SENT {
+    // All at once, and for long enough to outlast a first try: one that is abandoned has no second.
+    let send = |id: u64| {
         let request = client.post(format!("{}/v1/changes", cluster.nodes()[0].url));
         let request = request.json(&json!({"id": id.to_string(), "changes": moves}));
-        _ = request.bearer_auth(&maria).timeout(Duration::from_millis(10)).send().await;
-    }
+        request.bearer_auth(&maria).timeout(Duration::from_millis(400)).send()
+    };
+    futures_util::future::join_all((0..SENT).map(send)).await;
+    let done = cluster.client.status().await.unwrap().in_force;
     let revoked = cluster.write([reader("ana").revoke()]).await.position;
     let hers = AuditQuery { actor: "maria".parse().ok(), oldest_first: true, ..Default::default() };
     let hers = cluster.client.audit(&hers).await.unwrap().entries;
-    let ahead = hers.iter().filter(|entry| entry.position < revoked).count() as u64;
-    assert!(ahead < SENT / 2, "the revocation waited for {ahead} entries");
+    let ahead =
+        hers.iter().filter(|entry| (done..revoked).contains(&entry.position)).count() as u64;
+    assert!(ahead < SENT / 4, "the revocation waited for {ahead} entries");
 }
 
 #[tokio::test]
