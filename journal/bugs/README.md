@@ -74,6 +74,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [One node of another cluster took a running agent away for good](reused_address_takes_agent.md) | mended |
 | [A batch of checks at an agent allowed both sides of an atomic hand-over](batch_sees_half_a_write.md) | mended |
 | [After a forced excuse, positions of the lost log counted in the new one](lost_token_is_honoured.md) | mended |
+| [The word of an excused node had writes acknowledged before they were in force](excused_node_puts_writes_in_force.md) | mended |
 
 ## Security
 
@@ -157,6 +158,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A node that restarted logged `the glass was broken` again for each access that it replayed](restart_reports_broken_glass_again.md) | mended earlier |
 | [An export came in a content type that the API's description did not list](export_type_is_undocumented.md) | mended |
 | [After a restore, a skip or a forced excuse, a retry gets another token](retry_gets_the_new_historys_token.md) | no bug. The first token is refused in the new history, and the new one names the same request. |
+| [A costly SCIM request was refused although its deactivation had applied](refused_after_its_deactivation.md) | mended |
 
 ## Crashes and hangs
 
@@ -235,6 +237,7 @@ A promise about time or recovery was broken.
 | [Ordinary moves and roles committed a few at a time in the whole cluster](moves_and_roles_commit_singly.md) | mended |
 | [Cheap lock-outs and removals waited among the costly ones, and bursts of them were refused](cheap_requests_wait_among_costly_ones.md) | mended |
 | [A follower that lagged replied late to a write that was in force](lagging_follower_replies_late.md) | mended |
+| [Costly dry runs passed for brief ones, and held up lock-outs](dry_runs_pass_for_brief.md) | mended |
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |

@@ -40,3 +40,6 @@ At 2 to 3 busy threads to a core, a second run of the two SCIM bursts waited 1.9
 
 **Cost.** A costly request takes one more entry, and a costly deactivation or deletion two, of which the audit trail shows the deactivation. A brief request's searches run twice.
 An offboarding of 2,000 to 5,000 facts now leaves work for the sweep, which slows checks under a model until it is done. The same entries may be judged otherwise than before, so an older log must not be replayed.
+
+**Review.** A second reader found two bugs that this fix had brought: [dry runs passed for brief](dry_runs_pass_for_brief.md), and [a refusal could follow a deactivation that had applied](refused_after_its_deactivation.md).
+By reading, each judgement of cost walks ordered sets, so all nodes agree on it, and a first try that is held back does not use its idempotency key. The fuzzer's usual seeds, scim2 and Schemathesis passed.

@@ -27,6 +27,7 @@ use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::state::SharedRights;
 use crate::state::command::{self, Command, FirstSent, Write};
+use crate::state::provision::Answer;
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
@@ -36,7 +37,7 @@ const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
 const START_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How long a small write waits for this node to apply it, which its receipt needs. After that it takes
-/// another node's word that it is in force, or a node that lags would miss promise 5's 2 s.
+/// the leader's word that it is in force, or a node that lags would miss promise 5's 2 s.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// A request, encoded for the log.
@@ -82,6 +83,12 @@ impl Proposal {
         if self.is_short() {
             self.demand.cost = self.demand.cost.min(Cost::Brief);
         }
+        self
+    }
+
+    /// Nothing holds a dry run to its cost, so it must be let in at the most that it may cost.
+    fn at_full_cost(mut self) -> Self {
+        self.demand.cost = self.most;
         self
     }
 
@@ -231,6 +238,13 @@ struct Proposed {
     _capacity: Vec<OwnedSemaphorePermit>,
 }
 
+impl Proposed {
+    /// Whether a provider's request was turned down for its sender, or for the cluster's mode.
+    fn is_refused(&self) -> bool {
+        matches!(postcard::from_bytes::<Answer>(&self.reply), Ok(Err(_)))
+    }
+}
+
 /// Takes a request through admission control and the log, and waits until it is in force.
 pub(crate) struct Writer {
     pub(crate) name: NodeName,
@@ -311,7 +325,7 @@ impl Writer {
         }
         let elsewhere = async {
             sleep_until(patient_until).await;
-            self.leases.once_in_force_elsewhere(position).await
+            self.leases.once_in_force_at(|| self.log.leader(), position).await
         };
         let InForce { census, .. } = tokio::select! {
             biased;
@@ -333,10 +347,12 @@ impl Writer {
             if let Some(mut lock_out) =
                 proposal.lock_out.take_if(|_| proposal.demand.cost > Cost::Brief)
             {
-                Box::pin(self.decide(&mut lock_out)).await?;
+                let ahead = Box::pin(self.decide(&mut lock_out)).await?;
                 // The rest locks nobody out any more, and no failure of it means that nothing applied.
                 proposal.demand.purpose = Purpose::Revocation;
-                return Box::pin(self.decide(proposal)).await.or(Err(ProposeError::Unknown.into()));
+                let rest = Box::pin(self.decide(proposal)).await.ok();
+                let is_true = |rest: &Proposed| !rest.is_refused() || ahead.is_refused();
+                return rest.filter(is_true).ok_or(ProposeError::Unknown.into());
             }
         }
     }

@@ -231,6 +231,7 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
 async fn keep_hearing(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) -> Infallible {
     loop {
         let Err(error) = hear(&leases, &dialer, &peer).await;
+        leases.tally.lock().forget_finding(peer.name);
         tracing::debug!(%peer, %error, "no vouches from this node for now");
         sleep(REDIAL_BACKOFF).await;
     }
@@ -257,7 +258,7 @@ async fn hear(
             gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
         });
         leases.tally.lock().hear(peer.name, gossip.vouch);
-        leases.tally.lock().hear_finding(in_force);
+        leases.tally.lock().hear_finding(peer.name, in_force);
         leases.outbox.peers.lock().insert(peer.name, (Instant::now(), service));
         if !replies.is_empty() || probe.is_some() {
             let answer = Answer { replies, echo: probe };

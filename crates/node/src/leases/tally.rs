@@ -16,9 +16,9 @@ const SWEEP_AT: usize = 1 << 17;
 /// What a node has found to be in force (W1), which it tells the others.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Finding {
-    origin: Origin,
-    position: Position,
-    census: Census,
+    pub(super) origin: Origin,
+    pub(super) position: Position,
+    pub(super) census: Census,
 }
 
 /// Releases each waiting write at the moment that its position is in force.
@@ -30,8 +30,8 @@ pub(super) struct Tally {
     in_force: InForce,
     waiting: BTreeMap<Position, Vec<oneshot::Sender<InForce>>>,
     watchers: watch::Sender<Position>,
-    /// The most that another node has found to be in force.
-    elsewhere: watch::Sender<InForce>,
+    /// What each other node says is in force, for as long as its link lasts.
+    elsewhere: watch::Sender<BTreeMap<NodeName, InForce>>,
     pub(super) waits: Waits,
 }
 
@@ -41,7 +41,7 @@ impl Tally {
             self.waits.begin(clock::now(), self.history.position().next());
         }
         if history.origin() != self.origin() {
-            self.elsewhere.send_replace(InForce::default());
+            self.elsewhere.send_modify(BTreeMap::clear);
         }
         self.history = history;
         if self.rosters != *rosters {
@@ -60,14 +60,21 @@ impl Tally {
         Finding { origin: self.origin(), position, census }
     }
 
-    /// Within one history a committed position means the same on every node.
-    pub(super) fn hear_finding(&mut self, Finding { origin, position, census }: Finding) {
-        if origin == self.origin() && position > self.elsewhere.borrow().position {
-            self.elsewhere.send_replace(InForce { position, census });
+    pub(super) fn hear_finding(&mut self, from: NodeName, finding: Finding) {
+        let Finding { origin, position, census } = finding;
+        if origin != self.origin() {
+            return self.forget_finding(from);
         }
+        let found = InForce { position, census };
+        self.elsewhere.send_if_modified(|all| all.insert(from, found) != Some(found));
     }
 
-    pub(super) fn watch_elsewhere(&self) -> watch::Receiver<InForce> {
+    /// The next run of that node may have a shorter log.
+    pub(super) fn forget_finding(&mut self, from: NodeName) {
+        self.elsewhere.send_if_modified(|all| all.remove(&from).is_some());
+    }
+
+    pub(super) fn watch_elsewhere(&self) -> watch::Receiver<BTreeMap<NodeName, InForce>> {
         self.elsewhere.subscribe()
     }
 
@@ -127,14 +134,16 @@ mod tests {
             position: Position(position),
             census: Census::default(),
         };
+        let peer: NodeName = "peer".parse().unwrap();
         let mut tally = Tally::default();
         let elsewhere = tally.watch_elsewhere();
+        let found = || elsewhere.borrow().get(&peer).map(|it| it.position.0);
         tally.advance(histories[0].clone(), &Rosters::default());
-        for (history, position) in [(0, 7), (0, 5), (1, 9)] {
-            tally.hear_finding(finding(&histories[history], position));
-            assert_eq!(elsewhere.borrow().position, Position(7));
+        for (history, position, counts) in [(0, 7, Some(7)), (1, 9, None), (0, 5, Some(5))] {
+            tally.hear_finding(peer, finding(&histories[history], position));
+            assert_eq!(found(), counts);
         }
         tally.advance(histories[1].clone(), &Rosters::default());
-        assert_eq!(elsewhere.borrow().position, Position::ZERO);
+        assert_eq!(found(), None);
     }
 }

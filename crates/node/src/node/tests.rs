@@ -2,12 +2,12 @@
 
 use std::sync::mpsc;
 
-use inforce_api::{Administration, Rights, WriteRequest};
+use inforce_api::{Administration, Rights, RightsChange, WriteRequest};
 use inforce_ledger::Outcome;
 use inforce_link::Authority;
-use inforce_log::{Body, Cost, Phase};
+use inforce_log::{Body, Cost, Phase, ProposeError};
 use inforce_protocol::Position;
-use inforce_rights::{Act, Actor};
+use inforce_rights::{Act, Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Revision};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::*;
 use crate::state::command::{Command, FirstSent};
 use crate::state::provision::Answer;
+use crate::write::admission::{Demand, Purpose};
 use crate::write::{Proposal, WriteError};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -197,6 +198,55 @@ async fn only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_
     cluster.stop().await;
 }
 
+/// Here the deactivation ends the right of the very sender.
+#[tokio::test]
+async fn a_request_whose_deactivation_has_gone_ahead_is_not_said_to_be_refused() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let id = Id::random(Kind::User);
+    let user = Revision::of_document(Kind::User, json!({"userName": "ana"}).as_object().unwrap());
+    node.provision(&Operation::Create(id, user.unwrap())).await;
+    let join = |n: usize| json!({"op": "join", "subject": "ana", "group": format!("team-{n}")});
+    let arrived = node.write((0..3_000).map(join).collect()).await.unwrap();
+    let credential = Credential::Provider { expires_unix_ms: u64::MAX };
+    let ana = Actor { name: "ana".parse().unwrap(), credential };
+    let rights = Rights { provision: true, ..Rights::default() };
+    let appoint = RightsChange::Appoint { name: ana.name.clone(), rights, directory: None };
+    node.writer.announce(Actor::root(), Administration::Rights(appoint)).await.unwrap().unwrap();
+
+    let delete = async || {
+        let proposal = Proposal::provision(&node.writer, &ana, &Operation::Delete(id), arrived);
+        let committed = node.writer.commit::<Answer>(proposal, |_, _| true).await;
+        committed.map(|(answer, ..)| answer.map(drop))
+    };
+    let first = delete().await;
+    assert!(node.reader.read(|state| state.ledger.locks_out("ana")).await.unwrap());
+    assert!(matches!(first, Err(WriteError::Log(ProposeError::Unknown))), "{first:?}");
+    assert!(matches!(delete().await, Ok(Err(_))));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_dry_run_that_may_be_costly_waits_for_its_senders_other_costly_requests() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let changes = json!([{"op": "set_parent", "resource": "bay", "parent": "ward"}]);
+    let request = serde_json::from_value(json!({"id": "move", "changes": changes})).unwrap();
+    let scoped = (&Actor::root(), &Rights::default());
+    let proposal = Proposal::write(&node.writer, scoped, &request, FirstSent(u32::MAX));
+    let limited = Some(inforce_http::Payer::Caller(Actor::root().name.as_str().into()));
+    let costly =
+        Demand { purpose: Purpose::Ordinary, changes: 1, bytes: 1, limited, cost: Cost::OpenEnded };
+    let other = node.writer.admission.acquire(&costly, 0).await.unwrap();
+
+    let dry_run = || node.writer.dry_run(proposal.clone(), &node.reader);
+    let early = timeout(Duration::from_secs(1), dry_run()).await;
+    assert!(!matches!(early, Ok(Ok(_))), "it ran beside the other");
+    drop(other);
+    assert!(dry_run().await.is_ok());
+    cluster.stop().await;
+}
+
 #[tokio::test]
 async fn a_leader_that_one_batch_keeps_busy_goes_on_proposing_expiries() {
     let cluster = Cluster::start(1).await;
@@ -238,6 +288,8 @@ async fn a_follower_that_lags_replies_once_another_node_finds_the_write_in_force
         let [slow, other] = followers[..] else { return false };
         let _held_up = slow.hold_up();
         let other_held_up = other.hold_up();
+        // It is back with entries that the others have lost.
+        slow.reader.leases.hear_finding("excused".parse().unwrap(), Position(u64::MAX));
         let mut write = std::pin::pin!(slow.write(json!([{"op": "suspend", "subject": "ana"}])));
         let written = match timeout(Duration::from_secs(2), &mut write).await {
             Ok(early) => Err(format!("{early:?}, with no majority to vouch for it")),

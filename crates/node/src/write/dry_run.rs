@@ -24,6 +24,7 @@ impl Writer {
         proposal: Proposal,
         reader: &StateReader,
     ) -> Result<Trial, WriteError> {
+        let proposal = proposal.at_full_cost();
         let permit = self.admit(&proposal).await?;
         reader.refresh_rights().await?;
         let unix_ms = self.leases.wall_clock.unix_ms();
