@@ -27,7 +27,6 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A provider that was appointed without `--outside-directory` stops at the first deactivation that an operator sends. | [no presumption](presumed_provider_outlasts_deactivation.md) |
 | Only the root token issues a provider's token, and revoking a token ends those that were issued with it. | [providers](provider_stops_with_its_issuer.md), [tokens](revoked_token_lives_on.md) |
 | An export that overlaps heavy writing can fail, and has to be repeated. | [exports](slow_export_fills_memory.md) |
-| A hostile server can take about 550 MiB a second from a node in place of 36, and keep one thread there writing snapshots. | [the surplus](spent_allowance_delays_recovery.md) |
 | A server's debt for snapshots can last 4 times as long while its caches are catching up. | [far behind](far_behind_server_answers_late.md) |
 | A cache that renews directly while it lacks a write, and then hears nothing more, lapses about 70 ms sooner on a lease of 500 ms. | [deaf caches](deaf_cache_outlasts_a_lease.md) |
 | For up to 2 s after a node has started, a request of over 2 MiB waits there for servers that are behind. | [power cuts](power_cut_amid_large_requests.md) |

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Only the first download is shared, and its failure is logged.
 
 **Test.** The same test, in `crates/cli/tests/cluster/sharing.rs`.
+
+**Review.** By reading, a download begins again only after an attempt that had reached a node, and such an attempt had always ended the sharing. So no agent shares less than it did before. The tests of sharing pass with fixed leases too.

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 pub(crate) use self::batcher::{Batcher, Express};
 use self::saved::SavedRanges;
-pub(crate) use self::snapshots::{Loan, Snapshots};
+pub(crate) use self::snapshots::{Snapshot, Snapshots};
 pub(crate) use self::subscriber::Subscriber;
 
 /// How much of the log a cache can miss and still need no snapshot. At 500 changes a second, each

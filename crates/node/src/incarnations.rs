@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 pub(crate) use self::allowance::Allowance;
-use self::allowance::Surplus;
 use self::bucket::{Bucket, Rate};
 
 /// A server may start all its caches this many times over, before its rate limit applies.
@@ -37,7 +36,6 @@ const SERVERS_KEPT: usize = 16_384;
 /// The incarnations that each server has named lately.
 pub(crate) struct Incarnations {
     caches_each: u32,
-    surplus: Surplus,
     admitted: Mutex<Admitted>,
 }
 
@@ -63,7 +61,7 @@ impl Incarnations {
     pub(crate) fn new(caches_each: NonZeroU32) -> Self {
         let starts = Bucket::full(Instant::now(), FLEET);
         let admitted = Mutex::new(Admitted { servers: HashMap::new(), starts });
-        Self { caches_each: caches_each.get(), surplus: Surplus::new(Instant::now()), admitted }
+        Self { caches_each: caches_each.get(), admitted }
     }
 
     /// Lets a link of `server` speak for `incarnation`, unless that is one new one too many.
@@ -104,17 +102,17 @@ impl Incarnations {
         if servers.len() >= SERVERS_KEPT && servers.len() == servers.capacity() {
             servers.retain(|_, it| !it.can_be_forgotten(now));
         }
-        servers.entry(name).or_insert_with(|| Server::new(now, self.caches_each, &self.surplus))
+        servers.entry(name).or_insert_with(|| Server::new(now, self.caches_each))
     }
 }
 
 impl Server {
-    fn new(now: Instant, caches: u32, surplus: &Surplus) -> Self {
+    fn new(now: Instant, caches: u32) -> Self {
         let burst = caches.saturating_mul(RESTARTS_AT_ONCE);
         Self {
             known: VecDeque::new(),
             starts: Bucket::full(now, Rate::per_second(caches.div_ceil(RESTART_SECONDS), burst)),
-            allowance: Arc::new(Allowance::new(now, caches, surplus.clone())),
+            allowance: Arc::new(Allowance::new(now, caches)),
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::audit::{self, Audit};
-use crate::feed::{Feed, Loan, Snapshots, Subscriber};
+use crate::feed::{Feed, Snapshot, Snapshots, Subscriber};
 use crate::incarnations::Incarnations;
 use crate::leases::{self, Leases, RelayHandle};
 use crate::registrar::Registrar;
@@ -96,10 +96,7 @@ async fn greet(
 async fn feed_cache(node: Arc<Services>, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     match stand_by(&mut link).await? {
         _ if !node.may_feed() => {}
-        ToFeeder::Load => {
-            let allowance = node.incarnations.allowance(Instant::now(), name);
-            Loan::open(&allowance, || node.snapshots.recent()).await.send(link).await?
-        }
+        ToFeeder::Load => lend_snapshot(&node, name, async |it| it.send(link).await).await?,
         ToFeeder::Follow { incarnation, applied, relayed } => {
             let allowance = node.incarnations.admit(Instant::now(), name, incarnation)?.allowance;
             hand_over(&node.runtimes.feeds.clone(), link, async move |link| {
@@ -134,10 +131,23 @@ async fn stand_by(link: &mut Link) -> Result<ToFeeder, LinkError> {
 async fn share_snapshot(node: &Services, name: CacheName, mut link: Link) -> Result<(), LinkError> {
     let offer = link.receive_within(HELLO_TIMEOUT).await?;
     if node.may_feed() {
-        let allowance = node.incarnations.allowance(Instant::now(), name);
-        Loan::open(&allowance, || node.snapshots.recent()).await.share(name, offer, link).await?;
+        lend_snapshot(node, name, async |it| it.share(name, offer, link).await).await?;
     }
     Ok(())
+}
+
+/// Charges the server for as much of the snapshot as was written, whether it has read that or not.
+async fn lend_snapshot(
+    node: &Services,
+    name: CacheName,
+    send: impl AsyncFnOnce(&Snapshot) -> Result<(), LinkError>,
+) -> Result<(), LinkError> {
+    let allowance = node.incarnations.allowance(Instant::now(), name);
+    allowance.admit_snapshot(Instant::now())?;
+    let snapshot = node.snapshots.recent();
+    let sent = send(&snapshot).await;
+    allowance.charge_snapshot(Instant::now(), snapshot.bytes());
+    sent
 }
 
 fn hand_over<F>(runtime: &Handle, mut link: Link, serve: impl FnOnce(Link) -> F + Send + 'static)

@@ -57,10 +57,10 @@ The second reader of those changed the following, which demanded a suppression a
 | `a_cache_that_reloads_after_each_outage_is_suppressed_like_one_that_does_not` | It has one more outage. |
 | `one_stall_holds_a_write_for_under_a_second_and_only_a_third_stall_outlasts_its_end` | It has one more stall. It was named for the second. |
 
-These changed with [the surplus](../spent_allowance_delays_recovery.md):
+These changed with [a surplus for spent allowances](../spent_allowance_delays_recovery.md), and are as they were again since that was undone:
 
-| test | change |
-| --- | --- |
-| `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance` | It is a plain test, with the same case and limit. |
-| the other tests that `feed/pieces.rs` and `incarnations/allowance.rs` had | Their server gets no turn at the surplus, and their limits are the same. So those of recovery still show what a server can count on alone. Those of the rate now bound only its own allowance, and a new test bounds the surplus. They ask `is_overdrawn` in place of `admit_snapshot`. |
-| `join`, in `feed/snapshots/tests.rs` | It opens its link through a function that new tests share. |
+| test | change | verdict |
+| --- | --- | --- |
+| `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance` | It became a plain test. | It was as strict. |
+| the other tests of `feed/pieces.rs` and `incarnations/allowance.rs` | Their server got no turn at the surplus. | Those of recovery were as strict. Those that hold a server to 36 MiB a second were weaker, since no real server was held to that any more. |
+| `join`, in `feed/snapshots/tests.rs` | It shared a function with new tests. | It was as strict. |

@@ -1,6 +1,5 @@
 //! Snapshots for caches that have no state. A wave of them shares one, sent while it is written.
 
-mod loan;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -15,8 +14,7 @@ use inforce_protocol::FromFeeder;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-pub(crate) use self::loan::Loan;
-use self::snapshot::Snapshot;
+pub(crate) use self::snapshot::Snapshot;
 use super::PART_BYTES;
 use crate::state::SharedState;
 

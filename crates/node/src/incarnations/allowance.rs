@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bucket::{Bucket, Rate};
+use inforce_link::LinkError;
 
 /// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.
 const REQUESTS_EACH: u32 = 50;
@@ -38,18 +39,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// no more in all, and its next snapshot is only put off.
 const ON_CREDIT: Rate = Rate::per_second(24 << 10, 1 << 10);
 
-/// What a node sends beyond the allowances, to all servers together: 512 MiB a second. A server's 8
-/// private caches get a whole window each in 4 s, whatever they have taken before.
-const SURPLUS: Rate = Rate::per_second(512 << 10, 32 << 10);
-
-/// A server that is overdrawn pays so many turns to begin a snapshot. The surplus then pays for 32
-/// beginnings a second, as its own allowance would.
-const ENTRY_FEE: usize = 4;
-
-/// Servers take turns at the surplus, of so many KiB each. A turn must outlast a timer's tick, or
-/// whoever woke first would take all.
-const TURN: u32 = 4 << 10;
-
 /// The feed links of one server that count when ranges are paced. With 1 node of 3 down, each of the
 /// others feeds this many of a server's 8 private caches.
 const SEATS: usize = 4;
@@ -58,36 +47,8 @@ const SEATS: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Payer {
     Snapshots,
-    Surplus,
     Reserve,
     Credit,
-}
-
-/// The node's one bucket for servers that have spent their own. A node cannot tell a server that is
-/// recovering from one that only pretends to, so it serves both, and bounds what they take in all.
-#[derive(Clone)]
-pub(super) struct Surplus(Arc<Mutex<Bucket>>);
-
-impl Surplus {
-    pub(super) fn new(now: Instant) -> Self {
-        Self(Arc::new(Mutex::new(Bucket::full(now, SURPLUS))))
-    }
-}
-
-/// A server's turn at the surplus.
-struct Turn {
-    begins: Instant,
-    taken: u32,
-}
-
-impl Turn {
-    /// Once the turn is used up, the next is behind those that other servers have booked.
-    fn take(&mut self, now: Instant, kib: u32, surplus: &Surplus) {
-        self.taken = self.taken.saturating_add(kib);
-        if self.taken >= TURN {
-            *self = Self { begins: now + surplus.0.lock().book(now, self.taken), taken: 0 };
-        }
-    }
 }
 
 /// One server's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
@@ -96,15 +57,13 @@ pub(crate) struct Allowance {
     snapshots: Mutex<Bucket>,
     past_ranges: Mutex<Bucket>,
     on_credit: Mutex<Bucket>,
-    surplus: Surplus,
-    turn: Mutex<Turn>,
     /// The links that wait to pay for the past, in the order in which they came.
     line: tokio::sync::Mutex<()>,
     seats: Arc<Semaphore>,
 }
 
 impl Allowance {
-    pub(super) fn new(now: Instant, caches: u32, surplus: Surplus) -> Self {
+    pub(super) fn new(now: Instant, caches: u32) -> Self {
         let requests = caches.saturating_mul(REQUESTS_EACH);
         let bucket = |rate| Mutex::new(Bucket::full(now, rate));
         Self {
@@ -112,19 +71,9 @@ impl Allowance {
             snapshots: bucket(SNAPSHOTS.times(caches.div_ceil(USUAL_CACHES))),
             past_ranges: bucket(PAST_RANGES.times(caches.div_ceil(USUAL_CACHES))),
             on_credit: bucket(ON_CREDIT.times(caches.div_ceil(USUAL_CACHES))),
-            surplus,
-            turn: Mutex::new(Turn { begins: now, taken: 0 }),
             line: tokio::sync::Mutex::new(()),
             seats: Arc::new(Semaphore::new(SEATS)),
         }
-    }
-
-    /// A server at a node whose surplus others have taken, for a day to come.
-    #[cfg(test)]
-    pub(crate) fn without_surplus(now: Instant) -> Self {
-        let server = Self::new(now, USUAL_CACHES, Surplus::new(now));
-        server.turn.lock().begins += Duration::from_secs(86_400);
-        server
     }
 
     /// Books a lease request, direct or relayed. Returns how long the link must wait for it.
@@ -149,8 +98,7 @@ impl Allowance {
         let wait = self.snapshots.lock().wait_for(now, LEFT_FOR_SNAPSHOTS);
         let is_in_debt = wait > LONGEST_WAIT;
         let reserve = self.past_ranges.lock();
-        let turn = self.turn.lock().begins.saturating_duration_since(now);
-        let mut soonest = (wait, Payer::Snapshots).min((turn, Payer::Surplus));
+        let mut soonest = (wait, Payer::Snapshots);
         if carried >= PROVEN_BYTES {
             soonest = soonest.min((reserve.wait(now), Payer::Reserve));
         }
@@ -162,30 +110,19 @@ impl Allowance {
     }
 
     fn book_past(&self, now: Instant, payer: Payer, kib: u32) {
-        let bucket = match payer {
-            Payer::Snapshots | Payer::Credit => &self.snapshots,
-            Payer::Surplus => return self.turn.lock().take(now, kib, &self.surplus),
-            Payer::Reserve => &self.past_ranges,
-        };
+        let bucket = if payer == Payer::Reserve { &self.past_ranges } else { &self.snapshots };
         bucket.lock().book(now, kib);
         if payer == Payer::Credit {
             self.on_credit.lock().book(now, kib);
         }
     }
 
-    /// Whether earlier snapshots are unpaid. The next is then paid for as it goes, like the past.
-    pub(crate) fn is_overdrawn(&self, now: Instant) -> bool {
-        !self.snapshots.lock().wait(now).is_zero()
+    /// Fails while earlier snapshots are unpaid. The cache then tries another node.
+    pub(crate) fn admit_snapshot(&self, now: Instant) -> Result<(), LinkError> {
+        self.snapshots.lock().wait(now).is_zero().then_some(()).ok_or(LinkError::OverLimit)
     }
 
-    /// Waits until a server that is overdrawn may begin a snapshot.
-    pub(crate) async fn pay_entry_fee(&self) {
-        for _ in 0..ENTRY_FEE {
-            self.pay_for_past_ranges((TURN as usize) << 10, 0).await;
-        }
-    }
-
-    /// Any other snapshot is paid for afterwards, since it is sent while it is written.
+    /// A snapshot is paid for afterwards, since it is sent while it is written.
     pub(crate) fn charge_snapshot(&self, now: Instant, bytes: usize) {
         self.snapshots.lock().book(now, kib(SNAPSHOT_OVERHEAD + bytes));
     }
@@ -211,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_servers_64_links_get_4_seats_and_pass_them_on() {
-        let server = Allowance::without_surplus(Instant::now());
+        let server = Allowance::new(Instant::now(), 64);
         let mut seats: Vec<_> = (0..64).filter_map(|_| server.take_seat()).collect();
         assert_eq!(seats.len(), 4);
         seats.pop();
@@ -221,20 +158,20 @@ mod tests {
     #[test]
     fn snapshots_that_begin_together_exceed_the_burst_and_are_paid_for_afterwards() {
         let start = Instant::now();
-        let server = Allowance::without_surplus(start);
-        (0..128).for_each(|_| assert!(!server.is_overdrawn(start)));
+        let server = Allowance::new(start, 64);
+        (0..128).for_each(|_| server.admit_snapshot(start).unwrap());
         (0..128).for_each(|_| server.charge_snapshot(start, 400 << 20));
-        assert!(server.is_overdrawn(start + Duration::from_secs(22 * 60)));
-        assert!(!server.is_overdrawn(start + Duration::from_secs(23 * 60)));
+        server.admit_snapshot(start + Duration::from_secs(22 * 60)).unwrap_err();
+        server.admit_snapshot(start + Duration::from_secs(23 * 60)).unwrap();
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_cache_that_takes_all_the_past_that_it_can_keeps_no_other_from_a_snapshot() {
         let now = || tokio::time::Instant::now().into_std();
-        let server = Allowance::without_surplus(now());
+        let server = Allowance::new(now(), 64);
         for _ in 0..10_000 {
             server.pay_for_past_ranges(1 << 20, usize::MAX).await;
-            assert!(!server.is_overdrawn(now()));
+            server.admit_snapshot(now()).unwrap();
         }
     }
 
@@ -242,9 +179,9 @@ mod tests {
     async fn a_debt_for_snapshots_is_repaid_however_much_of_the_past_is_taken_meanwhile() {
         let now = || tokio::time::Instant::now().into_std();
         let began = now();
-        let server = Allowance::without_surplus(began);
+        let server = Allowance::new(began, 64);
         server.charge_snapshot(began, (8_192 + 400) << 20);
-        while server.is_overdrawn(now()) {
+        while server.admit_snapshot(now()).is_err() {
             assert!(now() - began < Duration::from_secs(55), "the debt is not repaid");
             server.pay_for_past_ranges(64 << 10, usize::MAX).await;
         }
@@ -253,12 +190,12 @@ mod tests {
     #[test]
     fn a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews() {
         let start = Instant::now();
-        let server = Allowance::without_surplus(start);
+        let server = Allowance::new(start, 64);
         let hour = Duration::from_secs(3_600);
         let mut mib = 0;
         let mut next_range = start;
         for now in (0..36_000).map(|tenth| start + hour * tenth / 36_000) {
-            if !server.is_overdrawn(now) {
+            if server.admit_snapshot(now).is_ok() {
                 server.charge_snapshot(now, 400 << 20);
                 mib += 400;
             }

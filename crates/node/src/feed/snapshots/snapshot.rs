@@ -14,16 +14,11 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::incarnations::Allowance;
-
 /// A cache that loads from another can fall back on this node for so long.
 pub(super) const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
 
 /// A cache that was sent the last frame has hung up by then, or is in trouble.
 const HANGING_UP: Duration = Duration::from_secs(5);
-
-/// A cache that takes nothing for this long must not keep the frames in memory.
-const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Every cache of a wave is sent every digest, so they do not go singly.
 const DIGESTS_A_FRAME: usize = 64;
@@ -63,13 +58,9 @@ impl Snapshot {
         self.withdrawn.cancel();
     }
 
-    /// Sends all of it. If there is a `pace`, each frame waits for that allowance.
-    pub(crate) async fn send(
-        &self,
-        mut link: Link,
-        pace: Option<&Allowance>,
-    ) -> Result<(), LinkError> {
-        self.until_withdrawn(self.send_rest(&mut link, 0, pace)).await
+    /// Sends all of it.
+    pub(crate) async fn send(&self, mut link: Link) -> Result<(), LinkError> {
+        self.until_withdrawn(self.frames.send(&mut link, 0)).await
     }
 
     /// Sends it, or says which cache will and what exactly that one must send.
@@ -78,7 +69,6 @@ impl Snapshot {
         name: CacheName,
         offer: Offer,
         mut link: Link,
-        pace: Option<&Allowance>,
     ) -> Result<(), LinkError> {
         let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
         let source = self.sharers.lock().join(name, address, offer.ticket);
@@ -89,30 +79,11 @@ impl Snapshot {
                 let standing_by = timeout(STANDING_BY, self.stand_by(&mut link));
                 skipped = standing_by.await.map_err(|_| LinkError::TimedOut)??;
             }
-            self.send_rest(&mut link, skipped, pace).await?;
+            self.frames.send(&mut link, skipped).await?;
             // While frames are on their way the cache is still loading, and others can join it.
             link.receive_within(HANGING_UP).await
         })
         .await
-    }
-
-    async fn send_rest(
-        &self,
-        link: &mut Link,
-        mut next: usize,
-        pace: Option<&Allowance>,
-    ) -> Result<(), LinkError> {
-        let Some(allowance) = pace else { return self.frames.send(link, next).await };
-        while let Some(frame) = self.frames.frame(next).await {
-            allowance.pay_for_past_ranges(frame.size(), 0).await;
-            timeout(SEND_TIMEOUT, link.send_frame(&frame))
-                .await
-                .map_err(|_| LinkError::TimedOut)??;
-            next += 1;
-            // Handshakes share these threads.
-            yield_now().await;
-        }
-        Ok(())
     }
 
     /// Returns how many frames the cache has, once it asks for the rest. It reads digests and samples

@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, Link, Purpose};
+use inforce_protocol::NodeAddress;
 use inforce_protocol::sharing::{
     Digests, Fallback, MOST_SAMPLES, Offer, SAMPLE_FRAMES, SHARED_FOR, Source, Ticket,
 };
-use inforce_protocol::{CacheName, NodeAddress};
 use tokio::net::TcpListener;
 use tokio::time::advance;
 
 use super::snapshot::STANDING_BY;
 use super::*;
-use crate::incarnations::{Allowance, Incarnations};
 
 /// A paused clock leaps ahead whenever a socket is waited for, unless a blocking task runs.
 fn hold_the_clock() -> impl Sized {
@@ -26,8 +25,8 @@ async fn settle() {
     spawn_blocking(|| std::thread::sleep(Duration::from_millis(200))).await.unwrap();
 }
 
-/// The node's end and the cache's end of a new link.
-async fn connect(name: CacheName) -> (Link, Link) {
+/// Has a cache ask to share `snapshot`, and returns its end of the link.
+async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
     let directory = tempfile::tempdir().unwrap();
     let authority = Authority::create(directory.path()).unwrap();
     let issue = |identity: Identity| {
@@ -38,20 +37,15 @@ async fn connect(name: CacheName) -> (Link, Link) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let node = NodeAddress { name: "n".parse().unwrap(), address };
-    let acceptor = Acceptor::new(issue(Identity::Node(node.name)));
-    let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());
-    let accepting = async { acceptor.accept(listener.accept().await?.0).await };
-    let (accepted, dialled) = tokio::join!(accepting, dialer.dial(&node, Purpose::Share));
-    (accepted.unwrap().link, dialled.unwrap())
-}
-
-/// Has a cache ask to share `snapshot`, and returns its end of the link.
-async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
     let name = cache.parse().unwrap();
-    let (accepted, mut link) = connect(name).await;
+    let acceptor = Acceptor::new(issue(Identity::Node(node.name)));
     let snapshot = snapshot.clone();
-    let offer = Offer { port: 1, ticket: Ticket([0; 16]) };
-    tokio::spawn(async move { snapshot.share(name, offer, accepted, None).await });
+    tokio::spawn(async move {
+        let link = acceptor.accept(listener.accept().await?.0).await?.link;
+        snapshot.share(name, Offer { port: 1, ticket: Ticket([0; 16]) }, link).await
+    });
+    let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());
+    let mut link = dialer.dial(&node, Purpose::Share).await.unwrap();
     let source = link.receive().await.unwrap();
     (link, source)
 }
@@ -121,57 +115,4 @@ async fn a_node_does_not_stand_by_for_ever() {
     advance(STANDING_BY + Duration::from_secs(1)).await;
     settle().await;
     assert_eq!(snapshot.strong_count(), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_server_that_is_overdrawn_is_sent_a_snapshot_but_pays_as_it_goes() {
-    let clock = hold_the_clock();
-    let (accepted, mut link) = connect("ward".parse().unwrap()).await;
-    drop(clock);
-    let now = tokio::time::Instant::now;
-    let allowance = Allowance::without_surplus(now().into_std());
-    allowance.charge_snapshot(now().into_std(), 20 << 30);
-    let snapshot = Kept::default().recent_or(|mut spooler| {
-        (0..3usize).for_each(|number| spooler.push(&Frame::encode(&number)));
-    });
-    let loan = Loan::open(&allowance, || snapshot).await;
-    // Its other caches take the reserve, and then 2 s of credit.
-    allowance.pay_for_past_ranges(512 << 20, 0).await;
-    allowance.pay_for_past_ranges(49 << 20, 0).await;
-    let began = now();
-    loan.send(accepted).await.unwrap();
-    assert_eq!(began.elapsed().as_secs(), 2);
-    let _clock = hold_the_clock();
-    for number in 0..3 {
-        assert_eq!(link.receive::<usize>().await.unwrap(), number);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn any_other_server_is_charged_as_its_download_ends() {
-    let now = tokio::time::Instant::now().into_std();
-    let allowance = Allowance::without_surplus(now);
-    allowance.charge_snapshot(now, 8_189 << 20);
-    let part = Frame::encode(&FromFeeder::Part(vec![0; PART_BYTES].into()));
-    let snapshot = Kept::default().recent_or(|mut it| (0..32).for_each(|_| it.push(&part)));
-    let loan = Loan::open(&allowance, || snapshot).await;
-    assert!(!allowance.is_overdrawn(now));
-    drop(loan);
-    assert!(allowance.is_overdrawn(now));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_server_that_is_overdrawn_begins_8_snapshots_at_once_but_not_thousands() {
-    let began = tokio::time::Instant::now();
-    let servers = Incarnations::new(64.try_into().unwrap());
-    let allowance = servers.allowance(began.into_std(), "ward".parse().unwrap());
-    allowance.charge_snapshot(began.into_std(), 20 << 30);
-    let begin = async |count| {
-        for _ in 0..count {
-            Loan::open(&allowance, || Kept::default().recent_or(drop)).await;
-        }
-        began.elapsed()
-    };
-    assert!(begin(8).await < Duration::from_millis(300));
-    assert!(begin(1_000).await > Duration::from_secs(28));
 }
