@@ -98,6 +98,7 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [An edit on a stale page appointed a dismissed administrator again](stale_page_reappoints.md) | mended |
 | [A dismissed operator's enrolment token worked once somebody had issued another for that name](ended_enrolment_token_works.md) | mended |
 | [With a stolen issuer, one spent token's serial number enrolled any name](spent_token_enrols_any_name.md) | mended |
+| [A node whose clock was ahead gave servers certificates that outlasted their lifetime](postdated_certificate_outlasts_its_lifetime.md) | mended |
 | [Revoking a leaked token left those working that had been issued with it](revoked_token_lives_on.md) | mended |
 | [Replaced tokens kept new ones from being issued, and an expired token could not be revoked](replaced_tokens_block_issuing.md) | mended |
 | [A token that came through a pipe could dismiss nobody and revoke no token](piped_token_cannot_dismiss.md) | mended |

@@ -12,9 +12,14 @@ State: mended.
 
 **Cost.** Two kinds of certificate pass that did not:
 
-- One whose start is still to come, at every member. So a server keeps a certificate from a node whose clock is ahead, and that lasts longer by as much.
+- One whose start is still to come, at every member. So a certificate that the authority makes on a machine whose clock is ahead works at once, and lasts longer by as much.
 - One that started after a member's wrong clock, and has expired since that member's own was issued. A node refuses it once the other nodes' clocks outvote its own, but a link that it made before stays open. An agent accepts it until its clock is set. Revocations, and the expiry of enrolment tokens in the log, hold as before.
 
 A false chain can make a member try 3 times where it tried once.
 
 **What remains.** A clock that is ahead past the expiry of the peers' certificates still keeps its member out. That member sees exactly what one with a right clock sees of an expired certificate, so no rule can admit one and refuse the other. It is among [the limits](../../docs/limits.md#failures). Clients of https still judge by their own clocks.
+
+**Review.** The fix let [a server keep a postdated certificate](postdated_certificate_outlasts_its_lifetime.md), which is mended. Nothing else got past a right clock.
+`no_later_start_in_a_chain_gets_an_expired_part_or_a_stranger_past_a_right_clock` tries an expired certificate under a postdated issuer, the reverse, a forged issuer with a later start, and a postdated stranger, in both directions.
+By reading, each trial verifies the whole chain at one time that is no earlier than the clock, no revocation list's dates are judged, and the log bounds a postdated enrolment token.
+Also by reading, an agent still times its renewal by its own clock. One that stays over 45 days behind may let its certificate expire, and must then enrol again.

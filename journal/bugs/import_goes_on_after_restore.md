@@ -18,3 +18,4 @@ An idle migration also went on running, with "caught up, and in force" as its la
 A third reader found that the header had a gap. The founder of a skip or a forced excuse replays the old log, and so showed the old history until it had loaded the new one. A write for the old history that arrived meanwhile passed, waited for the new leader, and applied.
 Until it grants leases, a node now catches up before it compares. `disks::histories::no_write_for_the_old_history_applies_while_a_forced_excuse_founds_the_new_one` holds that, and failed without it.
 By reading, the 410's outcome is true of a retried batch: `not_applied` speaks of that attempt alone, and the client makes it `unknown` if an earlier one was in doubt. The OpenAPI document describes the header in words, as it does `Inforce-Age`, and its default reply covers the 410.
+A fourth reader found nothing in that change, by reading. A node grants leases only once it has applied a read index, which a founder gets only from the new history's leader. Until then the write waits, or is refused as unavailable.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** The request is refused at once, before anything changes. The message gives the ways that work: add 2 nodes and then remove the old one, or restore a backup on the new node.
 
 **Test.** `the_only_node_is_not_replaced_but_may_be_joined_and_a_learner_may_leave_it` in `crates/node`, and the cluster test `roster::replacing_the_only_node_is_refused_at_once_with_a_way_that_works`.
+
+**Review.** A second reader found nothing, by reading. The refusal comes before the first step, and only if the node to remove is the whole roster, so a learner can still be added or given up, and the only node can still move to another address.

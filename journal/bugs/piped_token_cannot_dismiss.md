@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `a_token_that_comes_through_a_pipe_revokes_dismisses_and_appoints`.
 
 **Cost.** None.
+
+**Review.** A second reader dismissed an administrator on a real node with a piped token, and found nothing. By reading, both clients are made from the one value that keeps the token.

@@ -19,7 +19,9 @@ Refusing root's deactivation was rejected too, since it would leave her with her
 **Cost.** A real provider that was appointed without `--outside-directory` stops at the first deactivation that an operator sends, also when she repeats one after a restore. The appointment and `status` warn beforehand, the critical alert fires then, and appointing it with the flag mends it.
 A provider that signs in through OpenID Connect needs the flag from the start. Snapshots and the log have new formats.
 
-**Review.** One attack worked. She deactivated or deleted her own user first, as she may even while a restored cluster is held. Root's deactivation by hand then counted for nothing, and she could undo it. Now every join to `scim/deactivated` by hand counts.
+**Review.** One attack worked. She deactivated or deleted her own user first, as she may even while a restored cluster is held. Root's deactivation by hand then counted for nothing, and she could undo it. Now, once any user has left, every join to `scim/deactivated` by hand counts.
 Whoever omitted the flag was told nothing at the appointment, and `status` advised ending a lock-out that no `resume` ends. The command, its help, the console's form and `status` now name the flag. The documents' only set-up already had it.
 The cost was weighed by reading. Nothing tells an unidentified provider from a person, so any rule that keeps it going lets a person undo a deactivation that was acknowledged, while a stopped provider acknowledges nothing and raises an alert.
 Leaving it only its deactivations would not help a provider that reads a user first. Only a flag that is demanded of every provider would remove the cost, and the set-ups that omit it would then fail.
+A third reader tried that on a real node, with a restart. She had first done nothing, or had deactivated, deleted or renamed her user. Each deactivation or deletion of that user which root had acknowledged stopped her.
+Two requests reach no user, and do not stop her: a SCIM deletion of a user whom she has deleted, which gets a 404, and a join of a name that she has given up by a rename, while nobody has left. `admin dismiss` ends her right in both cases.

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use inforce_api::{Administration, Name};
 use inforce_enrol::{Reply, Request};
-use inforce_link::{Certificate, Identity, Issuer};
+use inforce_link::{BACKDATED, Certificate, Identity, Issuer};
+use inforce_log::WallClock;
 use inforce_protocol::{CacheName, Position};
 use inforce_rights::{Act, Actor, Refusal};
 use parking_lot::Mutex;
@@ -37,6 +38,7 @@ impl Registrar {
         // Revoking a certificate that the authority issued would not end those that came of it.
         let enrolled = proof.holder.server().zip(proof.generation);
         let (server, generation) = enrolled.ok_or_else(|| refused("this server never enrolled"))?;
+        self.check_clock()?;
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;
@@ -69,6 +71,16 @@ impl Registrar {
             }
             _ => Administration::RenewCertificate { key, issuer },
         }
+    }
+
+    /// No member refuses a postdated certificate, which would outlast `lifetime` and be renewed late.
+    fn check_clock(&self) -> Result<(), Reply> {
+        let agreed_ms = self.writer.leases.wall_clock.unix_ms();
+        let ahead = Duration::from_millis(WallClock::local_ms().saturating_sub(agreed_ms));
+        if ahead > BACKDATED {
+            return Err(unavailable("this node's clock is over 1 day ahead of the others'"));
+        }
+        Ok(())
     }
 
     fn throttle(&self, server: CacheName) -> Result<(), Reply> {

@@ -12,6 +12,7 @@ use inforce_link::{Dialer, Generation, Issuer, LinkError, Purpose, new_key};
 use inforce_local::Server;
 use rcgen::{CertificateParams, KeyPair, PublicKeyData};
 use tokio::time::sleep;
+use x509_parser::pem::parse_x509_pem;
 
 use crate::backups::restore;
 use crate::certificates::dialer;
@@ -328,21 +329,35 @@ async fn a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong(
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
     let wrong = &cluster.nodes()[2];
     let ahead = cluster.dir().join("ahead");
+    fs::write(&ahead, (10 * 86_400).to_string()).unwrap();
     let preload = format!("LD_PRELOAD={}", build_false_clock(cluster.dir()).display());
     let prefix = ["env".to_owned(), preload, format!("AHEAD={}", ahead.display())];
     wrong.edit_argv(|argv| drop(argv.splice(..0, prefix)));
     wrong.restart().unwrap();
     cluster.wait_for_node(2).await.unwrap();
 
+    // The others would accept what it signed, and that would last too long.
+    let tls = cluster.dir().join("web-1");
+    let key = KeyPair::from_pem(&fs::read_to_string(tls.join("key.pem")).unwrap()).unwrap();
+    eventually("the node that is ahead declines to sign", async || {
+        let Ok(mut link) = dialer(&tls).dial(&wrong.address, Purpose::Enrol).await else {
+            return false;
+        };
+        _ = link.send(&Request { public_key: key.subject_public_key_info() }).await;
+        matches!(link.receive().await, Ok(Reply::Unavailable(why)) if why.contains("clock"))
+    })
+    .await;
+
     // It asks the nodes in a random order, and each answers once a second.
     let nodes = Vec::from_iter(cluster.node_addresses().iter().map(ToString::to_string));
     let renew = format!("cert enrol --tls web-1 --node {}", nodes.join(","));
-    // The others accept what it issues while it is ahead. While it is behind, that has expired.
+    // What it issues while it is behind has expired.
     for days in [10; 6].into_iter().chain([-200; 6]) {
         fs::write(&ahead, (days * 86_400).to_string()).unwrap();
         cluster.inforce(&renew).run().await.succeeded();
-        let server = dialer(&cluster.dir().join("web-1"));
-        server.dial(&cluster.nodes()[0].address, Purpose::Lease).await.unwrap();
+        dialer(&tls).dial(&cluster.nodes()[0].address, Purpose::Lease).await.unwrap();
+        let (_, kept) = parse_x509_pem(&fs::read(tls.join("cert.pem")).unwrap()).unwrap();
+        assert!(kept.parse_x509().unwrap().validity.is_valid(), "it is postdated or has expired");
     }
 }
 

@@ -155,12 +155,14 @@ impl ServerCertVerifier for Dated<WebPkiServerVerifier> {
 mod tests {
     use std::fs;
 
-    use rcgen::{CertificateParams, Issuer, KeyPair};
+    use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair};
     use time::OffsetDateTime;
 
     use crate::{Acceptor, Authority, CA_FILE, CERT_FILE, Credentials, Dialer, KEY_FILE, Purpose};
 
     const DAY: i64 = 86_400;
+
+    type Signer = Issuer<'static, KeyPair>;
 
     struct World(tempfile::TempDir);
 
@@ -172,19 +174,40 @@ mod tests {
         }
 
         /// A node whose certificate is valid between these days, counted from this machine's today.
-        fn node(&self, [from, until]: [i64; 2]) -> Credentials {
-            let read = |file| fs::read_to_string(self.0.path().join(file)).unwrap();
-            let root_key = KeyPair::from_pem(&read("ca-key.pem")).unwrap();
-            let root = Issuer::from_ca_cert_pem(&read(CA_FILE), root_key).unwrap();
+        fn node(&self, days: [i64; 2]) -> Credentials {
+            self.node_under(&self.root(), days, "")
+        }
+
+        /// The same from `issuer`, which presents the certificates in `above` after its own.
+        fn node_under(&self, issuer: &Signer, days: [i64; 2], above: &str) -> Credentials {
             let mut params = CertificateParams::new(["a.node.inforce".to_owned()]).unwrap();
-            [params.not_before, params.not_after] = [from, until].map(day);
+            [params.not_before, params.not_after] = days.map(day);
             let key = crate::new_key().unwrap();
-            let certificate = params.signed_by(&key, &root).unwrap();
+            let certificate = params.signed_by(&key, issuer).unwrap();
             let dir = tempfile::tempdir_in(self.0.path()).unwrap().keep();
-            fs::write(dir.join(CA_FILE), read(CA_FILE)).unwrap();
+            fs::write(dir.join(CA_FILE), self.read(CA_FILE)).unwrap();
             fs::write(dir.join(KEY_FILE), key.serialize_pem()).unwrap();
-            fs::write(dir.join(CERT_FILE), certificate.pem()).unwrap();
+            fs::write(dir.join(CERT_FILE), certificate.pem() + above).unwrap();
             Credentials::load(dir).unwrap()
+        }
+
+        /// An intermediate authority and its certificate. All of them have the same name.
+        fn intermediate(&self, days: [i64; 2]) -> (Signer, String) {
+            let mut params = CertificateParams::default();
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            [params.not_before, params.not_after] = days.map(day);
+            let key = crate::new_key().unwrap();
+            let certificate = params.signed_by(&key, &self.root()).unwrap();
+            (Issuer::new(params, key), certificate.pem())
+        }
+
+        fn root(&self) -> Signer {
+            let key = KeyPair::from_pem(&self.read("ca-key.pem")).unwrap();
+            Issuer::from_ca_cert_pem(&self.read(CA_FILE), key).unwrap()
+        }
+
+        fn read(&self, file: &str) -> String {
+            fs::read_to_string(self.0.path().join(file)).unwrap()
         }
     }
 
@@ -226,5 +249,31 @@ mod tests {
         behind.note_time(day(1_200).unix_timestamp().unsigned_abs() * 1_000);
         assert_eq!(links(&behind, &world.node([900, 1_100])).await, [false; 2], "by the cluster");
         assert_eq!(links(&behind, &world.node([900, 1_300])).await, [true; 2]);
+    }
+
+    #[tokio::test]
+    async fn no_later_start_in_a_chain_gets_an_expired_part_or_a_stranger_past_a_right_clock() {
+        let world = World::new();
+        let right = world.node([-30, 300]);
+        let [past, present, future] = [[-20, -10], [-20, 100], [10, 100]];
+        let (_, forged) = World::new().intermediate(future);
+        for (leaf, issuer, is_accepted) in [
+            (present, present, true),
+            (future, [20, 100], true),
+            (past, present, false),
+            (past, future, false),
+            (present, past, false),
+            (future, past, false),
+            (future, [-20, 5], false),
+        ] {
+            let (signer, certificate) = world.intermediate(issuer);
+            for above in [certificate.clone(), forged.clone() + &certificate] {
+                let peer = world.node_under(&signer, leaf, &above);
+                assert_eq!(links(&right, &peer).await, [is_accepted; 2], "{leaf:?} {issuer:?}");
+            }
+        }
+        let (stranger, certificate) = World::new().intermediate(future);
+        let peer = world.node_under(&stranger, future, &certificate);
+        assert_eq!(links(&right, &peer).await, [false; 2]);
     }
 }
