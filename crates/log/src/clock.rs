@@ -514,4 +514,37 @@ mod tests {
             }
         }
     }
+
+    /// A minority's clocks drift or jump, together or apart, from nothing to a minute off.
+    #[test]
+    fn while_all_nodes_run_no_minority_of_clocks_moves_an_expiry() {
+        let began = Instant::now();
+        let steps = [0, -6_000, -300, 300, 6_000];
+        for (nodes, scene) in [1, 3, 5].into_iter().flat_map(|it| (0..25).map(move |at| (it, at))) {
+            let minority = nodes / 2;
+            let mut all: Vec<_> =
+                (0..nodes).map(|_| Readings { minority, ..Readings::default() }).collect();
+            for second in 0..200 {
+                let at = began + Duration::from_secs(second);
+                let right = 10_000_000 + second * 1_000;
+                let clock = |node: usize| {
+                    let step =
+                        if node < minority { steps[[scene % 5, scene / 5][node]] } else { 0 };
+                    right.saturating_add_signed((step * second as i64).clamp(-60_000, 60_000))
+                };
+                for (node, readings) in all.iter_mut().enumerate() {
+                    for peer in (0..nodes).filter(|&it| it != node) {
+                        let reading = Reading { unix_ms: clock(peer), at };
+                        readings.hear((peer as u64).into(), reading, clock(node));
+                    }
+                    assert_eq!(readings.witnessed(clock(node), at), Some(right), "{nodes} {scene}");
+                    let latest = readings.latest(clock(node), at);
+                    assert!(
+                        latest == right || node < minority && latest > right,
+                        "{nodes} {scene}"
+                    );
+                }
+            }
+        }
+    }
 }
