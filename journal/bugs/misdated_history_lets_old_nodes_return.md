@@ -21,3 +21,6 @@ A server that knows nothing of the new nodes still follows old ones that return.
 They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if that is held or the operator confirms it, makes servers follow that one.
 A server that lies can add up to 16 made-up histories to each release. The list keeps the last 256, and forgetting one can only cause such a refusal.
 Lease requests and replies, heads, the nodes' gossip, the log's entries, snapshots and checkpoints changed.
+
+**Review.** A second reader got stale answers in three ways, which are mended: [a forced `init` on few addresses](init_on_few_addresses_lets_old_nodes_return.md), [a release that strays](stray_release_revives_old_nodes.md), and [a checkpoint that comes back](returned_checkpoint_forgets_a_history.md).
+By reading, two restores of one backup, the restore of an older one, a lying server's reports and a list that overflows can cause only refusals, which a release ends. The cluster test fails on the binary from before the fix, and both tests of the reports fail without their limits.

@@ -48,3 +48,26 @@ In one of those, each agent had been starved for over 1 s, at different times. I
 | The tests in the log's `clock.rs` | They give the size of the roster to the clock, and no longer to each call. Their assertions are the same. |
 | Fixtures that make a `Stamp` or an `At` | They set `lead_ms` to 0, which keeps their meaning. |
 | `poison::supervised` | It also restarts a node that a forced excuse has stopped, for the new tests. The earlier ones excuse nobody by force. |
+
+## A second reader's verdicts on the last two tables
+
+| test | verdict |
+| --- | --- |
+| `nor_do_they_after_a_misdated_restore` | The scene and the assertion are the same, so it is as strict. |
+| `a_cache_never_goes_back_to_an_earlier_history_unless_its_own_is_in_doubt` | The change was needed, and the assertions are the same. |
+| `a_cache_leaves_for_a_later_history_…` | It is as strict, since it asks what a reload would load. |
+| `a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one` | It is as strict. |
+| `a_restore_changes_the_origin_and_keeps_the_cluster` | It is stricter. |
+| `receiver::tests::longest_request` | The change was needed, and it is as strict. |
+| The tests in `clock.rs`, and the fixtures with a `Stamp` or an `At` | The changes were needed, and are as strict. |
+| `poison::supervised` | It accepts one more reason for a stop. Only a forced excuse gives that reason, so by reading it changes nothing for the earlier tests. |
+
+## When one node of another cluster began to count
+
+No second reader has checked these yet.
+
+| test | change |
+| --- | --- |
+| `another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster` | It demanded that a cache go on answering beside one such node, which was [the bug](../init_on_few_addresses_lets_old_nodes_return.md). `one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own` demands the opposite. Its part on relayed grants is now `another_clusters_feeder_takes_no_cache`. The tests in `known.rs` hold that a minority's state is never loaded. |
+| The mutant `one-node-takes-a-cache-to-another-cluster` | It was the new rule. `node-of-another-cluster-is-ignored` takes its place. |
+| `of_two_histories_a_server_follows_neither_until_a_release_says_which` | It also puts a checkpoint back, and sends a release to the old node. The right release has the new flag. |
