@@ -177,6 +177,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A leader whose snapshot had gone bad served it for ever](leader_serves_damaged_snapshot.md) | mended |
 | [With two members dead, forced excuses could fail to found a history](forced_excuses_never_end.md) | mended |
 | [During a change of the roster, a forced excuse or a skip could leave the nodes stuck](leaving_node_founds_nothing.md) | mended |
+| [An excused node that had committed what the others lost kept those entries in place of the new leader's](excused_node_keeps_lost_entries.md) | mended |
 | [A node whose disk hung could not be removed, even by force, while an audit segment was missing](forced_removal_never_ends.md) | mended |
 | [Unfinished handshakes kept a restarted node out of the cluster](handshake_flood_keeps_a_node_out.md) | mended |
 | [Unread replies that repeated a long header filled a node's memory](echoed_header_fills_memory.md) | mended |

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** A dry run is let in at the most that its kind of request may cost, as it was before.
 
 **Test.** The node's `a_dry_run_that_may_be_costly_waits_for_its_senders_other_costly_requests`.
+
+**Review.** By reading, a dry run keeps its permit until it has been judged, even if its client hangs up, and its test cannot fail because a machine is slow. No fault was found.

@@ -9,3 +9,5 @@ State: mended.
 **Fix.** Such a refusal is a 503 too, unless the deactivation was refused as well. The audit trail shows both entries as they were judged.
 
 **Test.** The node's `a_request_whose_deactivation_has_gone_ahead_is_not_said_to_be_refused`.
+
+**Review.** A second reader looked for another refusal of the rest, such as of a name that is taken between the two steps. By reading, a request that deactivates then applies without its rename, and is answered with the user as they are.

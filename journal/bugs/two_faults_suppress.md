@@ -14,3 +14,6 @@ A fault that does not end is still judged by the time for which it holds writes 
 **Test.** The protocol's `it_takes_three_faults_however_close_together_they_are`. [Four tests changed](changed-tests/leases.md) from 2 faults to 3.
 
 **Cost.** A server that fails in quick succession delays writes 3 times, where it did twice.
+
+**Review.** A second reader checked the sums by reading. Two stalls cost 625 ms at most. Three full ones cost over 810 ms after the leak of two gaps of under 2 s, and stalls that are further apart cleared the account before, too.
+How long one stall may hold a write has not changed, since that is counted without the cap. No fault was found.

@@ -166,6 +166,12 @@ pub enum Stopped {
     /// D8.
     #[error("{0} leads a later history than this node's, which has no leader; start it again")]
     Superseded(NodeName),
+    /// D4.
+    #[error(
+        "{0} leads without changes that this node has committed, so an excuse or bad disks have \
+         lost them; copy its data directory if you want them, and start it again"
+    )]
+    Diverged(NodeName),
     /// The log's owner stopped it.
     #[error("the log was stopped")]
     Asked,

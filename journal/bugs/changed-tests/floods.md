@@ -41,5 +41,5 @@ A second reader checked those four, and ran the two cluster tests against two fa
 | `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` | The change was needed, and it is as strict. It fails under both faults. |
 | `a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived` | The change was needed, and it is as strict, by reading. |
 | `an_offboarding_that_is_taken_for_brief_applies_only_if_it_is` | The lost case is brief by design, and the other test holds it, by reading. |
-| `a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up` | A change was needed, but **it then passed under both faults**, since a client that hangs up after 10 ms seldom gets a second try. The second reader replaced its load: the 100 moves are sent at once, and abandoned after 400 ms. It counts those that were not yet in force then, and its limit is 25 instead of 50. It counts 0 to 2, and 34 under either fault. Nobody else has checked that. |
-| `what_is_in_force_in_another_history_counts_for_nothing` | The second reader changed it, since [a node's latest word now counts](../excused_node_puts_writes_in_force.md), and not its highest. It still demands that another origin's counts for nothing. |
+| `a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up` | A change was needed, but **it then passed under both faults**, since a client that hangs up after 10 ms seldom gets a second try. The second reader replaced its load: the 100 moves are sent at once, and abandoned after 400 ms. It counts those that were not yet in force then, and its limit is 25 instead of 50. It counts 0 to 2, and 34 under either fault. A third reader finds it stricter than the one that it replaces. By reading, a busy machine cannot fail it: it counts entries, and a move whose client has hung up gets no second try. A machine that lets few moves in within the 400 ms makes it pass without proving much. |
+| `what_is_in_force_in_another_history_counts_for_nothing` | The second reader changed it, since [a node's latest word now counts](../excused_node_puts_writes_in_force.md), and not its highest. It still demands that another origin's counts for nothing. A third reader finds it as strict, by reading, and it uses no clock. |

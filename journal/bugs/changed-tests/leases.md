@@ -28,12 +28,14 @@ These changed with the later fixes for servers that are far behind, distant or d
 
 The second reader of those changed the following, since a server in debt for snapshots now gets 28 MiB a second in place of 4:
 
-| test | change |
-| --- | --- |
-| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It has 384 links of 3 MiB in place of 64 of 10 MiB, so that the whole still takes 32 s, and each piece still waits for about 1 s. Its limits are the same. |
-| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past by the product's own function. Its limits are the same. |
-| `a_node_vouches_for_exactly_what_n3_allows` | Its model records both leases of a reply, which are one unless the floor rises. |
-| `certificates::one_certificate_gets_only_so_many_links_incarnations_and_reports` | It comes back as the last incarnation that was admitted, and not the first. A node remembers 4 here and admits one a second, so on a busy machine it had rightly forgotten the first, and the test failed. Its limits are the same. |
+| test | change | verdict of a third reader, by reading |
+| --- | --- | --- |
+| `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet` | It has 384 links of 3 MiB in place of 64 of 10 MiB, so that the whole still takes 32 s, and each piece still waits for about 1 s. Its limits are the same. | It is as strict. It bounds the third's suppression to 200 ms as it did the second's, and now also demands none after the second. |
+| `a_server_that_downloads_all_that_it_can_gets_36_mib_a_second_and_still_renews` | It books the past by the product's own function. Its limits are the same. | It is as strict. The first two times are now exact, and the third has a lower limit. `the_suppression_is_in_proportion_to_what_the_earlier_outages_cost` holds the growth. |
+| `a_node_vouches_for_exactly_what_n3_allows` | Its model records both leases of a reply, which are one unless the floor rises. | It is as strict. It still demands the exact answer after each outage. |
+| `certificates::one_certificate_gets_only_so_many_links_incarnations_and_reports` | It comes back as the last incarnation that was admitted, and not the first. A node remembers 4 here and admits one a second, so on a busy machine it had rightly forgotten the first, and the test failed. Its limits are the same. | It is as strict. Each stall has the same limits as before. |
+
+The changes were needed, since the old tests demanded what the guarantees forbid. All four run in virtual time, so a busy machine cannot fail them.
 
 Another reader found all four needed and as strict, by reading. The first still bounds the time from both sides, at the new rate, and the second still holds a server to 36 MiB a second in all.
 The third and its new variant draw random cases, and passed 200,000 each.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use inforce_log::{OperateError, Phase, Skip, Status, excuse};
+use inforce_log::{OperateError, Phase, Skip, Status, Stopped, excuse};
 
 use crate::harness::{Cluster, copy_dir, files, name, until};
 
@@ -314,5 +314,62 @@ async fn after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_r
     cluster.log(0).hand_over_leadership(name(0)).await.unwrap_err();
 
     paused.store(false, SeqCst);
+    cluster.agree(0..3).await;
+}
+
+/// Only nodes 0 and 2 hold some changes, and node 0 forgets them, which the excuse of node 2 cannot
+/// see. Node 2 can still call the others, so it may win their first election, and then nothing is lost.
+async fn with_changes_lost_by_an_excuse() -> Option<Cluster> {
+    let cluster = Cluster::start(3, None).await;
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    cluster.stop(0).await;
+    copy_dir(&cluster.data(0), &cluster.data(4));
+    cluster.boot(0);
+    cluster.agree(0..3).await;
+    cluster.stop(1).await;
+    cluster.write(0, 20).await;
+    cluster.agree([0, 2]).await;
+
+    cluster.stop(0).await;
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    copy_dir(&cluster.data(4), &cluster.data(0));
+    cluster.acknowledged.lock().truncate(5);
+    for node in 0..2 {
+        cluster.reboot(node);
+        cluster.boot_cut_off_from(node, 2);
+    }
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    excuse(&cluster.operator, &cluster.seeds()[..2], name(2), false).await.unwrap();
+    cluster.runs(0..2).await;
+    if cluster.log(0).barrier().await.is_ok() {
+        return Some(cluster);
+    }
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    None
+}
+
+/// Raft alone would keep node 2's committed entries in place of the new leader's.
+#[tokio::test]
+async fn an_excused_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log() {
+    let mut cluster = None;
+    for _ in 0..10 {
+        if cluster.is_none() {
+            cluster = with_changes_lost_by_an_excuse().await;
+        }
+    }
+    let cluster = cluster.expect("the others never went on without the excused node");
+    cluster.write(0, 40).await;
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    (0..2).for_each(|node| cluster.boot(node));
+    let log = cluster.log(2);
+    let stopped = tokio::time::timeout(Duration::from_secs(60), log.stopped()).await;
+    assert!(matches!(stopped, Ok(Stopped::Diverged(_))), "{stopped:?}");
+    cluster.stop(2).await;
+    cluster.boot(2);
     cluster.agree(0..3).await;
 }
