@@ -85,13 +85,15 @@ Lower priority had hardly helped, since Linux shares cores between sessions firs
 **Fix.** These apply to a command of 2 MiB or more.
 
 1. Its receipt, audit record and snapshot wait until it is in force, for up to 1.5 s. The next such command waits until the leader has written that record, for up to 1.5 s beyond the rest. Its JSON is parsed at the usual priority.
-2. The caches are sent its delta as soon as that is known, and apply it while the node's own index does.
-3. A second thread looks its names up ahead of their turn, and takes other parts that share nothing with the first: the expiries, the delta's edges and the directory's groups. Ids are still given out in order on one thread, so the state does not depend on the number of threads.
+2. A second thread looks its names up ahead of their turn, and takes other parts that share nothing with the first: the expiries, the delta's edges and the directory's groups. Ids are still given out in order on one thread, so the state does not depend on the number of threads.
+
+At first the caches were also sent its delta while the node's own index was still applying it. That [gave a wrong answer](skipped_entry_was_served.md), and has been undone.
 
 For requests of any size, each name that a change spells out is hashed once less, and free ids are kept as bits instead of in a heap.
 
 **What is left.** The machine was never quiet: its other 24 cores ran builds at a load of 50 to 140, and its host took up to 27% of the 8 cores' time. Each figure is one run of a release build with tracing.
 The first two figures in each of the first three rows were taken minutes apart. **The bounds were missed in most runs, and have not been measured on a quiet machine**, where expiries had earlier been 1.04 to 1.32 s late.
+The table, and the refusals below, were measured while the delta was still sent early. Without that, one run of `large` with 5 nodes had an expiry **1.49 s** late, and the next, of d33be3b7, 1.86 s. Small writes kept their 2 s in both.
 
 | case | promised | d33be3b7 | after |
 | --- | --- | --- | --- |
@@ -106,13 +108,18 @@ For 250,000 tuples with expiries and 5 nodes, about 0.25 s go on replicating the
 - **Expiries that are logged ahead of the request, and dated into its future.** Each node would have to hide them until their time, and every later entry would need a later date. A mistake would end a grant early, where today's wait only refuses.
 - **Staging the application**, with edges that stay invisible until a last entry judges rights, safeguards and preconditions again. Entries in between take and free ids, so both the nodes' state and the feed would need a second, provisional form.
 
-**Test.** The node's `a_very_long_write_is_fed_before_the_node_has_finished_it_and_only_once` and `its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever`,
-and the log's `a_very_long_command_is_applied_in_a_batch_of_its_own` and `a_rest_lasts_until_the_leftovers_are_done_but_not_for_ever`. The ledger's `a_second_thread_changes_nothing_and_the_delta_that_is_told_early_is_whole` compares one thread with two,
+**Test.** The node's `its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever`,
+and the log's `a_rest_lasts_until_the_leftovers_are_done_but_not_for_ever`. The ledger's `a_second_thread_changes_nothing` compares one thread with two,
 and the oracle applies every fourth entry on two. The fuzzer keeps to one, so that its budgets count all of the work. No test checks the priority of parsing, or that a node does take the second thread.
 
 **Cost.** With 5 nodes on 8 cores, a quarter fewer requests of 250,000 changes are applied in the same time. The reply to one comes later by the time that its receipt takes, and the audit trail shows it up to 1.5 s later.
 The second thread's time does not count towards the next snapshot, so a replay can take more CPU than the node reckons, though no more than 32 MiB of log take.
-A cache can now be sent an entry that then crashes its feeder's index. No format has changed.
+No format has changed.
+
+**Review.** A second reader found [one wrong answer](skipped_entry_was_served.md), and undid its cause. By reading, ids are given out in the same order as before, the two threads share nothing that either changes, a panic on either ends the node, and every new wait has its bound.
+Three nodes applied 38 mixed requests of 60,000 changes, with frequent snapshots. At random, one or all were killed during a request or just after it, and came back on 1, 2 or 8 cores. Their exports and trails were the same and whole, and none of 16,790 answers was wrong.
+With 3 nodes on 4 cores, 45 requests of 2 MiB at once were all applied within 6 s, and 20 of 250,000 tuples within 51 s. Lock-outs waited up to **2.2 s** behind the latter.
+The tests of leftovers, of the two threads, of free ids and of the right of way each failed once their code was broken. The cluster tests of limits, budgets and poison passed with both kinds of lease.
 
 ## Refusals behind large requests
 

@@ -168,18 +168,18 @@ impl Ledger {
         unix_ms: u64,
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
-        self.apply_on(Threads::One, position, unix_ms, request, |_| ())
+        self.apply_on(Threads::One, position, unix_ms, request, || ())
     }
 
-    /// The same on so many `threads`. If the request applies, `meanwhile` is given the encoded delta
-    /// as soon as that is known, and runs while the index takes it in.
+    /// The same on so many `threads`. If the request applies, `meanwhile` runs while the index takes
+    /// it in.
     pub fn apply_on(
         &mut self,
         threads: Threads,
         position: Position,
         unix_ms: u64,
         request: &Request<'_>,
-        meanwhile: impl FnOnce(&[u8]) + Send,
+        meanwhile: impl FnOnce() + Send,
     ) -> Result<(Outcome, Delta), Error> {
         self.pass(position);
         let created = request.created(position);
@@ -334,25 +334,25 @@ impl Ledger {
     }
 
     pub(crate) fn publish(&mut self, finished: (Delta, Effects)) -> Result<Delta, Error> {
-        self.publish_on(Threads::One, finished, |_| ())
+        self.publish_on(Threads::One, finished, || ())
     }
 
     fn publish_on(
         &mut self,
         threads: Threads,
         (delta, effects): (Delta, Effects),
-        meanwhile: impl FnOnce(&[u8]) + Send,
+        meanwhile: impl FnOnce() + Send,
     ) -> Result<Delta, Error> {
         let before = effects.implies_any().then(|| self.index.pin());
         if delta.is_empty() {
-            meanwhile(&[]);
+            meanwhile();
         } else {
             let view = self.index.view();
             let count = || name_bytes_after(self.name_bytes, view, &delta);
             let (name_bytes, encoded) = threads.join(count, || delta.encode());
             self.name_bytes = name_bytes;
             let aside = || {
-                meanwhile(&encoded);
+                meanwhile();
                 self.parents.follow(delta.edges());
                 self.reverse.follow(&delta)
             };

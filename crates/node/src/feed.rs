@@ -18,7 +18,7 @@ use inforce_protocol::{FromFeeder, Position, Range};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub(crate) use self::batcher::{Batcher, Express};
+pub(crate) use self::batcher::Batcher;
 use self::saved::SavedRanges;
 pub(crate) use self::snapshots::{Snapshot, Snapshots};
 pub(crate) use self::subscriber::Subscriber;

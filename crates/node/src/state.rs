@@ -42,7 +42,6 @@ use self::capacity::Ceiling;
 use self::enrolments::Enrolments;
 use self::mode::Mode;
 pub(crate) use self::shared_rights::{AppliedRights, SharedRights};
-use crate::feed::Express;
 use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -84,8 +83,6 @@ pub(crate) struct Consequences {
     pub(crate) receipts: Option<Arc<Receipts>>,
     /// How many threads apply a write. The state does not depend on that.
     pub(crate) threads: Threads,
-    /// Is given a write's delta before the index has it. Only for a batch of one entry.
-    pub(crate) express: Option<Express>,
 }
 
 impl Consequences {

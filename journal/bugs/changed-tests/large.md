@@ -10,7 +10,7 @@ These changed when a very long request got a second thread and the right of way.
 
 | test | change | verdict of a second reader |
 | --- | --- | --- |
-| the log's cluster tests | Their machine also panics if a command of 2 MiB shares its batch. | not yet checked |
-| `very_long_commands_go_in_order_with_rests_between_and_others_pass` | It passes the new count of leftovers, which is 0. | not yet checked |
-| the oracle | Every fourth entry is applied on two threads. | not yet checked |
-| the harness of SCIM's tests | It calls both halves of what was `Directory::follow`. | not yet checked |
+| the log's cluster tests | Their machine also panicked if a command of 2 MiB shared its batch. | It was stricter. The rule served only to send a delta early, and [went with that](../skipped_entry_was_served.md), as did the two tests of those. The machine is as it was before. |
+| `very_long_commands_go_in_order_with_rests_between_and_others_pass` | It passes the new count of leftovers, which is 0. | Needed, and as strict: the times are the same. It fails if a rest waits although nothing is left over. |
+| the oracle | Every fourth entry is applied on two threads. | As strict, by reading. The assertions are the same, and now also hold the second thread to the model. |
+| the harness of SCIM's tests | It calls both halves of what was `Directory::follow`. | Needed, and as strict, by reading. It notes the groups after `forget_vacated`, and a node before, but the two change different fields. |

@@ -107,7 +107,7 @@ fn snapshot_of(ledger: &Ledger) -> Vec<u8> {
 
 /// Names come and go all the time here, so a lookup that was out of turn would change some id.
 #[test]
-fn a_second_thread_changes_nothing_and_the_delta_that_is_told_early_is_whole() {
+fn a_second_thread_changes_nothing() {
     let mut random = StdRng::seed_from_u64(0);
     let names = Vec::from_iter((0..20_000).map(|n| format!("name-{n}")));
     let mut ledgers = [Threads::One, Threads::Two].map(|it| (it, Ledger::new().unwrap()));
@@ -130,13 +130,13 @@ fn a_second_thread_changes_nothing_and_the_delta_that_is_told_early_is_whole() {
         let changes = (0..names.len()).map(change).collect();
         let request = Request { changes, ..Request::new(&request, "root") };
         let [alone, helped] = ledgers.each_mut().map(|(threads, ledger)| {
-            let mut early = Vec::new();
-            let tell = |encoded: &[u8]| early = encoded.to_vec();
+            let mut has_run = false;
+            let meanwhile = || has_run = true;
             let position = ledger.position().next();
-            let (_, delta) = ledger.apply_on(*threads, position, now, &request, tell).unwrap();
-            assert!(early == delta.encode() && !early.is_empty());
+            let (_, delta) = ledger.apply_on(*threads, position, now, &request, meanwhile).unwrap();
+            assert!(has_run && !delta.is_empty());
             let effective = ledger.take_effects().effective().to_vec();
-            (early, effective, ledger.size(), ledger.next_expiry(), snapshot_of(ledger))
+            (delta.encode(), effective, ledger.size(), ledger.next_expiry(), snapshot_of(ledger))
         });
         assert!(alone == helped, "they went different ways at {now}");
     }

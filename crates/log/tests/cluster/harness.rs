@@ -51,7 +51,6 @@ impl List {
 impl Machine for List {
     fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
         assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
-        assert!(entries.len() == 1 || entries[0].command_bytes() < 2 << 20, "it goes alone");
         self.wait_while_paused();
         let apply = |entry: &Committed| match &entry.body {
             Body::Proposed { command: Some(command), .. } if self.1.lock().contains(command) => {

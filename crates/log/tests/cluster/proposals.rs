@@ -212,22 +212,6 @@ async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
 }
 
-/// As above. The short ones keep coming, since the very long one may be overtaken at the leader's gate.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_very_long_command_is_applied_in_a_batch_of_its_own() {
-    let cluster = Cluster::start(1, None).await;
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let propose = async |(after_ms, command)| {
-        tokio::time::sleep(std::time::Duration::from_millis(after_ms)).await;
-        log.propose(command).await
-    };
-    let first = [(0, HEAVY.into()), (0, HEAVY.into()), (20, vec![0; 2 << 20].into())];
-    let commands = first.into_iter().chain((20..60).map(|ms| (ms, vec![0; 10].into())));
-    let outcomes = futures_util::future::join_all(commands.map(propose)).await;
-    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot() {
     let cluster = Cluster::start(1, None).await;

@@ -32,8 +32,6 @@ const QUEUE: usize = 1024;
 enum Step {
     /// The state has advanced to this head, by this delta.
     Applied(Head, Delta),
-    /// The next entry leads to this head, by this encoded delta. `Applied` will say so again.
-    Ahead(Head, Bytes),
     /// The state has jumped to this head, by a snapshot, and these ranges lead up to it.
     Restored(Head, Window<EncodedRange>),
     /// A snapshot is taken here, so a range must end here. The sender is dropped once one does.
@@ -45,18 +43,6 @@ pub(crate) struct Batcher {
     steps: SyncSender<Step>,
     feed: Arc<Feed>,
     saved: SavedRanges,
-}
-
-/// Sends one entry to the caches while the node is still applying it. The entry is committed, so a
-/// cache that has it is no further ahead of this node than any other feeder could have brought it.
-pub(crate) struct Express(SyncSender<Step>);
-
-impl Express {
-    /// The entry after the last that was [added](Batcher::add) leads to `head`, by this encoded `delta`.
-    pub(crate) fn send(&self, head: Head, delta: &[u8]) {
-        let step = Step::Ahead(head, Bytes::copy_from_slice(delta));
-        self.0.send(step).expect("the batcher outlives its queue");
-    }
 }
 
 impl Batcher {
@@ -84,10 +70,6 @@ impl Batcher {
 
     pub(crate) fn add(&self, head: Head, delta: Delta) {
         self.send(Step::Applied(head, delta));
-    }
-
-    pub(crate) fn express(&self) -> Express {
-        Express(self.steps.clone())
     }
 
     pub(crate) fn restart(&self, head: Head) {
@@ -150,13 +132,6 @@ impl Pending {
 
     fn take(&mut self, step: Step) {
         match step {
-            Step::Ahead(head, delta) => {
-                self.cut();
-                self.upto = head;
-                self.push(delta);
-            }
-            // It has been sent ahead.
-            Step::Applied(head, _) if head.history.position() == self.from.history.position() => {}
             Step::Applied(head, delta) => {
                 self.upto = head;
                 self.delta.merge(delta);
@@ -172,23 +147,19 @@ impl Pending {
     }
 
     fn cut(&mut self) {
-        if self.upto.history.position() > self.from.history.position() {
+        let upto = self.upto.history.position();
+        if upto > self.from.history.position() {
             // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
             let taken = std::mem::take(&mut self.delta);
-            self.push(taken.encode().into());
+            let delta = Bytes::from(taken.encode());
+            let range = EncodedRange::new(self.upto.range_since(&self.from, delta));
+            if range.bytes() > BURST_BYTES {
+                self.burst_upto = upto;
+                self.feed.announce_burst(upto);
+            }
+            self.cut_at = range.at;
+            self.feed.window.send_modify(|window| range.push_to(window, upto));
+            self.from = self.upto.clone();
         }
-    }
-
-    /// Sends all that has been applied since the last range, which comes to this encoded `delta`.
-    fn push(&mut self, delta: Bytes) {
-        let upto = self.upto.history.position();
-        let range = EncodedRange::new(self.upto.range_since(&self.from, delta));
-        if range.bytes() > BURST_BYTES {
-            self.burst_upto = upto;
-            self.feed.announce_burst(upto);
-        }
-        self.cut_at = range.at;
-        self.feed.window.send_modify(|window| range.push_to(window, upto));
-        self.from = self.upto.clone();
     }
 }

@@ -1,4 +1,4 @@
-//! How a very long command gets to the caches ahead of the node's other work.
+//! When a very long command gets to the caches, and which of the node's other work waits for that.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -82,24 +82,27 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
     }
 }
 
+/// An entry that crashes every node is skipped (S1), and the trail then has none of its changes.
 #[test]
-fn a_very_long_write_is_fed_before_the_node_has_finished_it_and_only_once() {
+fn no_cache_is_fed_a_very_long_write_that_the_node_may_yet_die_of() {
     let Lone { mut machine, feed, _data, .. } = start();
     let rights = machine.rights.clone();
-    let is_fed_up_to = |end| feed.ranges().last().is_some_and(|&(upto, _)| upto == Position(end));
-    machine.apply(&[suspensions(1, 1)]).unwrap();
+    let state = machine.state.clone();
+    let entries = [very_long(1), suspensions(2, 1)];
     thread::scope(|scope| {
         // The machine cannot finish an entry while the rights are held.
         rights.update(|_| {
-            scope.spawn(|| machine.apply(&[very_long(2)]).unwrap());
-            wait_until("it is fed ahead", || is_fed_up_to(2));
+            scope.spawn(|| machine.apply(&entries[..1]).unwrap());
+            wait_until("it is begun", || state.is_locked());
+            thread::sleep(Duration::from_secs(1));
+            assert_eq!(feed.ranges(), [], "it was fed too soon");
         });
     });
-    assert!(rights.get().locks_out(&locum(7)));
-    machine.apply(&[suspensions(3, 1)]).unwrap();
-    wait_until("the next entry is fed", || is_fed_up_to(3));
+    wait_until("it is fed", || !feed.ranges().is_empty());
+    machine.apply(&entries[1..]).unwrap();
+    wait_until("the next entry is fed", || feed.ranges().len() > 1);
     let is_long = feed.ranges().into_iter().map(|(upto, bytes)| (upto.0, bytes > 1 << 20));
-    assert_eq!(Vec::from_iter(is_long), [(1, false), (2, true), (3, false)]);
+    assert_eq!(Vec::from_iter(is_long), [(1, true), (2, false)]);
 }
 
 /// Notes when it is first written to.

@@ -162,7 +162,7 @@ impl State {
         credential: Credential,
         timely: Result<(), Refusal>,
         encoded: &Bytes,
-        Consequences { delta, receipts, threads, express, .. }: &mut Consequences,
+        Consequences { delta, receipts, threads, .. }: &mut Consequences,
     ) -> io::Result<Result<Outcome, Refusal>> {
         let write =
             &postcard::from_bytes::<Write>(encoded).map_err(|it| unreadable(position, it))?;
@@ -189,10 +189,7 @@ impl State {
             let baseline = || self.baseline(&request.changes);
             receipts.begin(position, unix_ms, encoded, &request.changes, baseline);
         }
-        let meanwhile = |encoded: &[u8]| {
-            express.take().inspect(|it| it.send(self.head.clone(), encoded));
-            self.directory.note_groups(&request.changes);
-        };
+        let meanwhile = || self.directory.note_groups(&request.changes);
         let applied = self.ledger.apply_on(*threads, position, unix_ms, request, meanwhile);
         let (outcome, effect) = applied.map_err(io::Error::other)?;
         if outcome == Outcome::Applied {
