@@ -49,6 +49,9 @@ A check allowed what had been revoked, had expired, or was never so.
 
 | what went wrong | state |
 | --- | --- |
+| [A release that reaches old nodes which are still held makes servers go back to them](stray_release_revives_held_nodes.md) | **open** |
+| [A server that old nodes feed can answer from the old history for 10 s after a new node is ready](new_node_is_asked_late.md) | **open** |
+| [With a bare majority, a slow clock that has just started can let an overdue grant allow](unheard_slow_clock_allows_overdue.md) | **open** |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
 | [After a forced `init` on a minority of the old addresses, servers followed old nodes that returned](init_on_few_addresses_lets_old_nodes_return.md) | mended |
 | [A release that reached old nodes made servers follow them, and ignore the restored cluster](stray_release_revives_old_nodes.md) | mended |

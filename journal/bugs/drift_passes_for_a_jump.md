@@ -9,3 +9,5 @@ State: mended.
 **Fix.** That is judged whenever the time is asked for.
 
 **Test.** `nor_one_whose_error_passes_the_limit_between_two_readings`, in `inforce-log`.
+
+**Review.** By reading, both `agreed` and `latest` ask whether the clocks have jumped at the time of the call. A gap that has just drifted past 5 s is no jump, so grants end by the earlier time, and leases carry the later. Nothing was found.

@@ -15,3 +15,6 @@ It still loads that cluster's state only once most of its roster, or of the node
 
 **Cost.** If a node of another cluster, under the same authority, comes by the name and the address of a node that is down or retired, the servers that dial it refuse.
 That lasts [until root releases their own cluster](../../docs/nodes.md#when-servers-know-of-two-histories), and they ignore the node from then on. They used to go on answering.
+
+**Review.** By reading, ordinary operation meets no such refusal. A node that is fresh, wiped or being repaired says only that it is starting, and sends no snapshot, until it has caught up with a leader. A node that is being added is a learner, and one that has a new address keeps its history.
+It takes a node of another cluster that has a majority of its own, such as a voter that is started on the disk of a trial with 1 node. That one node then makes servers refuse until root acts, which falls short of promise 16. A server cannot tell it from the case above, so promise 2 goes first. The server still never loads that node's state.

@@ -12,3 +12,5 @@ By reading, a forced excuse could also choose such a node if its log was only as
 **Test.** `roster_foundings::` in `inforce-log`, which also founds histories in a joint consensus, and restores a backup that was taken during a change.
 
 **Cost.** Messages between nodes changed.
+
+**Review.** By reading the change alone, both commands now rank the nodes by one rule, which prefers a node that stays only among equal logs. A founder is added to the new roster only if its own log calls it a voter. Nothing was found.

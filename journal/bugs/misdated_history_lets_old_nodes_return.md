@@ -18,7 +18,7 @@ A server that knows nothing of the new nodes still follows old ones that return.
 **Test.** The protocol's `nor_do_they_after_a_misdated_restore` and `a_cache_takes_no_history_for_the_right_one_by_its_date`, and the cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which`, which also restarts the server.
 
 **Cost.** If no server reaches the new nodes by 4 s after such a founding, or by the release, servers refuse until [a release](../../docs/nodes.md#when-servers-know-of-two-histories), even with right clocks.
-They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if that is held or the operator confirms it, makes servers follow that one.
+They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if that is held or the operator confirms it, makes servers follow that one. The first case is [an open bug](stray_release_revives_held_nodes.md).
 A server that lies can add up to 16 made-up histories to each release. The list keeps the last 256, and forgetting one can only cause such a refusal.
 Lease requests and replies, heads, the nodes' gossip, the log's entries, snapshots and checkpoints changed.
 

@@ -11,3 +11,5 @@ State: mended.
 **Test.** The cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which` puts a checkpoint back before the restart.
 
 **Cost.** None.
+
+**Review.** By reading, a checkpoint is now judged by the same rule as a snapshot, and a disk that names no histories still admits any checkpoint. Nothing was found.

@@ -407,6 +407,16 @@ mod tests {
         }
     }
 
+    /// Leases carry that time, and with 2 nodes of 3 a new server goes by the earlier of the two.
+    #[test]
+    #[should_panic(expected = "leases carry a time that a right clock has passed")]
+    fn known_issue_a_slow_clock_that_has_heard_no_other_lets_an_overdue_grant_allow() {
+        let right = 1_000_000;
+        let readings = Readings { minority: 1, ..Readings::default() };
+        let latest = readings.latest(right - 60_000, Instant::now());
+        assert!(latest >= right, "leases carry a time that a right clock has passed");
+    }
+
     /// Hears `peers` at `at`, and returns the time by which a node of 5 would then end grants.
     fn witness(readings: &mut Readings, at: Instant, own: u64, peers: &[u64]) -> Option<u64> {
         readings.minority = 2;

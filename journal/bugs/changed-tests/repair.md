@@ -64,10 +64,17 @@ In one of those, each agent had been starved for over 1 s, at different times. I
 
 ## When one node of another cluster began to count
 
-No second reader has checked these yet.
-
 | test | change |
 | --- | --- |
 | `another_cluster_takes_no_cache_until_it_stands_for_most_of_the_roster` | It demanded that a cache go on answering beside one such node, which was [the bug](../init_on_few_addresses_lets_old_nodes_return.md). `one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own` demands the opposite. Its part on relayed grants is now `another_clusters_feeder_takes_no_cache`. The tests in `known.rs` hold that a minority's state is never loaded. |
 | The mutant `one-node-takes-a-cache-to-another-cluster` | It was the new rule. `node-of-another-cluster-is-ignored` takes its place. |
 | `of_two_histories_a_server_follows_neither_until_a_release_says_which` | It also puts a checkpoint back, and sends a release to the old node. The right release has the new flag. |
+
+A second reader checked them, by reading:
+
+| test | verdict |
+| --- | --- |
+| `one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own` | The reversal was needed: a cache sees the same replies in both cases, so no rule could pass the old test and keep promise 2. It is stricter about answers. It gives up the demand that a cache stay available beside such a node, which is a recorded cost. |
+| `another_clusters_feeder_takes_no_cache` | Its assertion on relayed grants is the same. |
+| The mutant `node-of-another-cluster-is-ignored` | It brings the bug back, and the reversed test is among those that must catch it. |
+| `of_two_histories_a_server_follows_neither_until_a_release_says_which` | It is stricter, since it keeps its assertions and adds two faults. The flag was needed. |

@@ -1,12 +1,13 @@
 //! Ways in which a cache was once found stuck, blamed unfairly, or let in again while slow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
     Author, Grant, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment, Position, Report,
-    Withheld,
+    ToFeeder, Withheld,
 };
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
@@ -156,6 +157,66 @@ fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
     let mut released = new;
     Arc::make_mut(&mut released.membership).replace(known.heard()[1..].to_vec());
     assert!(known.admit(&released));
+}
+
+/// Two restores are held, and the first has been given up. The release that is meant for the second
+/// reaches the first, which does what a held node does: it replaces all that the cache reports.
+#[test]
+#[should_panic(expected = "the cache goes back to the restore that was given up")]
+fn known_issue_a_release_that_strays_to_held_old_nodes_takes_a_cache_back() {
+    let mut known = Stage::new().cache.histories().clone();
+    let mut old = restored_log(5, 2_000).remove(2);
+    let new = restored_log(6, 3_000).remove(2);
+    Arc::make_mut(&mut old.membership).replace(known.heard().to_vec());
+    assert!(known.admit(&old));
+    known.hear(new.history.origin());
+    assert!(!known.admit(&old));
+
+    Arc::make_mut(&mut old.membership).replace(known.heard().to_vec());
+    assert!(!known.admit(&old), "the cache goes back to the restore that was given up");
+}
+
+/// For `span`, nodes 0 and 1 grant through the feed, and every node answers what it is asked directly.
+fn ride_on_two_nodes(stage: &mut Stage, span: Duration) {
+    let end = stage.now + span;
+    while stage.now < end {
+        let request = stage.effects.iter().rev().find_map(|effect| match effect {
+            Effect::Report(ToFeeder::Renew(request)) => Some(*request),
+            _ => None,
+        });
+        let grants = Vec::from_iter(request.into_iter().flat_map(|request| {
+            [0, 1].map(|number| Grant {
+                node: node(number),
+                reply: stage.nodes[number].request(stage.now, server("ward"), request),
+            })
+        }));
+        stage.tell_cache(|cache, now| cache.grants(now, &grants));
+        stage.renew();
+        stage.wait(Duration::from_millis(10));
+    }
+}
+
+/// Node 2 is starting when the cache links to it, and then serves a restored history. That may
+/// acknowledge a change once the longest lease has passed.
+#[test]
+#[should_panic(expected = "the cache answers from the old history")]
+fn known_issue_a_cache_that_old_nodes_feed_is_late_to_ask_a_new_node() {
+    let mut stage = Stage::new();
+    stage.grant();
+    let head = stage.cache.head().clone();
+    stage.cache = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), None, head);
+    stage.nodes[2] = Grantor::new(stage.now);
+    reconnect(&mut stage);
+    ride_on_two_nodes(&mut stage, MAX_LEASE);
+    assert_eq!(stage.check(), Some(Position(1)));
+
+    stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
+    stage.nodes[2].confirm_read_index(Position(2));
+    ride_on_two_nodes(&mut stage, MAX_LEASE);
+    let answer = stage.check();
+    ride_on_two_nodes(&mut stage, Duration::from_secs(10));
+    assert!(has_reloaded(&stage), "the new node is never asked");
+    assert_eq!(answer, None, "the cache answers from the old history");
 }
 
 #[test]
