@@ -120,6 +120,8 @@ No format has changed.
 Three nodes applied 38 mixed requests of 60,000 changes, with frequent snapshots. At random, one or all were killed during a request or just after it, and came back on 1, 2 or 8 cores. Their exports and trails were the same and whole, and none of 16,790 answers was wrong.
 With 3 nodes on 4 cores, 45 requests of 2 MiB at once were all applied within 6 s, and 20 of 250,000 tuples within 51 s. Lock-outs waited up to **2.2 s** behind the latter.
 The tests of leftovers, of the two threads, of free ids and of the right of way each failed once their code was broken. The cluster tests of limits, budgets and poison passed with both kinds of lease.
+**The fuzzer at the limits failed in some runs of seeds 100 and 101, both before and after this attempt**, on a busy machine. Both seeds also passed on both. The failures were of CPU time: a sweep, which otherwise takes up to 25 ms, took 54 to 68 ms after and 78 ms before, where 50 are allowed.
+One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed. The cause of those peaks was not found.
 
 ## Refusals behind large requests
 
