@@ -13,6 +13,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A forced `excuse` fails if a voter restarts meanwhile. After one that was interrupted, the operator may have to move a log away. | [stale founders](interrupted_excuse_leaves_a_stale_founder.md) |
 | Every restore needs `inforce release`, and servers load the state only after that. Until then, only root may act, besides lock-outs. | [seals](copied_seal_skips_hold.md), [the hold](dismissed_admin_acts_while_held.md) |
 | A server that knows of two histories, of which neither has replaced the other, refuses until `inforce release --other-nodes-are-stopped`. That follows a founding which no server has reached, unless it was made from the server's own history. | [dates](misdated_history_lets_old_nodes_return.md) |
+| The release of a held cluster needs that flag too, if servers report a history that it has not replaced. An ordinary restore's does not. | [a stray release](stray_release_revives_held_nodes.md) |
 | One node of another cluster, under the same authority and at the name and address of a node that servers dial, makes them refuse until that release too. | [a forced `init`](init_on_few_addresses_lets_old_nodes_return.md) |
 | The removal of a node waits until a majority has the audit trail, which can take hours. | [the trail](replacing_nodes_drops_the_trail.md) |
 | A small write through a node that lags by over 1.75 s gets no receipt, so a removal is reported as unverified. | [lagging followers](lagging_follower_replies_late.md) |

@@ -9,7 +9,7 @@ A server that knew only the new history would have left it for the old one too. 
 **Cause.** Only dates ordered two histories of which neither descends from the other. The fixes to [a restore](restore_after_wrong_clock.md) and to [`init`](init_after_wrong_clock.md) made the dates right more often, but a cache still believed them.
 
 **Fix.** Caches no longer read dates. Each history lists those that it has replaced, and a cache loads only a history that has replaced every other that it has heard of (rule H1). Its disk keeps those while it has no checkpoint.
-A history replaces its ancestors, those that servers report at its founding, and those that they report when root releases it. A report alone replaces nothing, since old nodes that return hear reports too.
+A history replaces its ancestors, those that servers report at its founding, and those that they report when root confirms, with a release, that the other nodes are stopped. A report alone replaces nothing, since old nodes that return hear reports too.
 
 Raising the new history's date was considered. It would have left a cache that knows only the new history to follow an old one with a later date.
 
@@ -17,8 +17,8 @@ A server that knows nothing of the new nodes still follows old ones that return.
 
 **Test.** The protocol's `nor_do_they_after_a_misdated_restore` and `a_cache_takes_no_history_for_the_right_one_by_its_date`, and the cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which`, which also restarts the server.
 
-**Cost.** If no server reaches the new nodes by 4 s after such a founding, or by the release, servers refuse until [a release](../../docs/nodes.md#when-servers-know-of-two-histories), even with right clocks.
-They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if that is held or the operator confirms it, makes servers follow that one. The first case is [an open bug](stray_release_revives_held_nodes.md).
+**Cost.** If no server reaches the new nodes by 4 s after such a founding, servers refuse until [a release](../../docs/nodes.md#when-servers-know-of-two-histories), even with right clocks.
+They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if the operator confirms it, makes servers follow that one. A plain release of a held one [no longer does](stray_release_revives_held_nodes.md).
 A server that lies can add up to 16 made-up histories to each release. The list keeps the last 256, and forgetting one can only cause such a refusal.
 Lease requests and replies, heads, the nodes' gossip, the log's entries, snapshots and checkpoints changed.
 

@@ -8,10 +8,10 @@ The new cluster was then released too, and acknowledged a revocation. The server
 **Cause.** [The fix that ordered histories without dates](misdated_history_lets_old_nodes_return.md) brought it. Every release replaced the histories that servers reported, and servers report the new one to old nodes too. A held cluster sends no head, so they did not know which had been made from which.
 
 **Fix.** A cluster that is not held replaces nothing unless the operator adds `--other-nodes-are-stopped`. If servers report another history, it refuses a release without that flag, and says that its nodes may be old ones.
-Old nodes that were themselves still held cannot tell a release that has strayed from one that was meant, which is [an open bug](stray_release_revives_held_nodes.md).
+Old nodes that were themselves still held were left out at first, and [now do the same](stray_release_revives_held_nodes.md).
 
 **Test.** The cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which` sends such a release.
 
 **Cost.** `release` has a new flag, and `POST /v1/release` a new parameter.
 
-**Review.** By reading, only a held cluster or the flag replaces a history at a release, and a release that is refused changes nothing. The held case still gives stale answers, and now has [a page of its own](stray_release_revives_held_nodes.md).
+**Review.** By reading, only a held cluster or the flag replaced a history at a release, and a release that is refused changes nothing. The held case still gave stale answers, and has [a page of its own](stray_release_revives_held_nodes.md).

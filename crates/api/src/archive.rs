@@ -27,7 +27,7 @@ pub struct LogQuery {
 #[into_params(parameter_in = Query)]
 pub struct ReleaseQuery {
     /// Confirms that this cluster is the right one, and that no node of another history that servers
-    /// know of runs, or will again. A cluster that is not held replaces none without it.
+    /// know of runs, or will again. A release replaces none without it.
     #[serde(default)]
     pub other_nodes_are_stopped: bool,
 }

@@ -108,9 +108,8 @@ pub(super) async fn seal(
 
 /// Let servers answer again, after a restore that held them
 ///
-/// Needs the root token. It also declares that this cluster has replaced any other for which servers
-/// refuse. A cluster that is not held does so only with `other_nodes_are_stopped`, and otherwise
-/// changes nothing.
+/// Needs the root token. If servers know of a history that this cluster has not replaced, it is
+/// refused without `other_nodes_are_stopped`, and changes nothing.
 #[utoipa::path(
     post,
     path = "/v1/release",
@@ -126,14 +125,15 @@ pub(super) async fn release(
         api.admit(&caller, Need::Nothing).await?;
         return Err(Refusal::RootOnly.into());
     }
-    let rivals = api.leases.rivals();
-    if other_nodes_are_stopped || api.leases.membership().held {
-        rivals::replace(api.node.log(), rivals).await.map_err(WriteError::from)?;
-    } else if !rivals.is_empty() && api.leases.is_granting() {
-        // The release that follows a restore may have come to old nodes that have returned.
-        let why = "this cluster is not held, and servers know of another history, so these may be \
-                   old nodes. If so, stop them. If not, stop the other history's nodes for good, \
-                   and add --other-nodes-are-stopped";
+    if other_nodes_are_stopped {
+        rivals::replace(api.node.log(), api.leases.rivals()).await.map_err(WriteError::from)?;
+    } else if rivals::is_contested(api.node.log(), &api.leases) {
+        // The release may have come to old nodes that have returned. Those of a restore that was
+        // given up are still held, so a hold proves nothing.
+        let why = "servers know of a history that this cluster has not replaced, so these may be \
+                   old nodes. Check that the last restore or `init` was made on them. If not, stop \
+                   them. If so, stop the other history's nodes for good, and add \
+                   --other-nodes-are-stopped";
         return Err(Problem::bad_request(why));
     }
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)

@@ -12,8 +12,14 @@ use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
 
 use super::Api;
+use crate::leases::rivals;
 use crate::state::AppliedRights;
 use crate::upgrade;
+
+const CONTESTED: &str = "If the last restore or `init` made this cluster, stop the other history's \
+    nodes for good, and then run `inforce release --other-nodes-are-stopped` with the root token. \
+    If these are the old nodes, stop them. See \"When servers know of two histories\" in \
+    docs/nodes.md.";
 
 /// How many of the caches that a position or an upgrade waits for are named.
 const WAITING_NAMED: usize = 12;
@@ -44,7 +50,7 @@ impl Api {
             reaches_majority: membership.roster.reached_by_majority(hears),
             outage: membership
                 .held
-                .then(held)
+                .then(|| self.hold())
                 .or(emptied)
                 .or_else(|| self.contested(caches))
                 .or_else(|| {
@@ -104,6 +110,16 @@ impl Api {
         stopped
     }
 
+    /// H2, with a warning if a plain release would be refused.
+    fn hold(&self) -> Outage {
+        let mut outage = held();
+        if rivals::is_contested(self.node.log(), &self.leases) {
+            outage.advice =
+                format!("{} Servers also know of another history. {CONTESTED}", outage.advice);
+        }
+        outage
+    }
+
     /// H1: such servers are loading, and so are not among the `caches`.
     fn contested(&self, caches: &[CacheView]) -> Option<Outage> {
         let is_any_served = caches.iter().any(|it| cache_status(it).state != CacheState::Refusing);
@@ -112,11 +128,7 @@ impl Api {
         }
         let summary = "Servers refuse checks, because they know of another history, which this one \
                        has not replaced.";
-        let advice = "If the last restore or `init` made this cluster, stop the other history's \
-                      nodes for good, and then run `inforce release --other-nodes-are-stopped` \
-                      with the root token. If these are the old nodes, stop them. See \"When \
-                      servers know of two histories\" in docs/nodes.md.";
-        Some(Outage { summary: summary.to_owned(), advice: advice.to_owned() })
+        Some(Outage { summary: summary.to_owned(), advice: CONTESTED.to_owned() })
     }
 
     fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {

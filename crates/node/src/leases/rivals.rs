@@ -1,7 +1,8 @@
 //! H1: the other histories that servers hold or have heard of, and how this one replaces them.
 //!
 //! A server's word does not say which history is the right one, since old nodes that return hear it
-//! too. Only an operator's does: a founding, or a release.
+//! too. Only an operator's does: a founding, or a release that confirms that the other nodes are
+//! stopped.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +61,11 @@ impl Rivals {
         self.select(now, |it| it.server.is_some())
     }
 
+    /// What a history that was founded `age` ago replaces by that alone.
+    fn predecessors(&self, now: Moment, age: Duration) -> Vec<Origin> {
+        self.older_than(now, age.saturating_sub(REDIAL_TIME))
+    }
+
     fn older_than(&self, now: Moment, age: Duration) -> Vec<Origin> {
         self.select(now, |it| it.first + age <= now)
     }
@@ -85,6 +91,14 @@ impl Leases {
     }
 }
 
+/// Whether servers report a history that this one has not replaced, and will not by its founding.
+pub(crate) fn is_contested(log: &Log, leases: &Leases) -> bool {
+    let now = boottime();
+    let predecessors = log.founded_ago().map(|age| leases.rivals.predecessors(now, age));
+    let predecessors = predecessors.unwrap_or_default();
+    leases.is_granting() && leases.rivals().iter().any(|it| !predecessors.contains(it))
+}
+
 /// Records in the log that this history has replaced `origins`.
 pub(crate) async fn replace(log: &Log, origins: Vec<Origin>) -> Result<(), ProposeError> {
     if !origins.is_empty() {
@@ -104,7 +118,7 @@ pub(crate) async fn replace_predecessors(log: Log, leases: Arc<Leases>) {
         // Read before the age, so that a pause in between lets no later report in.
         let now = boottime();
         let Some(age) = log.founded_ago() else { return };
-        let earlier = leases.rivals.older_than(now, age.saturating_sub(REDIAL_TIME));
+        let earlier = leases.rivals.predecessors(now, age);
         if replace(&log, leases.unreplaced(earlier)).await.is_ok() && age > REDIAL_TIME {
             return;
         }

@@ -159,23 +159,6 @@ fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
     assert!(known.admit(&released));
 }
 
-/// Two restores are held, and the first has been given up. The release that is meant for the second
-/// reaches the first, which does what a held node does: it replaces all that the cache reports.
-#[test]
-#[should_panic(expected = "the cache goes back to the restore that was given up")]
-fn known_issue_a_release_that_strays_to_held_old_nodes_takes_a_cache_back() {
-    let mut known = Stage::new().cache.histories().clone();
-    let mut old = restored_log(5, 2_000).remove(2);
-    let new = restored_log(6, 3_000).remove(2);
-    Arc::make_mut(&mut old.membership).replace(known.heard().to_vec());
-    assert!(known.admit(&old));
-    known.hear(new.history.origin());
-    assert!(!known.admit(&old));
-
-    Arc::make_mut(&mut old.membership).replace(known.heard().to_vec());
-    assert!(!known.admit(&old), "the cache goes back to the restore that was given up");
-}
-
 /// For `span`, nodes 0 and 1 grant through the feed, and every node answers what it is asked directly.
 fn ride_on_two_nodes(stage: &mut Stage, span: Duration) {
     let end = stage.now + span;

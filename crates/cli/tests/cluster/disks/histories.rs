@@ -268,3 +268,50 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
     eventually("it ignores the old node", async || logs(old, "ignoring a node")).await;
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
 }
+
+/// The server misses the first restore, which is given up while it is held.
+#[tokio::test]
+async fn a_release_that_strays_to_held_old_nodes_is_refused() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 2;
+        config.servers = 1;
+    })
+    .await;
+    let [first, old, new] = cluster.nodes() else { unreachable!() };
+    let mut worker = cluster.worker(0);
+    let ana = reader("ana");
+    let rest = format!("monday {CONFIRMED}");
+    cluster.write([ana.clone().grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster.server(0).freeze();
+    first.kill();
+    old.start().unwrap();
+    restore(&cluster, 1..2, &rest).run().await.succeeded();
+    old.kill();
+    new.start().unwrap();
+    restore(&cluster, 2..3, &rest).run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    cluster.server(0).thaw();
+    cluster.write([ana.clone().revoke()]).await;
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+
+    // A node that has restarted replaces nothing by its founding, however recent that is.
+    new.kill();
+    old.start().unwrap();
+    let way_out = "release --other-nodes-are-stopped";
+    let names_the_way_out = async |index| {
+        let outage = cluster.client.only(index).status().await.ok().and_then(|it| it.outage);
+        outage.is_some_and(|it| it.advice.contains(&format!("run `inforce {way_out}`")))
+    };
+    eventually("the old node has the report", async || names_the_way_out(1).await).await;
+    let astray = cluster.client.only(1).release().await;
+    assert!(astray.unwrap_err().to_string().contains("these may be old nodes"));
+    assert_ne!(worker.check(&ana).await, Answer::Allow);
+
+    old.kill();
+    new.start().unwrap();
+    eventually("status names the way out", async || names_the_way_out(2).await).await;
+    cluster.inforce(way_out).run().await.succeeded();
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+}
