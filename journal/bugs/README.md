@@ -50,13 +50,13 @@ A check allowed what had been revoked, had expired, or was never so.
 | what went wrong | state |
 | --- | --- |
 | [A server that old nodes feed can answer from the old history for 10 s after a new node is ready](new_node_is_asked_late.md) | **open** |
-| [With a bare majority, a slow clock that has just started can let an overdue grant allow](unheard_slow_clock_allows_overdue.md) | **open** |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
 | [After a forced `init` on a minority of the old addresses, servers followed old nodes that returned](init_on_few_addresses_lets_old_nodes_return.md) | mended |
 | [A release that reached old nodes made servers follow them, and ignore the restored cluster](stray_release_revives_old_nodes.md) | mended |
 | [A release that reached old nodes which were still held made servers go back to them](stray_release_revives_held_nodes.md) | mended |
 | [A checkpoint whose removal a crash had undone took a server back to the history that it had left](returned_checkpoint_forgets_a_history.md) | mended |
 | [An expired grant went on allowing for as long as the nodes could not commit](expired_grant_outlives_leader.md) | mended |
+| [With a bare majority, a slow clock that had just started could let an overdue grant allow](unheard_slow_clock_allows_overdue.md) | mended |
 | [A node's own checks, and breaking the glass, went by grants whose expiry was overdue](node_answers_by_overdue_expiry.md) | mended |
 | [A cache could lose the time by which it judges expiries](slow_link_stops_the_overdue_clock.md) | mended |
 | [An administrator could use up another's idempotency key, and so swallow her own lock-out](key_swallows_lockout.md) | mended |

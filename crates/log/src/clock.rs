@@ -38,6 +38,8 @@ struct Readings {
     confirmed: Option<Reading>,
     /// The last time on which such a majority agreed, so that a right clock was among them.
     settled: Option<Reading>,
+    /// The latest that the time may have been when a majority's clocks were last heard.
+    last_latest: Option<Reading>,
 }
 
 /// What a wall clock read at one moment. It runs on by the monotonic clock.
@@ -79,6 +81,14 @@ impl Readings {
         if let Some(agreeing) = majorities.find(|it| it[self.minority] - it[0] <= MAX_SKEW_MS) {
             self.settled = Some(Reading { unix_ms: agreeing[self.minority / 2], at });
         }
+        if self.hears_majority() {
+            self.last_latest = Some(Reading { unix_ms: self.latest(own, at), at });
+        }
+    }
+
+    /// Whether there are enough clocks, with this node's, for a right one to be among them.
+    fn hears_majority(&self) -> bool {
+        self.peers.len() >= self.minority
     }
 
     /// Whether the halves, now `gap_ms` apart, have parted at once. Of two that have drifted apart,
@@ -143,9 +153,15 @@ impl Readings {
         if own.abs_diff(median) > MAX_SKEW_MS { median } else { own }
     }
 
-    /// The mirror of [`Self::witnessed`]: a time that no right clock has passed. Of two halves with no
-    /// jump to tell them apart, the later counts.
+    /// The mirror of [`Self::witnessed`]: a time that no right clock has passed. A minority's clocks
+    /// may all be behind, so it does not go back when the others fall silent.
     fn latest(&self, own: u64, now: Instant) -> u64 {
+        let last = self.last_latest.filter(|_| !self.hears_majority());
+        self.latest_heard(own, now).max(last.map_or(0, |it| it.by(now)))
+    }
+
+    /// Of two halves with no jump to tell them apart, the later counts.
+    fn latest_heard(&self, own: u64, now: Instant) -> u64 {
         let just_behind = own.saturating_sub(MAX_SKEW_MS)..=own;
         if self.peers.values().all(|peer| just_behind.contains(&peer.by(now))) {
             return own;
@@ -195,6 +211,12 @@ impl WallClock {
         let mut readings = self.0.lock();
         readings.peers.retain(|&peer, _| membership.nodes.iter().any(|it| it.name == peer));
         readings.minority = membership.roster.majority() - 1;
+    }
+
+    /// Whether a majority's clocks are heard, this node's included. Until they first are,
+    /// [`Self::latest_ms`] may be too early.
+    pub fn hears_majority(&self) -> bool {
+        self.0.lock().hears_majority()
     }
 
     /// The time by which to end grants, once a majority's clocks judge it, this node's included.
@@ -407,14 +429,15 @@ mod tests {
         }
     }
 
-    /// Leases carry that time, and with 2 nodes of 3 a new server goes by the earlier of the two.
     #[test]
-    #[should_panic(expected = "leases carry a time that a right clock has passed")]
-    fn known_issue_a_slow_clock_that_has_heard_no_other_lets_an_overdue_grant_allow() {
-        let right = 1_000_000;
-        let readings = Readings { minority: 1, ..Readings::default() };
-        let latest = readings.latest(right - 60_000, Instant::now());
-        assert!(latest >= right, "leases carry a time that a right clock has passed");
+    fn two_slow_clocks_of_five_keep_the_time_of_a_right_one_that_falls_silent() {
+        let began = Instant::now();
+        let [slow, right] = [0, 1_000_000];
+        let mut readings = Readings::default();
+        witness(&mut readings, began, slow, &[slow, right]);
+        let at = began + Duration::from_secs(3);
+        assert_eq!(witness(&mut readings, at, slow + 3_000, &[slow + 3_000]), None);
+        assert_eq!(readings.latest(slow + 3_000, at), right + 3_000);
     }
 
     /// Hears `peers` at `at`, and returns the time by which a node of 5 would then end grants.

@@ -85,6 +85,14 @@ impl StateReader {
     /// takes too long. A new leader can commit a barrier before its first expiry.
     pub(crate) async fn pin_unexpired(&self) -> Result<Option<Pin>, WriteError> {
         let began = Instant::now();
+        // N4: until then this node's clock may be the only one that it has heard, and be behind.
+        while !self.leases.is_granting() {
+            if began.elapsed() >= EXPIRY_TIMEOUT {
+                return Err(ProposeError::NotApplied.into());
+            }
+            self.log.read_index().await?;
+            sleep(EXPIRY_POLL).await;
+        }
         let now_ms = self.leases.wall_clock.latest_ms();
         let overdue_ms = now_ms.saturating_sub(OVERDUE_AFTER.as_millis() as u64);
         while began.elapsed() < EXPIRY_TIMEOUT {

@@ -44,9 +44,11 @@ pub(super) async fn break_glass(
     let id = Some(id);
     let reason = Some(reason);
     let act = Act { actor, id, reason, action, secret_hash: None };
-    // C8: the right may be overdue to expire. Only then is the emergency kept waiting.
+    // C8: the right may be overdue to expire. Only then is the emergency kept waiting, or at a node
+    // that has just started, which cannot tell yet.
+    let is_starting = !api.leases.is_granting();
     let overdue = api.node.next_expiry.overdue(api.leases.wall_clock.latest_ms());
-    if overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
+    if is_starting || overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
         api.pin_unexpired().await?;
     }
     let write = api.limited_act(act, Some(first_sent)).await?;

@@ -200,6 +200,8 @@ pub(crate) async fn serve_peer(
 /// Sends messages to a peer until it is gone or too far behind.
 async fn tell_peer(leases: &Leases, mut link: Sender) -> Result<(), LinkError> {
     let mut messages = leases.outbox.messages.subscribe();
+    // A peer that has just started grants nothing until it has the time.
+    leases.outbox.urgent.notify_one();
     while let Ok(message) = messages.recv().await {
         timeout(PEER_TIMEOUT, link.send_frame(&message))
             .await
@@ -247,7 +249,7 @@ async fn hear(
     loop {
         let Message { gossip, service, unix_ms, probe, in_force, rivals } =
             link.receive_within(PEER_TIMEOUT).await?;
-        leases.wall_clock.hear(peer.name, unix_ms);
+        leases.hear_clock(peer.name, unix_ms);
         dialer.credentials().note_time(leases.wall_clock.unix_ms());
         rivals.into_iter().for_each(|origin| leases.rivals.note(boottime(), None, origin));
         if let Some(probe) = probe {

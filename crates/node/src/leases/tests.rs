@@ -1,0 +1,60 @@
+//! When a node grants its first lease, and which time that carries.
+
+use inforce_link::{Authority, Credentials, Identity};
+use inforce_protocol::{Author, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Roster};
+
+use super::*;
+
+fn name(nth: usize) -> NodeName {
+    format!("node-{nth}").parse().unwrap()
+}
+
+/// The time in the lease that the node grants, if it grants one.
+fn lease(leases: &Leases) -> Option<u64> {
+    let request = LeaseRequest {
+        incarnation: Incarnation([1; 16]),
+        id: Default::default(),
+        length: LeaseLength::clamped(MAX_LEASE),
+        applied: Default::default(),
+        health: Default::default(),
+    };
+    let reply =
+        leases.update(|grantor, now| grantor.request(now, "ward".parse().unwrap(), request));
+    reply.floor.is_ok().then_some(reply.unix_ms)
+}
+
+/// This node's clock is a minute behind, as are those that it hears before the last.
+#[test]
+fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time() {
+    let data = tempfile::tempdir().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name(0)), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    for (nodes, is_replaying) in [1, 3, 5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
+        let lock = tempfile::tempfile().unwrap();
+        let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+        let roster = Roster((0..nodes).map(name).collect());
+        let membership = Arc::new(Membership { roster, ..Membership::default() });
+        let mut head = Head { history: Default::default(), membership };
+        head.history.append(Author::Leader { term: 1, run_id: 1 });
+        if is_replaying {
+            leases.confirm_read_index(head.history.position());
+            leases.advance(&head, &Rosters::default());
+        } else {
+            leases.advance(&head, &Rosters::default());
+            leases.confirm_read_index(head.history.position());
+        }
+
+        let right = WallClock::local_ms() + 60_000;
+        for peer in 1..=nodes / 2 {
+            assert_eq!(lease(&leases), None, "{peer} of {nodes} clocks are heard");
+            let unix_ms = if peer == nodes / 2 { right } else { WallClock::local_ms() };
+            leases.hear_clock(name(peer), unix_ms);
+        }
+        let unix_ms = lease(&leases).expect("a majority's clocks are heard");
+        // Leases count on from the time in whole milliseconds.
+        assert!(nodes == 1 || unix_ms + 10 >= right, "a right clock has passed the lease's time");
+    }
+}
