@@ -19,3 +19,7 @@ A snapshot that contradicts that entry already stops the node, in every build.
 **Test.** The log's `an_excused_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log`, with one old disk. On real processes, the node now stops in both scenes, and agrees with the others after its next start.
 
 **Cost.** Each append takes one comparison for each of its entries that the node has already committed.
+
+**Review.** A second reader found, by reading, no way for a sound node to stop. A leader whose term is at least the node's has every entry that the node has committed, and the term and that entry come from one report of Raft's, so an old report only misses a divergence.
+After a skip, a restore or a forced excuse, the leader is of another history, and its appends are not compared (D8). A snapshot or a purge changes no id, and the comparison reads no entry from the node's log. A repair raises the node's term to its target's before Raft starts.
+The rule sees only ids up to the committed index, so it relies on Raft's own comparison for an append that begins beyond it.
