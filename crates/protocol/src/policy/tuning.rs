@@ -130,6 +130,9 @@ pub(super) const DISTANT: Duration = Duration::from_millis(100);
 /// A direct link that has been idle for this long is used once, which keeps it open and tests it.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 
+/// How often a node that says that it is starting is asked, although the feed brings the leases.
+pub(crate) const ASK_STARTING_EVERY: Duration = Duration::from_millis(500);
+
 const _: () = {
     assert!(LONGEST_ADAPTIVE.as_millis() < MAX_LEASE.as_millis());
     let period = PERIOD.0.as_micros();

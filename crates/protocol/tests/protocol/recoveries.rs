@@ -179,11 +179,9 @@ fn ride_on_two_nodes(stage: &mut Stage, span: Duration) {
     }
 }
 
-/// Node 2 is starting when the cache links to it, and then serves a restored history. That may
-/// acknowledge a change once the longest lease has passed.
-#[test]
-#[should_panic(expected = "the cache answers from the old history")]
-fn known_issue_a_cache_that_old_nodes_feed_is_late_to_ask_a_new_node() {
+/// Old nodes feed the cache. Node 2 was starting when the cache linked to it, and has been for
+/// longer than the longest lease. It has just begun to serve a restored history.
+fn beside_a_new_node() -> Stage {
     let mut stage = Stage::new();
     stage.grant();
     let head = stage.cache.head().clone();
@@ -195,11 +193,30 @@ fn known_issue_a_cache_that_old_nodes_feed_is_late_to_ask_a_new_node() {
 
     stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
     stage.nodes[2].confirm_read_index(Position(2));
+    stage
+}
+
+#[test]
+fn a_cache_that_old_nodes_feed_soon_asks_a_new_node() {
+    let mut stage = beside_a_new_node();
     ride_on_two_nodes(&mut stage, MAX_LEASE);
     let answer = stage.check();
     ride_on_two_nodes(&mut stage, Duration::from_secs(10));
     assert!(has_reloaded(&stage), "the new node is never asked");
     assert_eq!(answer, None, "the cache answers from the old history");
+}
+
+/// The node's silence counts from its start, and so is over before it has a history.
+#[test]
+#[should_panic(expected = "the cache answers from the old history")]
+fn known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again() {
+    let mut stage = beside_a_new_node();
+    let end = stage.now + MAX_LEASE;
+    while stage.nodes[2].vouch(stage.now).is_none() {
+        assert!(stage.now < end, "the node stays silent");
+        ride_on_two_nodes(&mut stage, Duration::from_millis(10));
+    }
+    assert_eq!(stage.check(), None, "the cache answers from the old history");
 }
 
 #[test]

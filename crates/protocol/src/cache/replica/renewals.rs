@@ -46,6 +46,7 @@ impl Replica {
         if now >= self.rota.next_slot {
             self.use_slot(now);
         }
+        self.nodes.values_mut().for_each(|leases| leases.renew_if_starting(now));
         self.ask_for_leases(now);
     }
 
