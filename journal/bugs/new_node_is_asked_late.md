@@ -28,3 +28,5 @@ Neither helps a server that can reach no new node, which is among [the limits](.
 `known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again` shows the first case that is left, and is expected to fail. No test shows the second.
 
 **Cost.** A node that is starting or being repaired gets up to 2 small requests a second from each cache that other nodes feed, or 2,400 a second from 1,200 agents. That is calculated, and not measured. No format changed.
+
+**Review.** By a second reading, the partial fix only sends more requests, one at a time on each link, and changes no rule about which leases count.

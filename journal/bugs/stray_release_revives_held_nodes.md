@@ -14,3 +14,5 @@ Histories that were reported in time for the founding do not count, even if the 
 **Test.** The cluster test `a_release_that_strays_to_held_old_nodes_is_refused`. Without the fix, the old node takes the release, and the server loads its state.
 
 **Cost.** A right release now needs the flag if servers know of a history that the backup did not descend from, and none of them reached the new nodes by 4 s after the restore. The release of an ordinary restore needs none. No format changed.
+
+**Review.** A second reader read the fix, and found no way in which a release without the flag replaces a history. One that comes before any server's report still ends the old nodes' hold. No other attack has been run.

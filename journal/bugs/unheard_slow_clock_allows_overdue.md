@@ -19,3 +19,5 @@ If a node later hears fewer clocks than that, the time in its leases runs on fro
 Both fail without the fix. No test shows the wait of the node's own checks.
 
 **Cost.** A node that has started grants no lease, and takes no write or check, until that gossip has reached it. That takes a dial and one message, which normally pass while it catches up. If only its gossip links fail, it stays so until they work.
+
+**Review.** A second reader read the fix, and found no wait that depends on a lease, and no first lease without a majority's clocks. The wait is not repeated when the roster grows. No attack has been run.

@@ -78,3 +78,11 @@ A second reader checked them, by reading:
 | `another_clusters_feeder_takes_no_cache` | Its assertion on relayed grants is the same. |
 | The mutant `node-of-another-cluster-is-ignored` | It brings the bug back, and the reversed test is among those that must catch it. |
 | `of_two_histories_a_server_follows_neither_until_a_release_says_which` | It is stricter, since it keeps its assertions and adds two faults. The flag was needed. |
+
+Three tests that were expected to fail were replaced with their fixes. A second reader checked them, by reading:
+
+| was | is | verdict |
+| --- | --- | --- |
+| `known_issue_a_release_that_strays_to_held_old_nodes_takes_a_cache_back` | `a_release_that_strays_to_held_old_nodes_is_refused` | The old test played the node's part itself, so no fix in the node could pass it. The new one runs the same scene on real nodes, and demands the refusal and that the server does not allow. |
+| `known_issue_a_slow_clock_that_has_heard_no_other_lets_an_overdue_grant_allow` | `the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time` | The old test asked for a time that such a node cannot know. The new one demands that it grants nothing until it does, and then makes the same demand of the lease, less 10 ms for rounding. |
+| `known_issue_a_cache_that_old_nodes_feed_is_late_to_ask_a_new_node` | `a_cache_that_old_nodes_feed_soon_asks_a_new_node` | It has the same scene and assertions. |
