@@ -12,3 +12,9 @@ A node that has only just started, and has heard no other clock, cannot tell yet
 **Test.** The cluster test `enrolment::a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong` asks that node directly, and failed without the fix.
 
 **Cost.** None beyond the earlier refusal: such a node enrols nobody until its clock is set.
+
+**Review.** A second reader checked the fix and [its test](changed-tests/certificates.md) by reading. Enrolments and renewals both pass the check before anything is signed or spent, and the server takes the refusal as a reason to ask the next node.
+A certificate starts 1 day before its signer's clock, so none that passes is postdated by the agreed time. Two cases remain, and neither was reproduced:
+
+- The clock is checked only before the request is logged. So whoever has a server's key, and asks a node that is ahead in the moment before it hears another clock, still gets the longer certificate.
+- If only 2 nodes of 3 have started, and one is over 1 day behind, the earlier clock counts, and the node with the right one declines. The other still signs, unless it is so far behind that its certificates have already expired. Then no server enrols or renews until that clock is set or the third node returns.
