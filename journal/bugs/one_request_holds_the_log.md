@@ -94,6 +94,8 @@ For requests of any size, each name that a change spells out is hashed once less
 **What is left.** The machine was never quiet: its other 24 cores ran builds at a load of 50 to 140, and its host took up to 27% of the 8 cores' time. Each figure is one run of a release build with tracing.
 The first two figures in each of the first three rows were taken minutes apart. **The bounds were missed in most runs, and have not been measured on a quiet machine**, where expiries had earlier been 1.04 to 1.32 s late.
 The table, and the refusals below, were measured while the delta was still sent early. Without that, one run of `large` with 5 nodes had an expiry **1.49 s** late, and the next, of d33be3b7, 1.86 s. Small writes kept their 2 s in both.
+With 3 nodes on 4 cores, lock-outs then waited up to **2.6 s** in one run of `large_requests_starve_servers`, and 1.2 s in a later one.
+In [one check of 0207d7b7](../runs/promise-checks.md#0207d7b7) with 3 nodes on 8 cores, all four scenarios kept both bounds, and a write waited 1.0 s behind 250,000 joins.
 
 | case | promised | d33be3b7 | after |
 | --- | --- | --- | --- |

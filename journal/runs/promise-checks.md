@@ -397,3 +397,34 @@ The second reader compared the scenes with their earlier versions, and read the 
 
 The administrator goes on making up writes during an outage. In those two windows, the nodes were still working through backlogs that had reached 2,000 and 2,400 open attempts, while `Wait` allows a write only 250 ms for itself.
 The failure at full size came at the same point of this seed's faults as the second one, so a backlog may have had a part in it too. These runs do not show that, since they had the full rate of writes on a quarter of the cores.
+
+## 0207d7b7
+
+Somebody who wrote none of the code made these runs on a release build, once each. The scenarios had 8 cores and the cases 8 others, at the same time. Builds and tests shared those cores at times, and the machine's load was between 18 and 75.
+They do not cover the later fixes to releases (8834a2f2), to the first lease (d6437cbc) and to asking a node that is starting (e1f79b6a), or any after those. The variants were not repeated, so nothing here had a wrong clock or a torn write under load.
+
+### All 19 scenarios, with 3 nodes
+
+The run had the seed 218494, and **broke no rule**, in 3,402,297 decisions and 107,215 writes, under 273 faults. Nothing was lost, stale or wrong, and all 6,423 expiries that were judged kept their 1 s.
+That does not close [the bug of one large request](../bugs/one_request_holds_the_log.md). It is one run with 3 nodes, and with 5 an expiry had just been 1.49 s late.
+
+### The cases of known bugs
+
+The cases about time ran one after another, and the others 4 at a time. **Of the 164, 161 passed, none failed, and 3 could not set their scene.**
+
+| kind | cases | passed | failed | could not set their scene |
+| --- | --- | --- | --- | --- |
+| lost changes | 14 | 14 | 0 | 0 |
+| stale answers | 14 | 14 | 0 | 0 |
+| security | 18 | 17 | 0 | 1 |
+| wrong reports | 27 | 26 | 0 | 1 |
+| crashes and hangs | 33 | 32 | 0 | 1 |
+| time and recovery | 18 | 18 | 0 | 0 |
+| mended earlier | 40 | 40 | 0 | 0 |
+
+- `provider_is_stopped_in_silence`, `console_says_offboarded` and `echoed_header_fills_memory` stopped as they did on 36e2528f. The same adapted copies passed, the last at 147 and 767 MB.
+- In `one_request_holds_the_log`, a revocation waited 1.0 s, against a limit of 1.2 s. In the other cases of large requests, lock-outs waited up to 1.3 s.
+- `excuse_after_wrong_clock` and `restore_after_wrong_clock` passed too.
+
+The native libraries for C, Go and Java were older than the binary: they were release builds of d33be3b7, and `c_write_dies_of_sigpipe` used a later debug build. So those cases say nothing of later changes to the libraries.
+No control was run. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
