@@ -66,3 +66,7 @@ These changed with [a surplus for spent allowances](../spent_allowance_delays_re
 | `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance` | It became a plain test. | It was as strict. |
 | the other tests of `feed/pieces.rs` and `incarnations/allowance.rs` | Their server got no turn at the surplus. | Those of recovery were as strict. Those that hold a server to 36 MiB a second were weaker, since no real server was held to that any more. |
 | `join`, in `feed/snapshots/tests.rs` | It shared a function with new tests. | It was as strict. |
+
+`a_private_cache_keeps_the_same_promise_with_leases_of_its_own` failed in a full run, and then in 14 of 150 runs side by side with fixed leases. It demanded that the very next write count a cache that had just been thawed.
+In the 5 failures that were traced, that write came within about 10 ms of the cache's first answer and counted it as fenced, and writes counted it again from about 35 ms on. The likely cause is the short lease that a cache gets while it is behind. That is not proved, and the test was not run this way on earlier code.
+The test now waits until two writes 500 ms apart count both caches, demands that within promise 18's 5 s, and then makes its last assertion as before. A second reader found that no promise backs the old demand, and that the assertions about stale answers are intact. The 5 s were added at that reader's request.

@@ -207,8 +207,20 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     cluster.write([ana.clone().revoke()]).await;
     assert_eq!(other.check(&ana).await, Deny);
     paused.signal(Signal::CONT);
+    let thawed = std::time::Instant::now();
     assert_ne!(paused.check(&ana).await, Allow);
     assert_eq!(paused.check_waiting(&ana).await, Deny);
+
+    // A cache that has just woken can lapse once more, and a write then passes it by.
+    let counts_both = async || cluster.write([ana.clone().revoke()]).await.caches == 2;
+    let has_recovered = async || {
+        let at_first = counts_both().await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        at_first && counts_both().await
+    };
+    eventually("writes wait for both caches again", has_recovered).await;
+    assert!(thawed.elapsed() < Duration::from_secs(5), "promise 18");
+    assert_eq!(paused.check(&ana).await, Deny);
 
     other.finish().await;
     assert_eq!(cluster.write([ana.grant()]).await.caches, 1);
