@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 6 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 7 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 210 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
@@ -245,6 +245,7 @@ A promise about time or recovery was broken.
 | [A follower that lagged replied late to a write that was in force](lagging_follower_replies_late.md) | mended |
 | [Costly dry runs passed for brief ones, and held up lock-outs](dry_runs_pass_for_brief.md) | mended |
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
+| [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
 | [Two faults were enough to get a server suppressed](two_faults_suppress.md) | mended |

@@ -139,6 +139,11 @@ That they also lacked a feed is inferred. [One control loop](../one-control-loop
 
 The simulation ran 963,700 seeds of the first million at `870c533d` before its time was up, and none failed.
 
+### At full size, after the fixes
+
+The same command and seed ran once on a release build of c3176e68, on 32 cores that ran nothing else heavy. **It failed `Wait`, with 1 write of the 42,390 that were timed.** It broke no other rule, with 352 million answers, 71,913 acknowledged writes and 115 faults.
+That write took 1.92 s, where 1.75 s were allowed. The cause is not that of the earlier failure, since no node had been down: [the leader paced the write](../bugs/paced_write_waits_twice.md), which is an open bug. The run was not repeated.
+
 ### By a second, independent checker
 
 Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default

@@ -131,6 +131,30 @@ async fn a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over
     assert!(second.await > first);
 }
 
+/// A slow cache keeps each entry out of force for two thirds of what promise 5 allows it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a small write waited for the slow cache twice")]
+async fn known_issue_a_paced_write_waits_for_the_caches_twice() {
+    let cluster = Cluster::start(1, None).await;
+    let (vouch, in_force) = watch::channel(Position::ZERO);
+    cluster.stop(0).await;
+    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+    cluster.write(0, 1).await;
+    let log = cluster.log(0);
+    let reach_the_cache = async |position: Position| {
+        tokio::time::sleep(MAX_LEASE * 2 / 3).await;
+        vouch.send_modify(|upto| *upto = position.max(*upto));
+    };
+    let burst = log.propose(vec![0; 600 << 10].into()).await.unwrap().0;
+    let began = Instant::now();
+    let small_write = async {
+        let claim = Claim { cost: Cost::OpenEnded, sender: "ana".into(), is_lock_out: false };
+        reach_the_cache(log.propose_costly("quick".into(), claim).await.unwrap().0).await;
+    };
+    tokio::join!(reach_the_cache(burst), small_write);
+    assert!(began.elapsed() <= MAX_LEASE, "a small write waited for the slow cache twice");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slow_to_apply() {
     let cluster = Cluster::start(1, None).await;
