@@ -202,7 +202,7 @@ async fn appoint(
         let text = format!(
             "unless it is known who {name:?} is, a deactivation that somebody else sends locks them \
              out, and theirs then fail. Appoint the identity provider again with \
-             --outside-directory, and a person with --user."
+             --outside-directory, and a person with --user. Give all their rights again too."
         );
         match output {
             Output::Text => warn(text),

@@ -155,7 +155,7 @@ fn unidentified(status: &Status) -> Option<String> {
     let names = &status.unidentified_administrators;
     let advice = "Each could be any user of the directory, and so has no rights from its first \
                   deactivation on, or a provider from the first that it does not send itself. \
-                  Appoint them again, with --user or --outside-directory.";
+                  Appoint them again, with all their rights and --user or --outside-directory.";
     let listed = table(["UNIDENTIFIED ADMINISTRATOR"], names.iter().map(|it| [harmless(it)]));
     (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
 }

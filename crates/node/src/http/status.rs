@@ -98,7 +98,7 @@ impl Api {
         // No `resume` ends this lock-out, so the usual reason would mislead.
         for provider in stopped.iter_mut().filter(|it| rights.directory.may_have_left(&it.name)) {
             provider.why = "it could be a user who has left; if it is the identity provider, \
-                            appoint it again with --outside-directory"
+                            appoint it again with --provision --outside-directory"
                 .to_owned();
         }
         let refused = self.token_expiry.stopped(&rights.administrators, inforce_api::time(now_ms));
