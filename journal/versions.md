@@ -4,7 +4,8 @@
 links speak the newer one. Every entry is judged by one set of rules. [CHANGELOG.md](../CHANGELOG.md#compatibility) says what is promised.
 
 **Status: stands.** The three *editions* of the rules are withdrawn, and so is the upgrade from b708eb6 and from every later commit before 0.1. Their
-files are refused with a clear error, and are left untouched.
+files are refused with a clear error, and are left untouched. [The later bug fixes](bugs/costs.md#formats-and-interfaces) changed the messages and kept the numbers 7 and 8,
+so a build from `2b091fcb` on is not turned away at the handshake.
 
 **The problem.** Each member used to speak only one wire version, and that number has risen since b708eb6. So every upgrade would have been a downtime of the
 whole fleet. Nothing tested that an old disk still loads, and postcard encodes by order alone, so swapping 2 fields of one type compiles and passes every other test.

@@ -125,6 +125,19 @@ The tests of leftovers, of the two threads, of free ids and of the right of way 
 **The fuzzer at the limits failed in some runs of seeds 100 and 101, both before and after this attempt**, on a busy machine. Both seeds also passed on both. The failures were of CPU time: a sweep, which otherwise takes up to 25 ms, took 54 to 68 ms after and 78 ms before, where 50 are allowed.
 One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed. The cause of those peaks was not found.
 
+## One subject in millions of groups
+
+A `revoke_all` reads each of its subject's own groups, to find [a lock-out to keep](../../docs/grants.md#offboarding-ends-no-lock-out). That search has no bound, since [giving up suspended people whom nobody had locked out](offboarding_from_many_groups_suspends.md).
+So one short request holds the log for a time that grows with those groups. Each figure is one run of a release build of c3176e68, with 1 node on a busy machine.
+
+| the subject's groups | a small write behind its `revoke_all` waited |
+| --- | --- |
+| 1 million | 0.2 s |
+| 4 million | **1.2 s** |
+| 8 million | **2.6 s**, where promise 5 allows 2 s |
+
+A subject that is suspended itself needs no search, so `suspend` it first. No fix has been tried, and no test shows this case.
+
 ## Refusals behind large requests
 
 Two old cases of promise 16 were measured again after that attempt.
