@@ -17,3 +17,4 @@ With right clocks, an expiry is then later by one way of the slowest link among 
 
 **Review.** A second reader added `while_all_nodes_run_no_minority_of_clocks_moves_an_expiry`, for 1, 3 and 5 nodes whose wrong clocks drift or jump, together or apart. It passed. By reading, right clocks with 1 node of 3 dead give no refusal either.
 The cost is new where the leader's clock is right and the only follower's is not, which used to do no harm. The nodes cannot tell that from the cases above, so it stays.
+A provider's [rename still went by the stamp](rename_ends_blocks_early.md), which is mended.

@@ -72,6 +72,13 @@ pub(crate) struct At {
     pub(crate) lead_ms: u64,
 }
 
+impl At {
+    /// The time by which a grant that the entry writes may have ended already.
+    fn witnessed_ms(self) -> u64 {
+        self.unix_ms.saturating_sub(self.lead_ms)
+    }
+}
+
 /// What a batch of entries means for others.
 #[derive(Default)]
 pub(crate) struct Consequences {

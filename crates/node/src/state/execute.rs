@@ -158,7 +158,7 @@ impl State {
 
     fn write(
         &mut self,
-        At { position, unix_ms, lead_ms }: At,
+        at @ At { position, unix_ms, .. }: At,
         credential: Credential,
         timely: Result<(), Refusal>,
         encoded: &Bytes,
@@ -180,7 +180,7 @@ impl State {
         // The ledger dates a new store by this. Otherwise it ends the grants that are already due.
         let unix_ms = match request.changes[..] {
             [Op::CreateStore { .. }] => unix_ms,
-            _ => unix_ms.saturating_sub(lead_ms),
+            _ => at.witnessed_ms(),
         };
         // A repeat, or a request whose precondition fails, has no receipt of its own to pay for.
         if let Some(receipts) = receipts

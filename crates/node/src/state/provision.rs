@@ -30,7 +30,7 @@ impl State {
     /// Carries out an operation, and returns its [`Answer`].
     pub(crate) fn provision(
         &mut self,
-        At { position, unix_ms, .. }: At,
+        at @ At { position, unix_ms, .. }: At,
         Provision { actor, id, in_force, arrived }: &Provision,
         operation: &Operation,
         Consequences { delta, news, .. }: &mut Consequences,
@@ -63,8 +63,9 @@ impl State {
         let outcome = match &judged {
             Ok(Ok(Provisioned { directory, changes, .. })) => {
                 request.changes = changes.iter().map(Op::from).collect();
-                let (outcome, effect) =
-                    self.ledger.apply(position, unix_ms, &request).map_err(io::Error::other)?;
+                // A rename writes grants and blocks again, with their expiries.
+                let applied = self.ledger.apply(position, at.witnessed_ms(), &request);
+                let (outcome, effect) = applied.map_err(io::Error::other)?;
                 if outcome != Outcome::Applied {
                     return encode(&Err(Refusal::IdReused));
                 }

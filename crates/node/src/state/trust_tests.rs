@@ -460,6 +460,29 @@ fn nor_does_it_take_a_short_grant_for_one_that_has_ended() {
 }
 
 #[test]
+fn nor_does_a_rename_which_writes_the_grant_again() {
+    for (lead_ms, allows) in [(3_001, true), (3_000, false)] {
+        let mut node = Node::new();
+        let Operation::Revise(id, _) = node.hire(json!({"userName": "locum"})) else { panic!() };
+        let end_ms = node.now_ms + 1_000;
+        let mut grant = on_ward("grant", "locum");
+        grant["expires_at"] = json!(inforce_api::time(end_ms));
+        assert_eq!(node.write(&Actor::root(), "1", json!([grant])), APPLIED);
+
+        let user = json!({"userName": "ana"});
+        let rename = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+        let rename = Operation::Revise(id, rename);
+        let arrived = node.state.ledger.position();
+        let command = command::provision(&Actor::root(), &rename, arrived, InForceStamp::default());
+        let stamp = Stamp { run_id: 1, unix_ms: end_ms + 3_000, lead_ms, steady_ms: node.now_ms };
+        let body = Body::Proposed { stamp, command: Some(command) };
+        let entry = Committed { position: arrived.next(), term: 1, body };
+        node.state.apply(&entry, &mut Consequences::default()).unwrap();
+        assert_eq!([node.allows("locum"), node.allows("ana")], [false, allows]);
+    }
+}
+
+#[test]
 fn a_rename_does_not_pass_for_a_usual_change_because_it_was_none_when_it_arrived() {
     let mut node = Node::new();
     let id = Id::random(Kind::User);
