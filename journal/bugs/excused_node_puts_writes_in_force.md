@@ -14,4 +14,4 @@ The server had just begun to refuse each time, so no stale answer was seen. Two 
 **Cost.** A follower that lags, and knows no leader, waits until it has caught up or there is one.
 
 **Review.** By reading, a deposed leader's word is still true, and an excused node cannot be taken for the leader, since its term is lower. No early acknowledgement was found.
-A follower that hears a new leader's word before it knows who leads looks again only at the next change of any node's word, so on an idle cluster it waits as if it knew no leader. The excused node of this scene [crashed](excused_node_keeps_lost_entries.md), which was another bug.
+A follower that heard a new leader's word before it knew who led [went on waiting](leaders_word_comes_too_soon.md), which is mended. The excused node of this scene [crashed](excused_node_keeps_lost_entries.md), which was another bug.

@@ -1,7 +1,11 @@
-//! When a node grants its first lease, and which time that carries.
+//! When a node grants its first lease, which time that carries, and when it takes the leader's word.
+
+use std::cell::Cell;
+use std::pin::pin;
 
 use inforce_link::{Authority, Credentials, Identity};
 use inforce_protocol::{Author, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Roster};
+use tokio::runtime::Builder;
 
 use super::*;
 
@@ -57,4 +61,27 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
         // Leases count on from the time in whole milliseconds.
         assert!(nodes == 1 || unix_ms + 10 >= right, "a right clock has passed the lease's time");
     }
+}
+
+/// Gossip and Raft have links of their own, so the word may come before the leader is known.
+#[test]
+fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
+    let data = tempfile::tempdir().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name(0)), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
+    let lock = tempfile::tempfile().unwrap();
+    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    leases.hear_finding(name(1), Position(7));
+
+    let leader = Cell::new(None);
+    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async {
+        let mut waiting = pin!(leases.once_in_force_at(|| leader.get(), Position(7)));
+        timeout(MAX_LEASE, &mut waiting).await.expect_err("nobody is known to lead");
+        leader.set(Some(name(1)));
+        timeout(Duration::from_millis(100), waiting).await.expect("the write is in force");
+    });
 }
