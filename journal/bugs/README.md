@@ -38,9 +38,11 @@ An acknowledged change, or its audit trail, was lost.
 | [A dead node's wrong clock sided with the next wrong one, and ended grants for good](dead_nodes_clock_votes.md) | mended |
 | [A leader whose clock was under 5 s ahead ended grants that much early](small_skew_ends_grants_early.md) | mended |
 | [A leader whose clock was under 5 s off still ended grants early, or late](skew_of_two_ends_grants_early.md) | mended |
+| [While the leader's clock was seconds ahead, a rename ended grants and blocks early](rename_ends_blocks_early.md) | mended |
 | [After a power cut, 2 wrong clocks of 5 outvoted the only right one that was up](two_wrong_clocks_outvote_the_third.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
+| [A migration that a restore had ended deleted the store that the restore had brought back](failed_migration_deletes_restored_store.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
 
 ## Stale answers
@@ -243,6 +245,7 @@ A promise about time or recovery was broken.
 | [Ordinary moves and roles committed a few at a time in the whole cluster](moves_and_roles_commit_singly.md) | mended |
 | [Cheap lock-outs and removals waited among the costly ones, and bursts of them were refused](cheap_requests_wait_among_costly_ones.md) | mended |
 | [A follower that lagged replied late to a write that was in force](lagging_follower_replies_late.md) | mended |
+| [A follower that lagged missed a new leader's word that a write was in force](leaders_word_comes_too_soon.md) | mended |
 | [Costly dry runs passed for brief ones, and held up lock-outs](dry_runs_pass_for_brief.md) | mended |
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |

@@ -126,6 +126,7 @@ The log's entries, snapshots, audit segments and their hashes, backups, the arch
 | A watch from a position needs `origin` on a cluster that has ever begun a new history. | [watches](watch_goes_on_after_restore.md) |
 | A certificate is accepted before its start. A member whose clock is behind may accept one that has expired since its own was issued. | [clocks and certificates](clock_before_certificates.md) |
 | A new history ends ReadChanges' tokens, and any import or migration that is under way. `/v1/changes` reads the header `Inforce-Origin`. | [tokens](read_changes_goes_on_after_restore.md), [imports](import_goes_on_after_restore.md) |
+| A migration that a new history has ended leaves any unfinished copy for an operator to delete. | [the clean-up](failed_migration_deletes_restored_store.md) |
 | More receipts are `unverified`, and exit with 3: during a binding's copy, for very large removals, and where the other spelling of a name keeps access. | [bindings](block_verified_during_copy.md), [bounds](closing_a_ward_hangs_receipts.md), [spellings](suspend_verified_beside_typed_grant.md) |
 | A slash is refused in a model's type and in a SCIM `userName`, and a path in a node's URL. | [types](lockout_misses_slashed_type.md), [users](deactivation_misses_slashed_name.md), [URLs](url_path_is_dropped.md) |
 | Nodes and agents ignore SIGHUP, so closing a terminal does not stop them. | [silent ends](member_ends_without_a_word.md) |

@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
-use crate::harness::{Cluster, Ran, inforce, reader};
+use crate::harness::{Cluster, Ran, eventually, inforce, reader};
 use crate::import::restored_after;
 use crate::openfga::key;
 use crate::stores::model;
@@ -130,7 +130,7 @@ async fn a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caugh
     let migrate = inforce(&format!("{migrate} --url {}", restored_after(2).await));
     let ran = migrate.env("INFORCE_TOKEN", "t").run().await;
     ran.ended(1, "has begun a new history");
-    ran.ended(1, "the unfinished copy has been deleted");
+    ran.ended(1, "the unfinished copy must be deleted");
 }
 
 #[tokio::test]
@@ -196,4 +196,34 @@ async fn an_interrupted_copy_is_deleted() {
     };
     ran.ended(1, "has been deleted");
     assert_eq!(cluster.inforce("store list --json").run().await.json(), json!([]));
+}
+
+/// The store was deleted so as to be migrated again, and the backup is from before that.
+#[tokio::test]
+async fn a_failed_copy_deletes_no_store_that_a_restore_has_brought_back() {
+    let cluster = Cluster::start(0).await;
+    let id = Some(STORE.parse().unwrap());
+    let create = Change::CreateStore { name: "h".parse().unwrap(), id, allow_same_name: false };
+    cluster.write([create.clone()]).await;
+    cluster.inforce("backup monday.backup").run().await.succeeded();
+    cluster.write([Change::DeleteStore { store: STORE.parse().unwrap() }]).await;
+    let trial = WriteRequest { dry_run: true, ..WriteRequest::new(vec![create]) };
+    eventually("the id is free", async || cluster.client.write(&trial).await.is_ok()).await;
+
+    let source = Arc::new(Source { stalled: Some(Notify::new()), ..Source::default() });
+    let command = cluster.inforce(&source.clone().serve().await).spawn();
+    let pid = Pid::from_raw(command.id().unwrap().try_into().unwrap()).unwrap();
+    let interrupt = async {
+        source.stalled.as_ref().unwrap().notified().await;
+        cluster.restore_from(0, "").await.succeeded();
+        _ = kill_process(pid, Signal::TERM);
+        std::future::pending().await
+    };
+    let ran = tokio::select! {
+        ran = Ran::wait(command) => ran,
+        () = interrupt => unreachable!(),
+    };
+    let stores = cluster.inforce("store list --json").run().await.json();
+    assert_eq!(stores[0]["id"], STORE, "the restored store is gone");
+    ran.ended(1, "must be deleted, if the cluster still has it");
 }

@@ -127,8 +127,12 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         interrupted = &mut interrupted => interrupted,
     };
     if let Err(error) = copied {
-        let undone = write(&client, vec![Change::DeleteStore { store: migration.store }]).await;
-        let fate = if undone.is_ok() { "has been deleted" } else { "must be deleted" };
+        // Only in its own history, since a restore may bring back an earlier store with this id.
+        let delete = Change::DeleteStore { store: migration.store.clone() };
+        let fate = match migration.send(vec![delete]).await {
+            Ok(()) => "has been deleted",
+            Err(_) => "must be deleted, if the cluster still has it",
+        };
         return Err(error.context(format!("the unfinished copy {fate}")));
     }
     output.confirm(&migration.tally, describe(migration.tally));
