@@ -15,4 +15,6 @@ Histories that were reported in time for the founding do not count, even if the 
 
 **Cost.** A right release now needs the flag if servers know of a history that the backup did not descend from, and none of them reached the new nodes by 4 s after the restore. The release of an ordinary restore needs none. No format changed.
 
-**Review.** A second reader read the fix, and found no way in which a release without the flag replaces a history. One that comes before any server's report still ends the old nodes' hold. No other attack has been run.
+**Review.** A second reader read the fix, and found no way in which a release without the flag replaces a history. One that comes before any server's report still ends the old nodes' hold.
+A third ran 3 clusters of 3 real nodes, and sent the old ones about 1,700 releases while they, and the agent, restarted. The agent had missed the first restore, or had heard it, or could still reach the right nodes.
+Releases that came in the old nodes' first moments passed, as did all of them while the right nodes served, and none replaced anything. No check allowed, and the way out that `status` names worked.

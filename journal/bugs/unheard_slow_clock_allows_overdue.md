@@ -21,3 +21,6 @@ Both fail without the fix. No test shows the wait of the node's own checks.
 **Cost.** A node that has started grants no lease, and takes no write or check, until that gossip has reached it. That takes a dial and one message, which normally pass while it catches up. If only its gossip links fail, it stays so until they work.
 
 **Review.** A second reader read the fix, and found no wait that depends on a lease, and no first lease without a majority's clocks. The wait is not repeated when the roster grows. No attack has been run.
+
+**Review.** A second reader started 1 real node of 3, and 2 of 5, with clocks 120 s behind, after a grant's time and with only a bare majority running. Their gossip links to the right node were cut for 10 s, and that node was later frozen and restarted.
+A new agent's checks, the nodes' explanations and the breaking of the glass were refused or denied throughout, and never allowed. Checks that did not depend on the expiry were answered as soon as the gossip flowed.
