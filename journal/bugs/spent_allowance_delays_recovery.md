@@ -25,10 +25,11 @@ One server overdrew its allowance, and then asked each node for snapshots on 64 
 
 No agent that was already answering refused a check. A server that opened snapshots and never read them held no write for over 1.1 s, and a node had at most 565 MB and 37 threads.
 With the surplus undone, a debug build gave 1.5 s for the new agent and 0.6 s for the burst, with the shorter queue.
-Without the surplus, the attacker does the same harm [while its allowance lasts](../../SECURITY.md#hostile-servers), but in the long run that fills such a link for only 30% of the time.
+Without the surplus, the attacker does the same harm [while its allowance lasts](one_server_fills_a_nodes_link.md), but in the long run that fills such a link for only 30% of the time.
 
 **What is left to try.** The surplus could give way while other servers load or are late. That has not been built, for two reasons. It would act late, since the attacker's sockets held over 200 MiB at each node, which is nearly 2 s of such a link.
 And in a large fleet some server is nearly always late, so the bug would remain there. A fix needs to know that the node's own link is full, or to give each server one share of it however many links it opens.
+[Two rules for such a share](one_server_fills_a_nodes_link.md) have since been built and measured. Each made honest, distant servers late, so neither was kept, and the surplus stays undone.
 
 **Test.** `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance`, in `node/src/feed/pieces.rs`, is expected to fail.
 

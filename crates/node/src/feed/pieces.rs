@@ -252,6 +252,52 @@ mod tests {
         );
     }
 
+    /// A node's network link of 1 Gbit/s. Like TCP, it gives each connection an equal share.
+    #[derive(Default)]
+    struct Network(tokio::sync::Mutex<()>);
+
+    impl Network {
+        /// Carries 100 MiB of the log's past on one connection.
+        async fn carry(mut self: &Self, allowance: &Allowance) {
+            // A piece of two parts takes 1 ms, which is the timer's resolution.
+            let piece = Frame::encode(&FromFeeder::Part(vec![0; 2 * PART_BYTES].into()));
+            let pieces = vec![piece; 100 * MIB / (2 * PART_BYTES)];
+            send(&mut self, &pieces, 100 * MIB, &mut Meter::new(allowance)).await.unwrap();
+        }
+    }
+
+    impl Outlet for &Network {
+        async fn write(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
+            let bytes: usize = frames.iter().map(Frame::size).sum();
+            let _turn = self.0.lock().await;
+            sleep(Duration::from_millis((bytes / 125_000) as u64)).await;
+            Ok(())
+        }
+    }
+
+    /// How long a server takes to catch up, while another downloads on so many `links`.
+    async fn catch_up_beside(links: usize) -> Duration {
+        let network = Network::default();
+        let greedy = allowance();
+        let began = Instant::now();
+        let healthy = async {
+            network.carry(&allowance()).await;
+            began.elapsed()
+        };
+        tokio::join!(join_all((0..links).map(|_| network.carry(&greedy))), healthy).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "another server's 64 links kept it from catching up")]
+    async fn known_issue_a_server_takes_a_share_of_the_network_for_each_of_its_links() {
+        assert!(catch_up_beside(1).await < Duration::from_secs(2), "the network is too slow");
+        let took = catch_up_beside(64).await;
+        assert!(
+            took <= Duration::from_secs(5),
+            "another server's 64 links kept it from catching up for {took:?}"
+        );
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_server_that_takes_only_the_past_gets_36_mib_a_second_too() {
         let allowance = allowance();
