@@ -3,17 +3,23 @@
 use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{Backoff, NodeAddress};
+use inforce_protocol::{ASKS_WITHIN, Backoff, NodeAddress};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// One node being down is no reason to wait before trying the next.
 pub(crate) const FAILURES_BEFORE_BACKOFF: u32 = 2;
 
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(400));
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), LONGEST_PAUSE);
 
 /// A handshake begun during a partition may never finish, and a fresh one will once it has healed.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+// H4: a dial to a silent machine, and the pause after it, each with the most jitter.
+const _: () = assert!(
+    (DIAL_TIMEOUT.as_millis() + LONGEST_PAUSE.as_millis()) * 3 / 2 <= ASKS_WITHIN.as_millis()
+);
 
 /// Enough for a handshake within a continent.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);

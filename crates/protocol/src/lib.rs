@@ -6,7 +6,7 @@
 //!
 //! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C9 for a cache, K1 to K4
-//! for a check, N1 to N5 for a node, W1 for a write, H1 to H3 for histories and R1 to R3 for the
+//! for a check, N1 to N5 for a node, W1 for a write, H1 to H4 for histories and R1 to R3 for the
 //! roster.
 
 pub mod cache;
@@ -41,7 +41,8 @@ pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};
 pub use time::{
-    BadLeaseLength, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment, OVERDUE_AFTER, WallTime,
+    ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment,
+    OVERDUE_AFTER, WallTime,
 };
 pub use token::{BadToken, Origin, Token};
 pub use version::{BadVersion, Version};

@@ -8,6 +8,20 @@ use serde::{Deserialize, Serialize};
 /// No lease is longer, so a node that has forgotten its leases knows how long to wait (N4).
 pub const MAX_LEASE: Duration = Duration::from_secs(2);
 
+/// H4: within this time of a node's first serving, a cache asks it, or begins a fresh dial to it.
+pub const ASKS_WITHIN: Duration = Duration::from_secs(5);
+
+/// H4: a cache reaches a node if a dial and one request take no longer than this.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
+
+/// H4: how long a new cluster's nodes serve before they take a request.
+pub const FOUNDING_WAIT: Duration = Duration::from_secs(10);
+
+// The cache's clock may be 10% slow, and the node's 10% fast.
+const _: () = assert!(
+    (ASKS_WITHIN.as_millis() + ANSWERED_WITHIN.as_millis()) * 11 <= FOUNDING_WAIT.as_millis() * 9
+);
+
 /// For this long after a lease has lapsed, a check waits for the renewal rather than fail, unless its
 /// handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{LeaseLength, MAX_LEASE};
+use crate::{ASKS_WITHIN, LeaseLength, MAX_LEASE};
 
 /// A threshold, as it stands while leases adapt and are under 500 ms.
 ///
@@ -132,6 +132,23 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// How often a node that says that it is starting is asked, although the feed brings the leases.
 pub(crate) const ASK_STARTING_EVERY: Duration = Duration::from_millis(500);
+
+/// A node of which nothing has been heard for this long is asked. A working feed brings its answers
+/// more than 3 times as often, even on the longest leases.
+pub(crate) const ASK_SILENT_AFTER: Duration = Duration::from_secs(1);
+
+/// A link that has brought no reply for this long could not bring a usable one.
+pub(crate) const REDIAL_AFTER: Duration = MAX_LEASE;
+
+// H4: a silent node is asked at one tick, and dialed afresh at another.
+const _: () = {
+    assert!(PERIOD.0.as_millis() <= QUIET_FEED.0.as_millis());
+    let between_ticks =
+        QUIET_FEED.0.as_millis() * MAX_LEASE.as_millis() / LeaseLength::DEFAULT.get().as_millis();
+    assert!(ASK_STARTING_EVERY.as_millis() <= ASK_SILENT_AFTER.as_millis());
+    let waits = ASK_SILENT_AFTER.as_millis() + REDIAL_AFTER.as_millis();
+    assert!(waits + 2 * between_ticks <= ASKS_WITHIN.as_millis());
+};
 
 const _: () = {
     assert!(LONGEST_ADAPTIVE.as_millis() < MAX_LEASE.as_millis());

@@ -6,8 +6,8 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
-    Author, Grant, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment, Position, Report,
-    ToFeeder, Withheld,
+    ASKS_WITHIN, Author, Grant, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment,
+    Position, Report, ToFeeder, Withheld,
 };
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
@@ -159,29 +159,34 @@ fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
     assert!(known.admit(&released));
 }
 
+/// Nodes 0 and 1 answer the cache's last request through the feed.
+fn ride_once(stage: &mut Stage) {
+    let request = stage.effects.iter().rev().find_map(|effect| match effect {
+        Effect::Report(ToFeeder::Renew(request)) => Some(*request),
+        _ => None,
+    });
+    let grants = Vec::from_iter(request.into_iter().flat_map(|request| {
+        [0, 1].map(|number| Grant {
+            node: node(number),
+            reply: stage.nodes[number].request(stage.now, server("ward"), request),
+        })
+    }));
+    stage.tell_cache(|cache, now| cache.grants(now, &grants));
+}
+
 /// For `span`, nodes 0 and 1 grant through the feed, and every node answers what it is asked directly.
 fn ride_on_two_nodes(stage: &mut Stage, span: Duration) {
     let end = stage.now + span;
     while stage.now < end {
-        let request = stage.effects.iter().rev().find_map(|effect| match effect {
-            Effect::Report(ToFeeder::Renew(request)) => Some(*request),
-            _ => None,
-        });
-        let grants = Vec::from_iter(request.into_iter().flat_map(|request| {
-            [0, 1].map(|number| Grant {
-                node: node(number),
-                reply: stage.nodes[number].request(stage.now, server("ward"), request),
-            })
-        }));
-        stage.tell_cache(|cache, now| cache.grants(now, &grants));
+        ride_once(stage);
         stage.renew();
         stage.wait(Duration::from_millis(10));
     }
 }
 
 /// Old nodes feed the cache. Node 2 was starting when the cache linked to it, and has been for
-/// longer than the longest lease. It has just begun to serve a restored history.
-fn beside_a_new_node() -> Stage {
+/// longer than the longest lease.
+fn beside_a_starting_node() -> Stage {
     let mut stage = Stage::new();
     stage.grant();
     let head = stage.cache.head().clone();
@@ -190,7 +195,12 @@ fn beside_a_new_node() -> Stage {
     reconnect(&mut stage);
     ride_on_two_nodes(&mut stage, MAX_LEASE);
     assert_eq!(stage.check(), Some(Position(1)));
+    stage
+}
 
+/// That node has just begun to serve a restored history.
+fn beside_a_new_node() -> Stage {
+    let mut stage = beside_a_starting_node();
     stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
     stage.nodes[2].confirm_read_index(Position(2));
     stage
@@ -206,17 +216,35 @@ fn a_cache_that_old_nodes_feed_soon_asks_a_new_node() {
     assert_eq!(answer, None, "the cache answers from the old history");
 }
 
-/// The node's silence counts from its start, and so is over before it has a history.
+/// H4. The old node has gone without a word, just after it answered. Nothing that is sent on its
+/// link arrives, and a fresh dial finds a new node at its address.
 #[test]
-#[should_panic(expected = "the cache answers from the old history")]
-fn known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again() {
-    let mut stage = beside_a_new_node();
-    let end = stage.now + MAX_LEASE;
-    while stage.nodes[2].vouch(stage.now).is_none() {
-        assert!(stage.now < end, "the node stays silent");
-        ride_on_two_nodes(&mut stage, Duration::from_millis(10));
+fn a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_a_request() {
+    for is_backing_off in [false, true] {
+        let mut stage = beside_a_starting_node();
+        stage.nodes[2].advance(stage.now, stage.log[1].history.clone());
+        stage.nodes[2].confirm_read_index(Position(1));
+        reconnect(&mut stage);
+        stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
+
+        let end = stage.now + ASKS_WITHIN;
+        while !stage.effects.contains(&Effect::Redial(node(2))) {
+            assert!(stage.now < end, "the cache answers from the old history");
+            if is_backing_off {
+                // Each direct request to an old node is under way, or has just been slow.
+                stage.tell_cache(Replica::tick);
+                stage.wait(Duration::from_millis(200));
+            } else {
+                ride_once(&mut stage);
+                stage.wait(Duration::from_millis(10));
+            }
+            let replies = stage.grant().into_iter().filter(|(number, _)| *number != 2);
+            stage.deliver(replies.collect());
+        }
+        stage.tell_cache(|cache, now| cache.connected(now, node(2)));
+        stage.renew();
+        assert!(has_reloaded(&stage) && stage.check().is_none());
     }
-    assert_eq!(stage.check(), None, "the cache answers from the old history");
 }
 
 #[test]

@@ -4,18 +4,13 @@
 //! deadline comes near all the same, it asks the nodes directly, which is called a rescue. If the
 //! feed stays quiet, it renews directly with one node after another, as a fixed lease always does.
 
-use std::time::Duration;
-
 use super::{Length, Replica};
 use crate::cache::{Effect, Leases};
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Grant, Head, Health, LeaseLength, LeaseRequest, MAX_LEASE, Moment, NodeName, Renewal,
-    RequestId, ToFeeder, ToGrantor, Withheld,
+    Grant, Head, Health, LeaseLength, LeaseRequest, Moment, NodeName, Renewal, RequestId, ToFeeder,
+    ToGrantor, Withheld,
 };
-
-/// A link that has brought no reply for this long could not bring a usable one.
-const REDIAL_AFTER: Duration = MAX_LEASE;
 
 impl Replica {
     /// When [`Self::tick`] is next due. Every event may move it. While leases ride on the feed it
@@ -46,8 +41,18 @@ impl Replica {
         if now >= self.rota.next_slot {
             self.use_slot(now);
         }
-        self.nodes.values_mut().for_each(|leases| leases.renew_if_starting(now));
+        self.probe_unknown_nodes(now);
         self.ask_for_leases(now);
+    }
+
+    /// H4. Unlike the rota, this never backs off, since a new cluster counts on it.
+    fn probe_unknown_nodes(&mut self, now: Moment) {
+        for (&node, leases) in &mut self.nodes {
+            leases.renew_if_unknown(now);
+            if leases.is_silent(now) && leases.give_up_if_late(now) {
+                self.effects.push_back(Effect::Redial(node));
+            }
+        }
     }
 
     pub(super) fn ask_for_leases(&mut self, now: Moment) {
@@ -148,8 +153,7 @@ impl Replica {
             if !(has_slot || riding) || leases.needs_keepalive(now) {
                 leases.renew();
             }
-            if leases.waiting_since().is_some_and(|asked| now.since(asked) >= REDIAL_AFTER) {
-                leases.set_connected(false);
+            if leases.give_up_if_late(now) {
                 self.effects.push_back(Effect::Redial(node));
             }
         }
