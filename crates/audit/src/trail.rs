@@ -63,6 +63,11 @@ impl Trail {
         (in_force_ms.is_none() && last.position > Position::ZERO).then_some(last.position)
     }
 
+    /// Whether anything has ever been recorded.
+    pub fn has_records(&self) -> bool {
+        self.open.meta.last.position > Position::ZERO
+    }
+
     /// The last record that has been trimmed away.
     pub(crate) fn trimmed(&self) -> ChainLink {
         self.sealed.front().unwrap_or(&self.open.meta).after

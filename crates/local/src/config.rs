@@ -29,6 +29,8 @@ pub struct Config {
     pub node_args: Vec<String>,
     /// Appended to the command line of `inforce init`.
     pub init_args: Vec<String>,
+    /// Whether the nodes take requests at once after a restore or a forced `init`.
+    pub skips_founding_wait: bool,
     /// Required if any member is proxied.
     pub router: Option<Arc<dyn Router>>,
     /// Whether the links between nodes run through the [`Router`].
@@ -51,6 +53,7 @@ impl Config {
             spare_nodes: 0,
             node_args: Vec::new(),
             init_args: Vec::new(),
+            skips_founding_wait: false,
             router: None,
             proxied_nodes: false,
             servers: 0,

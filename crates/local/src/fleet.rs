@@ -186,6 +186,7 @@ impl Fleet {
             .flag("--token-file", [directory.token_file().display()])
             .flag("--peer", peers)
             .flag("--route", routes)
+            .switch("--skip-founding-wait", self.config.skips_founding_wait)
             .finish(&self.config.node_args);
         let process = Process::new(argv, directory.log(&name));
         Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
@@ -231,6 +232,11 @@ impl Argv {
     /// Repeats the flag for each of `values`.
     fn flag(mut self, flag: &str, values: impl IntoIterator<Item: Display>) -> Self {
         self.0.extend(values.into_iter().flat_map(|value| [flag.to_owned(), value.to_string()]));
+        self
+    }
+
+    fn switch(mut self, flag: &str, is_on: bool) -> Self {
+        self.0.extend(is_on.then(|| flag.to_owned()));
         self
     }
 

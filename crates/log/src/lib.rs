@@ -42,6 +42,6 @@ pub use excuse::{Excused, excuse};
 pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES, VERY_LONG_BYTES};
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
-pub use operate::{REDIAL_TIME, init};
+pub use operate::{REDIAL_TIME, await_founding_wait, init};
 pub use poison::{Skip, Skipped, skip};
 pub use status::{CachesSeen, Members, Phase, Status};

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress, Purpose};
-use inforce_protocol::{NodeName, Position};
+use inforce_protocol::{FOUNDING_WAIT, NodeName, Position};
 use openraft::EntryPayload;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::OperateError;
 use crate::clock::median_ms;
@@ -42,7 +42,28 @@ pub async fn init(
         rule_out_history(dialer, members).await?;
     }
     command(&founder, Request::Found(addresses(members))).await?;
-    await_formation(dialer, members, FORMATION_TIMEOUT).await
+    await_formation(dialer, members, FORMATION_TIMEOUT).await?;
+    if !force {
+        // A node that misses this only waits needlessly.
+        let tell = async |member| command(&client(dialer, member), Request::NoPredecessor).await;
+        _ = timeout(FORMATION_TIMEOUT, join_all(members.iter().map(tell))).await;
+    }
+    await_founding_wait(dialer, members).await;
+    Ok(())
+}
+
+/// H4: returns once the `members` of a new cluster take requests, so that the operator's next is not
+/// refused. If they take too long, the cluster exists all the same, and the refusal says why.
+pub async fn await_founding_wait(dialer: &Dialer, members: &[NodeAddress]) {
+    let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
+    let deadline = Instant::now() + FORMATION_TIMEOUT + FOUNDING_WAIT;
+    while Instant::now() < deadline {
+        let healths = join_all(clients.iter().map(RpcClient::health)).await;
+        if healths.iter().flatten().all(|health| !health.is_in_founding_wait) {
+            return;
+        }
+        sleep(FORMATION_POLL).await;
+    }
 }
 
 /// Empty disks may be lost ones, and then only the caches remember that there was a cluster.

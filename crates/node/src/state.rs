@@ -187,6 +187,7 @@ impl State {
             accounts: self.accounts.clone(),
             size: self.size(),
             mode: self.mode,
+            has_records: false,
         }
     }
 

@@ -2,9 +2,11 @@
 
 pub(crate) mod admission;
 pub(crate) mod dry_run;
+pub(crate) mod founding_wait;
 pub(crate) mod housekeeping;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +17,9 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_link::Credentials;
 use inforce_log::{Cost, Log, ProposeError, SHORT_COMMAND_BYTES};
 use inforce_protocol::node::InForce;
-use inforce_protocol::{Census, MAX_LEASE, NodeName, Position, Roster, Token, Version};
+use inforce_protocol::{
+    Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Position, Roster, Token, Version,
+};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
@@ -222,6 +226,13 @@ pub(crate) enum WriteError {
     /// Nothing was applied, since some member might not understand it.
     #[error("this needs cluster version {0}: `inforce status` says who has yet to be upgraded")]
     TooNew(Version),
+    /// Nothing was applied, since old nodes may still be feeding servers (H4).
+    #[error(
+        "a new cluster takes no request until all its running nodes have served for {} s: \
+         `inforce status` shows any that is still starting",
+        FOUNDING_WAIT.as_secs()
+    )]
+    JustFounded,
     /// The error says whether anything may have been applied.
     #[error(transparent)]
     Log(#[from] ProposeError),
@@ -255,6 +266,8 @@ pub(crate) struct Writer {
     pub(crate) min_retention: Duration,
     pub(crate) rights: SharedRights,
     pub(crate) admission: Admission,
+    /// Whether the [founding wait](founding_wait) is over, or is known to be needless.
+    pub(crate) has_waited: AtomicBool,
 }
 
 impl Writer {
@@ -360,6 +373,9 @@ impl Writer {
     /// Takes a proposal through admission control and the log. One that is taken for cheap gets an
     /// empty reply if it is not.
     async fn propose(&self, proposal: &Proposal) -> Result<Proposed, WriteError> {
+        if self.awaits_servers() {
+            return Err(WriteError::JustFounded);
+        }
         let Permit { capacity, quota } = self.admit(proposal).await?;
         let claim = proposal.demand.claim();
         let command = if proposal.is_held_to_its_cost() {

@@ -18,6 +18,7 @@ use crate::output::Output;
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
     /// Go on even if servers hold a history. They drop it, and deny every check until there are grants.
+    /// The nodes then take no request for 10 s, while the servers hear of them.
     #[arg(long)]
     force: bool,
     #[command(flatten)]

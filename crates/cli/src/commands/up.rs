@@ -96,6 +96,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
         // The authority is this directory's own, so no server holds a history to listen for.
         init_args: vec!["--force".to_owned()],
+        skips_founding_wait: true,
         ..Config::new(std::env::current_exe()?, &args.dir)
     })
     .await?;

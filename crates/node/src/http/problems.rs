@@ -13,6 +13,7 @@ impl From<WriteError> for Problem {
             }
             WriteError::OffTheRoster
             | WriteError::TooNew(_)
+            | WriteError::JustFounded
             | WriteError::Log(ProposeError::NotApplied) => {
                 Self::new(ProblemKind::Unavailable, error)
             }

@@ -24,6 +24,8 @@ pub(crate) struct AppliedRights {
     pub(crate) accounts: Accounts,
     pub(crate) size: StateSize,
     pub(crate) mode: Mode,
+    /// Whether the audit trail has ever had a record, which the state alone does not tell.
+    pub(crate) has_records: bool,
 }
 
 impl AppliedRights {

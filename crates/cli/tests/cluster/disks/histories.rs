@@ -1,11 +1,12 @@
 //! What servers and version tokens make of a history that another has replaced (H1, D4, D8).
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use inforce_api::{ORIGIN_HEADER, ProblemKind, WatchQuery, WriteRequest};
 use inforce_faults::Wipe;
 use inforce_faults::disk::reboot;
+use inforce_protocol::FOUNDING_WAIT;
 use reqwest::Method;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 use super::{copy, waits_for};
 use crate::backups::{CONFIRMED, restore};
 use crate::expiry::build_false_clock;
-use crate::harness::{Answer, Cluster, Inforce, eventually, reader, reply};
+use crate::harness::{Answer, Cluster, Inforce, Ran, eventually, reader, reply};
 
 fn excuse(cluster: &Cluster, rest: &str) -> Inforce {
     let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
@@ -314,4 +315,65 @@ async fn a_release_that_strays_to_held_old_nodes_is_refused() {
     eventually("status names the way out", async || names_the_way_out(2).await).await;
     cluster.inforce(way_out).run().await.succeeded();
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+}
+
+/// H4. The old node runs on and feeds the server. One new cluster is restored and another is made by
+/// `init`, side by side to save time, and each is restarted within its wait.
+#[tokio::test]
+async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 2;
+        config.servers = 1;
+    })
+    .await;
+    let nodes = cluster.nodes();
+    let ana = reader("ana");
+    cluster.write([ana.clone().grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    assert_eq!(cluster.worker(0).check_waiting(&ana).await, Answer::Allow);
+
+    let revocation = WriteRequest::new(vec![ana.clone().revoke()]);
+    let revoke = async |index| {
+        let sent = cluster.http(index, Method::POST, "/v1/changes").json(&revocation).send().await;
+        let Ok(reply) = sent else { return (false, false) };
+        let is_acknowledged = reply.status().is_success();
+        (is_acknowledged, reply.text().await.unwrap().contains("a new cluster takes no request"))
+    };
+    let found = async |index: usize, command: Inforce| {
+        let mut worker = cluster.worker(0);
+        nodes[index].edit_argv(|argv| argv.retain(|it| it != "--skip-founding-wait"));
+        nodes[index].start().unwrap();
+        let founding = command.spawn();
+        eventually("it says that it waits", async || {
+            let (is_acknowledged, waits) = revoke(index).await;
+            assert!(!is_acknowledged, "the new cluster does not wait for the servers");
+            waits
+        })
+        .await;
+        nodes[index].kill();
+        let restarted = Instant::now();
+        nodes[index].start().unwrap();
+        eventually("it acknowledges", async || revoke(index).await.0).await;
+        assert_ne!(worker.check(&ana).await, Answer::Allow);
+        assert!(restarted.elapsed() >= FOUNDING_WAIT);
+        Ran::wait(founding).await;
+    };
+    let init = format!("init --force --peer {} --tls", nodes[2].address);
+    tokio::join!(
+        found(1, restore(&cluster, 1..2, &format!("monday {CONFIRMED}"))),
+        found(2, cluster.inforce(&init).arg(cluster.operator_tls())),
+    );
+
+    // A cluster that has taken a request waits no more, even if only a snapshot tells of that.
+    let backup = cluster.http(2, Method::GET, "/v1/backup").send().await.unwrap();
+    backup.error_for_status().unwrap().bytes().await.unwrap();
+    nodes[2].kill();
+    nodes[2].start().unwrap();
+    eventually("it acknowledges again", async || {
+        let (is_acknowledged, waits) = revoke(2).await;
+        assert!(!waits);
+        is_acknowledged
+    })
+    .await;
 }

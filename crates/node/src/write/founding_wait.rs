@@ -1,0 +1,54 @@
+//! H4: a new cluster takes no request until the servers that old nodes feed have had the time to hear it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use inforce_protocol::FOUNDING_WAIT;
+use tokio::time::sleep;
+
+use super::Writer;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Writer {
+    /// Whether requests are to be kept out of the log.
+    pub(super) fn awaits_servers(&self) -> bool {
+        !self.has_waited.load(Ordering::Relaxed) && self.is_new()
+    }
+
+    /// Only a request that some node has let in ends this, and no restart does.
+    fn is_new(&self) -> bool {
+        let applied = self.rights.get();
+        applied.mode.held || !applied.has_records
+    }
+
+    /// Until the node grants, its state may be of another history than the one that it will serve.
+    fn is_wait_needless(&self) -> bool {
+        self.has_waited.load(Ordering::Relaxed)
+            || self.log.has_no_predecessor()
+            || self.leases.is_granting() && !self.is_new()
+    }
+
+    /// A server may reach only the slowest node, which names its history once it grants. One that
+    /// cannot be heard is not waited for, since it may be dead.
+    pub(crate) fn are_all_granting(&self) -> bool {
+        let membership = self.leases.membership();
+        let mut services = membership.roster.0.iter().filter_map(|it| self.leases.service_of(it));
+        self.leases.is_granting() && services.all(|it| it.granting)
+    }
+}
+
+/// Lets requests in once the wait is over, or has turned out to be needless.
+pub(crate) async fn run(writer: Arc<Writer>) {
+    let mut served = Duration::ZERO;
+    while served < FOUNDING_WAIT && !writer.is_wait_needless() {
+        writer.log.note_founding_wait(true);
+        let were_granting = writer.are_all_granting();
+        sleep(POLL_INTERVAL).await;
+        // Polls are counted and no clock is read, since a node that is paused answers no server.
+        served = if were_granting { served + POLL_INTERVAL } else { Duration::ZERO };
+    }
+    writer.has_waited.store(true, Ordering::Relaxed);
+    writer.log.note_founding_wait(false);
+}
