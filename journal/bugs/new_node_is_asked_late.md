@@ -1,32 +1,27 @@
-# A server that old nodes feed can be late to hear a new node
+# A server that old nodes fed was late to hear a new node
 
-State: open.
+State: mended.
 
-The window has shrunk from 10 s to about 0.5 s, but it is not closed.
+**How it showed.** It was found by reading, and then shown on real processes. A majority of the old nodes runs during a restore or a forced `init`, or runs again, and feeds a server that can also reach a new node.
+The new cluster acknowledged a revocation while the server went on allowing, which broke promise 2. That lasted for 0.2 to 0.3 s if the new node's predecessor had been killed, for 1.9 s if the new node was slow to start, and for up to 4.3 s if the old machine had vanished without a word.
 
-**How it showed.** It was found by reading, and shown on the protocol's state machine. It has not been tried on real processes. A majority of the old nodes runs during a restore or a forced `init`, or runs again, and feeds a server.
-The server has a link to a new node, which was still starting when it was asked. The new cluster can then acknowledge a revocation while the server goes on allowing. That breaks promise 2, until the server asks that node again.
+**Cause.** While leases come with the feed, a cache used a direct link only once in 10 s, and noticed a dead one 2 s later. A node that is starting does not say which history it holds.
+And nothing made a new cluster wait for the caches: a node's 2 s of silence (N4) count from its start, and may be over by the founding.
 
-**Cause.** While leases come with the feed, a cache used a direct link only once in 10 s. A node that is starting does not say which history it holds.
+**Fix.** [Rule H4](../../docs/rules.md#histories) has two halves, and the compiler checks the relation between their constants.
 
-**Fix, in part.** A cache asks a node that last said that it was starting again after 500 ms.
+- A cache asks a node that is starting every 500 ms, and one that has been silent by both ways after 1 s. If no reply comes in 2 s it dials afresh, even while it backs off. So it hears a new node that it can reach within 8 s.
+- A node of a new cluster lets no request into the log until it, and every voter that it hears, has served for 10 s. A cluster counts as new while it is held, or while its audit trail is empty. Both are replicated, so neither a restart nor a new leader ends the wait.
 
-**What is left.** The times are from reading the code.
+The wait comes before the log, so promise 5 is untouched. An earlier attempt prolonged a node's silence instead, and was undone because it held entries for over 2 s after applying them.
+A plain `init` listens for servers before it founds, and so spares its nodes the wait. `inforce up` runs every node of its authority, and skips the wait with a hidden flag of `inforce node`, as most tests do.
 
-- A node's 2 s of silence (N4) count from its start, so they may be over by the founding, and the new cluster can then acknowledge at once. A server allows until its next request, which follows within about 0.5 s, or about 1.3 s on the longest leases.
-  If the only new node that it reaches is slower to start than the others, that time counts from when this one is ready.
-- A server may have no working link to a new node yet. It dials a machine that refuses connections at least every 0.6 s, which is within a node's silence. But a dial to a silent machine and the pause after it take up to 3.6 s, and a link that died without a word is noticed only within about 12 s.
-  This matters if a machine goes from silence to acknowledging for a new cluster within that time.
+**What remains** is among [the limits](../../docs/limits.md#failures). A server that is down or cut off from every new node during the wait cannot be told, and may follow old nodes until it hears a new one.
+So may one that hears two clusters which were founded within 4 s of each other, since each founding replaces whatever servers report in that time.
 
-**What was tried.** A node that had turned away a cache whose state its history did not contain vouched for nothing until 2 s after it last turned a cache away. That closed the window on the state machine, but broke promise 5 in the simulation, since such a node held entries for over 2 s after applying them. It was undone.
-Nor did it help where servers reach only a minority of the new nodes.
+**Test.** The cluster test `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` covers a restore, a forced `init` and a restart within the wait. The node's `the_founding_wait_does_not_run_while_a_new_node_is_still_starting` covers a slow node.
+In the protocol's `recoveries.rs`, `a_cache_that_old_nodes_feed_soon_asks_a_new_node` and `a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_a_request` hold the cache's half.
 
-**Fixes left to try.** For the first seconds after a founding, every node could hold each entry for 1.5 s after applying it, which promise 5 allows. That would slow the first write after every `init`. A cache could also test the link to each node that its feeder brings no grants from.
-Neither helps a server that can reach no new node, which is among [the limits](../../docs/limits.md#failures).
-
-**Test.** In the protocol's `recoveries.rs`, `a_cache_that_old_nodes_feed_soon_asks_a_new_node` holds the fix.
-`known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again` shows the first case that is left, and is expected to fail. No test shows the second.
-
-**Cost.** A node that is starting or being repaired gets up to 2 small requests a second from each cache that other nodes feed, or 2,400 a second from 1,200 agents. That is calculated, and not measured. No format changed.
-
-**Review.** By a second reading, the partial fix only sends more requests, one at a time on each link, and changes no rule about which leases count.
+**Cost.** A restore and a forced `init` take 10 s longer. A voter that runs but cannot finish starting holds the wait up until it is stopped. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one.
+A node that is starting gets up to 2 small requests a second from each cache that others feed, or 2,400 a second from 1,200 agents. One that the feeder cannot hear gets half as many, and a dead one is dialed as before. That is calculated, and not measured.
+The operator's commands have one more message, and a node's health one more field. Nothing on a disk has changed.

@@ -86,3 +86,12 @@ Three tests that were expected to fail were replaced with their fixes. A second 
 | `known_issue_a_release_that_strays_to_held_old_nodes_takes_a_cache_back` | `a_release_that_strays_to_held_old_nodes_is_refused` | The old test played the node's part itself, so no fix in the node could pass it. The new one runs the same scene on real nodes, and demands the refusal and that the server does not allow. |
 | `known_issue_a_slow_clock_that_has_heard_no_other_lets_an_overdue_grant_allow` | `the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time` | The old test asked for a time that such a node cannot know. The new one demands that it grants nothing until it does, and then makes the same demand of the lease, less 10 ms for rounding. |
 | `known_issue_a_cache_that_old_nodes_feed_is_late_to_ask_a_new_node` | `a_cache_that_old_nodes_feed_soon_asks_a_new_node` | It has the same scene and assertions. |
+
+## The founding wait
+
+These changed with [the fix for new nodes](../new_node_is_asked_late.md).
+
+| was | is | why |
+| --- | --- | --- |
+| `known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again` | `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` | The old test took a vouch for an acknowledgement, and the fix keeps requests out of the log instead. The new one runs the scene on real nodes, and demands that the server does not allow once a revocation is acknowledged. |
+| The harness of the cluster tests, and that of the node's own | They start their nodes with the founding wait skipped. | It would add 10 s to every test. That test, and the restore in the deployment tests, do wait. |

@@ -329,6 +329,9 @@ async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_h
     .await;
     let nodes = cluster.nodes();
     let ana = reader("ana");
+    // Or else the old node, which has only just been founded, would replace the others (H1).
+    nodes[0].kill();
+    nodes[0].start().unwrap();
     cluster.write([ana.clone().grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
     assert_eq!(cluster.worker(0).check_waiting(&ana).await, Answer::Allow);
