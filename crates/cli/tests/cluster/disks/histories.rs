@@ -363,8 +363,10 @@ async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_h
         Ran::wait(founding).await;
     };
     let init = format!("init --force --peer {} --tls", nodes[2].address);
+    // The operator is cut off from the old node, or `restore` would refuse.
+    let rest = format!("monday {CONFIRMED} --route node-1=127.0.0.1:1");
     tokio::join!(
-        found(1, restore(&cluster, 1..2, &format!("monday {CONFIRMED}"))),
+        found(1, restore(&cluster, 1..2, &rest)),
         found(2, cluster.inforce(&init).arg(cluster.operator_tls())),
     );
 
