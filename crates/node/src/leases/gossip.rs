@@ -140,6 +140,12 @@ impl Outbox {
         (heard.elapsed() < PEER_TIMEOUT).then_some(service)
     }
 
+    /// As if `peer` kept saying that this is what it is doing.
+    #[cfg(test)]
+    pub(super) fn keep_hearing(&self, peer: NodeName, service: Service) {
+        self.peers.lock().insert(peer, (Instant::now() + Duration::from_hours(1), service));
+    }
+
     async fn await_news(&self) {
         let reports = async {
             sleep(GATHER).await;

@@ -85,3 +85,27 @@ fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
         timeout(Duration::from_millis(100), waiting).await.expect("the write is in force");
     });
 }
+
+/// H4. A server may reach no other.
+#[test]
+fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
+    let data = tempfile::tempdir().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name(0)), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
+    let lock = tempfile::tempfile().unwrap();
+    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    assert!(!leases.are_all_granting());
+
+    let roster = Roster((0..3).map(name).collect());
+    let membership = Arc::new(Membership { roster, ..Membership::default() });
+    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default());
+    leases.update(|grantor, _| grantor.confirm_read_index(Position::ZERO));
+    assert!(leases.are_all_granting(), "a dead node is waited for");
+    for granting in [false, true] {
+        leases.outbox.keep_hearing(name(2), Service { granting, ..leases.service() });
+        assert_eq!(leases.are_all_granting(), granting);
+    }
+}

@@ -28,18 +28,6 @@ struct Cluster {
 
 impl Cluster {
     async fn start(size: usize) -> Self {
-        let (cluster, ()) = Self::found(size, |_| ()).await;
-        for node in &cluster.nodes {
-            eventually(async || {
-                node.reader.leases.is_granting() && node.reader.catch_up().await.is_ok()
-            })
-            .await;
-        }
-        cluster
-    }
-
-    /// Returns once `init` has, which follows `prepare`.
-    async fn found<T>(size: usize, prepare: impl FnOnce(&[Node]) -> T) -> (Self, T) {
         let dir = tempfile::tempdir().unwrap();
         let authority = Authority::create(&dir.path().join("ca")).unwrap();
         let issue = |identity: Identity| {
@@ -74,9 +62,14 @@ impl Cluster {
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         eventually(async || nodes.iter().all(|it| it.log().status().phase == Phase::AwaitingInit))
             .await;
-        let prepared = prepare(&nodes);
         inforce_log::init(&operator, &peers, true).await.unwrap();
-        (Self { nodes, _dir: dir }, prepared)
+        for node in &nodes {
+            eventually(async || {
+                node.reader.leases.is_granting() && node.reader.catch_up().await.is_ok()
+            })
+            .await;
+        }
+        Self { nodes, _dir: dir }
     }
 
     async fn stop(self) {
@@ -314,19 +307,5 @@ async fn a_follower_that_lags_replies_once_another_node_finds_the_write_in_force
         }
     };
     eventually(was_undisturbed).await;
-    cluster.stop().await;
-}
-
-/// H4. A server may reach no other.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
-    let (cluster, held_up) = Cluster::found(3, |nodes| nodes[2].hold_up()).await;
-    let [quick, _, slow] = &cluster.nodes[..] else { unreachable!() };
-    let leases = &quick.reader.leases;
-    let is_heard = || leases.service_of(&slow.name()).is_some();
-    eventually(async || leases.is_granting() && is_heard() && !quick.writer.are_all_granting())
-        .await;
-    drop(held_up);
-    eventually(async || is_heard() && quick.writer.are_all_granting()).await;
     cluster.stop().await;
 }

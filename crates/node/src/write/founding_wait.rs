@@ -29,14 +29,6 @@ impl Writer {
             || self.log.has_no_predecessor()
             || self.leases.is_granting() && !self.is_new()
     }
-
-    /// A server may reach only the slowest node, which names its history once it grants. One that
-    /// cannot be heard is not waited for, since it may be dead.
-    pub(crate) fn are_all_granting(&self) -> bool {
-        let membership = self.leases.membership();
-        let mut services = membership.roster.0.iter().filter_map(|it| self.leases.service_of(it));
-        self.leases.is_granting() && services.all(|it| it.granting)
-    }
 }
 
 /// Lets requests in once the wait is over, or has turned out to be needless.
@@ -44,7 +36,7 @@ pub(crate) async fn run(writer: Arc<Writer>) {
     let mut served = Duration::ZERO;
     while served < FOUNDING_WAIT && !writer.is_wait_needless() {
         writer.log.note_founding_wait(true);
-        let were_granting = writer.are_all_granting();
+        let were_granting = writer.leases.are_all_granting();
         sleep(POLL_INTERVAL).await;
         // Polls are counted and no clock is read, since a node that is paused answers no server.
         served = if were_granting { served + POLL_INTERVAL } else { Duration::ZERO };
