@@ -40,6 +40,7 @@ An acknowledged change, or its audit trail, was lost.
 | [A leader whose clock was under 5 s off still ended grants early, or late](skew_of_two_ends_grants_early.md) | mended |
 | [While the leader's clock was seconds ahead, a rename ended grants and blocks early](rename_ends_blocks_early.md) | mended |
 | [After a power cut, 2 wrong clocks of 5 outvoted the only right one that was up](two_wrong_clocks_outvote_the_third.md) | mended |
+| [A minority's clocks that were ahead let the trail be trimmed within its retention](wrong_clocks_trim_the_trail_early.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [A migration that a restore had ended deleted the store that the restore had brought back](failed_migration_deletes_restored_store.md) | mended |
@@ -71,6 +72,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A restore from a copy of a sealed backup was not held, and a revoked grant was allowed](copied_seal_skips_hold.md) | mended |
 | [One clock of two that was behind kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md) | mended |
 | [One clock of two that drifted kept expired grants allowing, or ended grants early](drifting_clock_of_two.md) | mended |
+| [A leader whose clock was ahead could make an emergency access last that much longer](wrong_clocks_prolong_emergency_access.md) | mended |
 | [After one wrong clock, servers took a restored cluster for an earlier one, and went back to the old nodes](restore_after_wrong_clock.md) | mended |
 | [Servers took a new cluster for an earlier one, if `init` ran on a clock that was behind](init_after_wrong_clock.md) | mended |
 | [An agent that was pointed at another cluster went on answering from the old one](moved_agent_serves_old_cluster.md) | mended |

@@ -73,7 +73,10 @@ pub(crate) struct At {
 }
 
 impl At {
-    /// The time by which a grant that the entry writes may have ended already.
+    /// A stamp that is further past a majority's time may be that of a minority's wrong clocks.
+    const MAX_LEAD_MS: u64 = 5_000;
+
+    /// The time by which grants end, or 0 if the leader had heard too few clocks to know it.
     fn witnessed_ms(self) -> u64 {
         self.unix_ms.saturating_sub(self.lead_ms)
     }

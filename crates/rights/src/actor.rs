@@ -131,6 +131,9 @@ pub enum Refusal {
     /// It would stop with its issuer, who has seen it, and with it all deactivations.
     #[error("only the root token may issue a token to a holder of the right `provision`")]
     ProvidersToken,
+    /// The leader's time may be ahead, which would prolong an emergency access, or let a trim through.
+    #[error("this needs the time, and the leader hears too few clocks that agree on it")]
+    NoTime,
 }
 
 impl Refusal {
@@ -151,7 +154,7 @@ impl Refusal {
             Self::ProvidersToken => ProblemKind::Forbidden,
             Self::OwnAccess | Self::OpensNothing(_) => ProblemKind::Forbidden,
             Self::NoRoom(_) => ProblemKind::NoRoom,
-            Self::Sealed | Self::Held | Self::HeldUp => ProblemKind::Unavailable,
+            Self::Sealed | Self::Held | Self::HeldUp | Self::NoTime => ProblemKind::Unavailable,
             Self::NoSuch(_) => ProblemKind::NotFound,
             Self::IdReused => ProblemKind::IdReused,
             Self::Invalid(_) => ProblemKind::BadRequest,

@@ -23,11 +23,11 @@ impl State {
     /// Gives the actor the access that the act asks for, and enters it in the review list.
     pub(super) fn break_glass(
         &mut self,
-        At { position, unix_ms: now_ms, .. }: At,
+        at: At,
         act: Box<Act>,
         delta: &mut Delta,
     ) -> io::Result<(Result<Done, Refusal>, EventKind)> {
-        let change = match self.enter_for_review(position, now_ms, &act) {
+        let change = match self.enter_for_review(at, &act) {
             Ok(Entered::Now(change)) => change,
             Ok(Entered::Before(first)) => {
                 return Ok((Ok(Done::Before(first)), EventKind::Act(act)));
@@ -35,7 +35,8 @@ impl State {
             Err(refusal) => return Ok((Err(refusal), EventKind::Act(act))),
         };
         let changes = Vec::from_iter(change.as_deref().map(Op::from));
-        delta.merge(self.ledger.open(position, now_ms, &changes).map_err(io::Error::other)?);
+        let opened = self.ledger.open(at.position, start_ms(at), &changes);
+        delta.merge(opened.map_err(io::Error::other)?);
         let request = Request {
             id: act.id.as_deref().unwrap_or_default(),
             actor: &act.actor.name,
@@ -49,11 +50,10 @@ impl State {
 
     fn enter_for_review(
         &mut self,
-        position: Position,
-        now_ms: u64,
+        at @ At { position, unix_ms: now_ms, .. }: At,
         act: &Act,
     ) -> Result<Entered, Refusal> {
-        let access = requested(position, now_ms, act)?;
+        let access = requested(position, start_ms(at), act)?;
         // Before the right, which may have been lost since an attempt that applied.
         if let Some(first) = self.administrators.review_list.first_attempt(&access)? {
             return Ok(Entered::Before(first));
@@ -63,6 +63,9 @@ impl State {
             return Ok(Entered::Before(first));
         }
         self.admit(act, Need::Nothing, now_ms)?;
+        if at.witnessed_ms() == 0 {
+            return Err(Refusal::NoTime);
+        }
         let Opening { store, change } = self.ledger.opening(&access).map_err(refusal)?;
         let administrators = Arc::make_mut(&mut self.administrators);
         administrators.review_list.add(EmergencyAccess { store, ..access })?;
@@ -92,6 +95,12 @@ impl State {
         self.administrators.admit(&act.actor, need, Context { now_ms, locked_out })?;
         self.mode.admit_change()
     }
+}
+
+/// When an access begins. It ends by a majority's clocks, so a leader's that is far ahead of those
+/// would prolong it.
+fn start_ms(at: At) -> u64 {
+    at.unix_ms.min(at.witnessed_ms() + At::MAX_LEAD_MS)
 }
 
 fn refusal(obstacle: Obstacle) -> Refusal {

@@ -139,10 +139,16 @@ impl State {
                 let locked_out =
                     &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
                 let context = Context { now_ms, locked_out };
-                let appointable = self.admit_appointment(&act);
+                let allowed = match act.action {
+                    // Its retention counts back from the stamp, and nothing can undo it.
+                    Administration::Trim { .. } if at.lead_ms > At::MAX_LEAD_MS => {
+                        Err(Refusal::NoTime)
+                    }
+                    _ => self.admit_appointment(&act),
+                };
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = self.mode.admit_act(&act.action).and_then(|()| {
-                    administrators.apply(position, &act, min_retention, appointable, context)
+                    administrators.apply(position, &act, min_retention, allowed, context)
                 });
                 let done = done.and_then(|done| self.revoke_certificate(&act).map(|()| done));
                 let done = done.inspect(|_| self.enrolments.note(&act, at));

@@ -4,6 +4,7 @@ mod costs;
 mod departures;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
@@ -479,6 +480,48 @@ fn nor_does_a_rename_which_writes_the_grant_again() {
         let entry = Committed { position: arrived.next(), term: 1, body };
         node.state.apply(&entry, &mut Consequences::default()).unwrap();
         assert_eq!([node.allows("locum"), node.allows("ana")], [false, allows]);
+    }
+}
+
+/// The leader's clock is 12 hours ahead. A majority's have not kept up, or have not been heard.
+#[test]
+fn nor_does_it_prolong_an_emergency_access() {
+    let mut node = Node::new();
+    let ana = node.appoint("ana", json!({}));
+    let mut right = on_ward("grant", "ana");
+    right["action"] = "break-glass:read".into();
+    assert_eq!(node.write(&Actor::root(), "1", json!([right])), APPLIED);
+    let [action, resource] = ["read", "ward"].map(name);
+    let open = Administration::BreakGlass { action, resource, seconds: 60, store: None, via: None };
+    let act = Act { id: "1".parse().ok(), ..Act::new(ana, open, "a test".parse().ok()) };
+    let command = Command::Act(act.into(), InForceStamp::default(), None).encode();
+    let ahead_ms = 12 * 3_600_000;
+    let unix_ms = node.now_ms + ahead_ms;
+    for (lead_ms, end_ms) in [(unix_ms, None), (ahead_ms, Some(node.now_ms + 65_000))] {
+        let stamp = Stamp { run_id: 1, unix_ms, lead_ms, steady_ms: node.now_ms };
+        let body = Body::Proposed { stamp, command: Some(command.clone()) };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        let reply = node.state.apply(&entry, &mut Consequences::default()).unwrap();
+        assert_eq!(node.state.ledger.next_expiry(), end_ms);
+        let expected = if end_ms.is_some() { APPLIED } else { Err(Refusal::NoTime) };
+        assert_eq!(postcard::from_bytes::<Reply>(&reply).unwrap(), expected);
+    }
+}
+
+#[test]
+fn nor_does_it_let_the_trail_be_trimmed_within_its_retention() {
+    let mut node = Node::new();
+    let trim = Administration::Trim { before: inforce_api::time(node.now_ms) };
+    let act = Act::new(Actor::root(), trim, None);
+    let retention = Duration::from_secs(3_600);
+    let command = Command::Act(act.into(), InForceStamp::default(), None).encode_with(&retention);
+    let unix_ms = node.now_ms + 12 * 3_600_000;
+    for (lead_ms, expected) in [(12 * 3_600_000, Err(Refusal::NoTime)), (5_000, APPLIED)] {
+        let stamp = Stamp { run_id: 1, unix_ms, lead_ms, steady_ms: node.now_ms };
+        let body = Body::Proposed { stamp, command: Some(command.clone()) };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        let reply = node.state.apply(&entry, &mut Consequences::default()).unwrap();
+        assert_eq!(postcard::from_bytes::<Reply>(&reply).unwrap(), expected);
     }
 }
 
