@@ -25,3 +25,6 @@ In the protocol's `recoveries.rs`, `a_cache_that_old_nodes_feed_soon_asks_a_new_
 **Cost.** A restore and a forced `init` take 10 s longer. A voter that runs but cannot finish starting holds the wait up until it is stopped. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one.
 A node that is starting gets up to 2 small requests a second from each cache that others feed, or 2,400 a second from 1,200 agents. One that the feeder cannot hear gets half as many, and a dead one is dialed as before. That is calculated, and not measured.
 The operator's commands have one more message, and a node's health one more field. Nothing on a disk has changed.
+
+**Review of the requests to a starting node.** Before the founding wait existed, a second reader kept an empty node at a voter's address for 40 s, beside 4 real agents. None of 13,380 checks was refused, and none of 1,474 writes took over 50 ms.
+After a forced `init` on that node, every agent stopped allowing within 0.3 s.
