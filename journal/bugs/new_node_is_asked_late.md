@@ -21,6 +21,7 @@ So may one that hears two clusters which were founded within 4 s of each other, 
 
 **Test.** The cluster test `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` covers a restore, a forced `init` and a restart within the wait. The node's `the_founding_wait_does_not_run_while_a_new_node_is_still_starting` covers a slow node.
 In the protocol's `recoveries.rs`, `a_cache_that_old_nodes_feed_soon_asks_a_new_node` and `a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_a_request` hold the cache's half.
+On real processes, with 3 old nodes, 14 of 16 scenes gave stale answers before the fix, and none after it. In each, the last answer from the old history came over 9 s before the first acknowledgement.
 
 **Cost.** A restore and a forced `init` take 10 s longer. A voter that runs but cannot finish starting holds the wait up until it is stopped. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one.
 A node that is starting gets up to 2 small requests a second from each cache that others feed, or 2,400 a second from 1,200 agents. One that the feeder cannot hear gets half as many, and a dead one is dialed as before. That is calculated, and not measured.

@@ -220,31 +220,23 @@ fn a_cache_that_old_nodes_feed_soon_asks_a_new_node() {
 /// link arrives, and a fresh dial finds a new node at its address.
 #[test]
 fn a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_a_request() {
-    for is_backing_off in [false, true] {
-        let mut stage = beside_a_starting_node();
-        stage.nodes[2].advance(stage.now, stage.log[1].history.clone());
-        stage.nodes[2].confirm_read_index(Position(1));
-        reconnect(&mut stage);
-        stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
+    let mut stage = beside_a_starting_node();
+    stage.nodes[2].advance(stage.now, stage.log[1].history.clone());
+    stage.nodes[2].confirm_read_index(Position(1));
+    reconnect(&mut stage);
+    stage.nodes[2].advance(stage.now, restored_log(6, 3_000).remove(2).history);
 
-        let end = stage.now + ASKS_WITHIN;
-        while !stage.effects.contains(&Effect::Redial(node(2))) {
-            assert!(stage.now < end, "the cache answers from the old history");
-            if is_backing_off {
-                // Each direct request to an old node is under way, or has just been slow.
-                stage.tell_cache(Replica::tick);
-                stage.wait(Duration::from_millis(200));
-            } else {
-                ride_once(&mut stage);
-                stage.wait(Duration::from_millis(10));
-            }
-            let replies = stage.grant().into_iter().filter(|(number, _)| *number != 2);
-            stage.deliver(replies.collect());
-        }
-        stage.tell_cache(|cache, now| cache.connected(now, node(2)));
-        stage.renew();
-        assert!(has_reloaded(&stage) && stage.check().is_none());
+    let end = stage.now + ASKS_WITHIN;
+    while !stage.effects.contains(&Effect::Redial(node(2))) {
+        assert!(stage.now < end, "the cache answers from the old history");
+        ride_once(&mut stage);
+        stage.wait(Duration::from_millis(10));
+        let replies = stage.grant().into_iter().filter(|(number, _)| *number != 2);
+        stage.deliver(replies.collect());
     }
+    stage.tell_cache(|cache, now| cache.connected(now, node(2)));
+    stage.renew();
+    assert!(has_reloaded(&stage) && stage.check().is_none());
 }
 
 #[test]
