@@ -122,7 +122,7 @@ pub enum Refusal {
     /// They could be any user of the directory, and one has left, or they ask to change the directory.
     #[error(
         "{0:?} is locked out, since nothing says which user of the directory they are: an operator \
-         must appoint them with --user or --outside-directory"
+         must appoint them again, with all their rights and --user or --outside-directory"
     )]
     Unidentified(String),
     /// The change at this index could lock an identity provider out.

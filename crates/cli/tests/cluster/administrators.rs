@@ -298,6 +298,21 @@ async fn whoever_omits_a_providers_flag_is_told_at_once_and_again_when_it_stops(
 }
 
 #[tokio::test]
+async fn a_stopped_provider_goes_on_once_it_is_appointed_with_just_the_flags_that_status_names() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let okta = cluster.appoint("okta", "--provision").await;
+    cluster.provider().create("Users", json!({"userName": "maria"})).await;
+    cluster.run_all(&["join maria scim/deactivated"]).await;
+    assert_eq!(cluster.status_for(&okta, Method::GET, "/scim/v2/Users").await, 403);
+
+    let status = cluster.inforce("status").run().await.succeeded();
+    let (_, advice) = status.split_once("appoint it again with ").unwrap();
+    let flags = advice.lines().next().unwrap();
+    cluster.run_all(&[&format!("admin appoint okta {flags}")]).await;
+    assert_eq!(cluster.status_for(&okta, Method::GET, "/scim/v2/Users").await, 200);
+}
+
+#[tokio::test]
 async fn a_token_that_comes_through_a_pipe_revokes_dismisses_and_appoints() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     let maria = cluster.appoint("maria", "--read").await;

@@ -63,7 +63,7 @@ impl State {
         if let Some(spared) = spared.filter(gains) {
             return invalid(format!(
                 "nothing says who the identity provider {spared:?} is: first appoint it again, \
-                 with --outside-directory, or with --user if it is a person"
+                 with --provision and --outside-directory, or --user if it is a person"
             ));
         }
         let will_be = match (stated, self.directory.identify(name)) {
