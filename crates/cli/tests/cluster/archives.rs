@@ -328,6 +328,31 @@ async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_th
     cluster.never_allows(&[reader("ana"), reader("bo")], events).await;
 }
 
+/// The procedure has no block for the test of the runbook to replay.
+#[tokio::test]
+async fn undoing_a_mistake_as_the_runbook_says_leaves_an_administrator_dismissed() {
+    let runbook = include_str!("../../../../docs/runbook.md");
+    let (_, steps) = runbook.split_once("### To undo a mistake").unwrap();
+    let (steps, _) = steps.split_once("\n#").unwrap();
+    let cluster = Cluster::start(0).await;
+    let eve = cluster.appoint("eve", "--read").await;
+    let archiver = cluster.archiver().await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    cluster.run_all(&["admin dismiss eve"]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    let flags = steps.split('`').find(|it| it.contains("--left-out")).unwrap();
+    let flags = flags.replace("2030-01-31T16:00:00Z", &chosen.to_string());
+    let printed = cluster.restore_from(0, &flags).await.succeeded();
+    let list = "`apply` cannot repeat";
+    assert!(steps.contains(list), "no step repeats the requests that `restore` lists");
+    assert!(printed.split_once(list).unwrap().1.contains("dismiss eve"), "{printed}");
+    cluster.run_all(&["admin dismiss eve", "release"]).await;
+    assert_eq!(cluster.status_for(&eve, Method::GET, "/v1/export").await, 401);
+}
+
 #[tokio::test]
 async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap_or_damage() {
     let cluster =
