@@ -102,6 +102,8 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [A dismissed administrator and a revoked server were served while a restored cluster was held](dismissed_admin_acts_while_held.md) | mended |
 | [Deactivating whoever had issued the provider's token ended all later deactivations, and nothing said so](provider_is_stopped_in_silence.md) | mended |
 | [A provider that went on sending its old token deactivated nobody, and nothing said so](provider_sends_old_token_in_silence.md) | mended |
+| [Following the advice for a stopped provider took away its right to deactivate](advice_drops_provision.md) | mended |
+| [The runbook's way to undo a mistake left a dismissed administrator appointed](undoing_a_mistake_undoes_a_dismissal.md) | mended |
 | [`inforce check mallory read -h` exited with 0, which means allowed](check_of_dash_h_is_allowed.md) | mended |
 | [An edit on a stale page appointed a dismissed administrator again](stale_page_reappoints.md) | mended |
 | [A dismissed operator's enrolment token worked once somebody had issued another for that name](ended_enrolment_token_works.md) | mended |
@@ -250,6 +252,7 @@ A promise about time or recovery was broken.
 | [A follower that lagged missed a new leader's word that a write was in force](leaders_word_comes_too_soon.md) | mended |
 | [Costly dry runs passed for brief ones, and held up lock-outs](dry_runs_pass_for_brief.md) | mended |
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
+| [A `revoke_all` of a subject in millions of groups holds the log for too long](offboarding_from_millions_of_groups.md) | **open** |
 | [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |

@@ -127,16 +127,7 @@ One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed
 
 ## One subject in millions of groups
 
-A `revoke_all` reads each of its subject's own groups, to find [a lock-out to keep](../../docs/grants.md#offboarding-ends-no-lock-out). That search has no bound, since [giving up suspended people whom nobody had locked out](offboarding_from_many_groups_suspends.md).
-So one short request holds the log for a time that grows with those groups. Each figure is one run of a release build of c3176e68, with 1 node on a busy machine.
-
-| the subject's groups | a small write behind its `revoke_all` waited |
-| --- | --- |
-| 1 million | 0.2 s |
-| 4 million | **1.2 s** |
-| 8 million | **2.6 s**, where promise 5 allows 2 s |
-
-A subject that is suspended itself needs no search, so `suspend` it first. No fix has been tried, and no test shows this case.
+A short request can hold the log too: the `revoke_all` of a subject that is itself in millions of groups. That has [a page of its own](offboarding_from_millions_of_groups.md).
 
 ## Refusals behind large requests
 

@@ -192,6 +192,14 @@ impl<'a> View<'a> {
         self.probe(edge) == Some(Probe::Counts(edge))
     }
 
+    /// Whether `from` has no edge of these `relations`, not even one that has ended. It takes one read.
+    pub fn stores_none(self, space: Space, from: Id, relations: &[Relation]) -> bool {
+        let lacks_all = |record: Record<'_>| {
+            relations.iter().all(|&relation| intact(record.set(relation)).is_none())
+        };
+        self.stored(space, from).is_none_or(lacks_all)
+    }
+
     /// One read at `first`, unless its set has nothing from there on.
     pub fn probe(self, first: Edge) -> Option<Probe> {
         intact(self.try_probe(self.stored(first.relation.space(), first.from)?, first))

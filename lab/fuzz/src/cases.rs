@@ -3,6 +3,7 @@
 use inforce_api::{
     Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, Safeguard, WriteRequest,
 };
+use inforce_node::standalone::Entry;
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
 use serde_json::{Value, json};
@@ -147,6 +148,19 @@ fn a_request_of_offboardings_that_all_leave_tombstones_applies_cheaply() {
 }
 
 /// It changes nothing, and so can be sent again and again.
+/// A walk allocates, so this counts walks, whatever the speed of the machine.
+#[test]
+fn an_offboarding_starts_no_walk_from_a_group_with_nothing_above_it() {
+    const COUNT: usize = 50_000;
+    let mut runner = Runner::new();
+    let join = |n| Change::Join { subject: USERS.name(0), group: GROUPS.name(n) };
+    write(&mut runner, (0..COUNT).map(join));
+    let request = WriteRequest::new(vec![Change::RevokeAll { subject: USERS.name(0) }]);
+    let entry = Entry::Write(&Actor::root(), &request).encode();
+    let used = allocation_counter::measure(|| assert!(!runner.node.apply(&entry).delta.is_empty()));
+    assert!(used.count_total < COUNT as u64 / 10, "{} allocations", used.count_total);
+}
+
 #[test]
 fn a_safeguard_refuses_an_offboarding_from_very_many_groups_before_it_reads_them_all() {
     let mut runner = Runner::new();

@@ -4,11 +4,11 @@
 
 use std::borrow::Cow;
 
-use foldhash::HashSet;
-use inforce_index::{Id, Relation, Space, View};
+use foldhash::{HashMap, HashSet};
+use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::{Draft, few_steps, offboards_from_too_many};
-use crate::reads::spend;
+use crate::reads::{STRIDE, spend};
 use crate::{Ledger, Op};
 
 impl Ledger {
@@ -52,23 +52,37 @@ pub(crate) fn kept_locked_out<'a>(view: View<'a>, ops: &[Op<'a>]) -> Vec<Kept<'a
     if offboards { Draft::of(view, ops).kept } else { Vec::new() }
 }
 
+/// Ids, 64 to a word. Millions of them then fit in the CPU's caches, which as a hash set they do not.
+#[derive(Default)]
+struct IdSet(HashMap<u32, u64>);
+
+impl IdSet {
+    fn contains(&self, Id(id): Id) -> bool {
+        self.0.get(&(id / u64::BITS)).is_some_and(|word| word & (1 << (id % u64::BITS)) != 0)
+    }
+
+    fn insert(&mut self, Id(id): Id) {
+        *self.0.entry(id / u64::BITS).or_default() |= 1 << (id % u64::BITS);
+    }
+}
+
 /// What is known of the groups so far, so that a burst of offboardings walks above each only once.
 pub(super) struct Locks {
     closed: HashSet<Id>,
     /// With each of these, all the groups above it are here too.
-    open: HashSet<Id>,
+    open: IdSet,
     steps_left: usize,
 }
 
 impl Locks {
     pub(super) fn new(steps: usize) -> Self {
-        Self { closed: HashSet::default(), open: HashSet::default(), steps_left: steps }
+        Self { closed: HashSet::default(), open: IdSet::default(), steps_left: steps }
     }
 
     /// Notes a change that may lock `subject` out.
     pub(super) fn may_close(&mut self, subject: Id) {
-        if self.open.contains(&subject) {
-            self.open = HashSet::default();
+        if self.open.contains(subject) {
+            self.open = IdSet::default();
         }
     }
 
@@ -93,7 +107,11 @@ impl<'a> Draft<'a> {
     /// group that is locked out.
     pub(super) fn would_be_freed(&mut self, subject: Id) -> bool {
         self.suspended_since(subject).is_none()
-            && self.groups_to_leave(subject).into_iter().any(|group| self.is_locked_out(group))
+            && self.groups_to_leave(subject).chunks(STRIDE).any(|groups| {
+                let unknown = groups.iter().filter(|&&it| !self.locks.open.contains(it));
+                self.view.prefetch_ids(unknown.map(|&group| (Space::Subject, group)));
+                groups.iter().any(|&group| self.is_locked_out(group))
+            })
     }
 
     /// Reads no membership twice, however often the request empties `subject`. There is no bound
@@ -110,7 +128,12 @@ impl<'a> Draft<'a> {
 
     /// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
     fn is_locked_out(&mut self, group: Id) -> bool {
-        if self.locks.open.contains(&group) {
+        if self.locks.open.contains(group) {
+            return false;
+        }
+        // Nothing bounds the number of these, since a walk from one would spend no step.
+        if self.has_nothing_above(group) {
+            self.locks.open.insert(group);
             return false;
         }
         let mut seen = HashSet::from_iter([group]);
@@ -125,10 +148,18 @@ impl<'a> Draft<'a> {
                 return true;
             }
             let above = above.into_iter().filter(|(_, span)| span.after).map(|(group, _)| group);
-            unvisited.extend(above.filter(|it| !self.locks.open.contains(it) && seen.insert(*it)));
+            unvisited.extend(above.filter(|&it| !self.locks.open.contains(it) && seen.insert(it)));
         }
-        self.locks.open.extend(seen);
+        seen.into_iter().for_each(|group| self.locks.open.insert(group));
         false
+    }
+
+    /// Whether neither the state nor the request so far has suspended `group`, or put it in another.
+    fn has_nothing_above(&self, group: Id) -> bool {
+        let suspensions = [Edge::suspension(group), Edge::covering_suspension(group)];
+        self.view.stores_none(Space::Subject, group, &[Relation::Groups, Relation::Suspended])
+            && !self.joined.contains_key(&group)
+            && !suspensions.iter().any(|it| self.suspensions.contains_key(it))
     }
 }
 
@@ -136,7 +167,44 @@ impl<'a> Draft<'a> {
 mod tests {
     use inforce_protocol::Position;
 
+    use super::Draft;
     use crate::{Ledger, Op, Request};
+
+    fn ledger_after(changes: Vec<Op<'_>>) -> Ledger {
+        let mut ledger = Ledger::new().unwrap();
+        let request =
+            Request { id: "1", actor: "root", reason: None, preconditions: Vec::new(), changes };
+        ledger.apply(Position(1), 0, &request).unwrap();
+        ledger
+    }
+
+    /// How long that takes depends on the machine, so this counts the groups that were read.
+    #[test]
+    #[should_panic(expected = "the search grows with the subject's groups")]
+    fn known_issue_an_offboarding_reads_every_group_of_its_subject() {
+        let [few, many] = [10_000, 100_000].map(|count: u32| {
+            let groups = Vec::from_iter((0..count).map(|n| n.to_string()));
+            let joins = groups.iter().map(|group| Op::Join { subject: "ana", group });
+            let ledger = ledger_after(joins.chain([Op::Suspend { subject: "firm" }]).collect());
+            let draft = Draft::of(ledger.index.view(), &[Op::RevokeAll { subject: "ana" }]);
+            assert!(draft.kept.is_empty(), "nobody had locked her out");
+            draft.locks.open.0.values().map(|word| word.count_ones()).sum::<u32>()
+        });
+        assert!(many <= 2 * few, "the search grows with the subject's groups: {few} and {many}");
+    }
+
+    #[test]
+    fn a_group_that_had_nothing_above_it_is_judged_by_the_changes_before_the_offboarding() {
+        let join = |subject, group| Op::Join { subject, group };
+        let [ana, bo] = ["ana", "bo"].map(|subject| Op::RevokeAll { subject });
+        let firm = Op::Suspend { subject: "firm" };
+        let ledger = ledger_after(vec![join("ana", "team/a"), join("bo", "team/a"), firm]);
+        let suspensions = ["team/a", "team:a"].map(|subject| Op::Suspend { subject });
+        for lock in suspensions.into_iter().chain([join("team/a", "firm")]) {
+            let kept = Draft::of(ledger.index.view(), &[ana.clone(), lock, bo.clone()]).kept;
+            assert_eq!(Vec::from_iter(kept.iter().map(|it| &*it.name)), ["bo"]);
+        }
+    }
 
     #[test]
     fn without_a_store_an_offboarding_is_judged_without_waiting_for_the_reverse_index() {
