@@ -12,6 +12,7 @@ The first restore's nodes run again, and the `inforce release` that is meant for
 Histories that were reported in time for the founding do not count, even if the entry that replaces them is still on its way.
 
 **Test.** The cluster test `a_release_that_strays_to_held_old_nodes_is_refused`. Without the fix, the old node takes the release, and the server loads its state.
+The node's `a_founding_replaces_what_is_first_reported_by_4_s_after_it` and `a_release_needs_no_flag_while_the_entry_that_replaces_those_is_on_its_way` fail without the exception for the founding.
 
 **Cost.** A right release now needs the flag if servers know of a history that the backup did not descend from, and none of them reached the new nodes by 4 s after the restore. The release of an ordinary restore needs none. No format changed.
 

@@ -16,7 +16,7 @@ Its own checks, lists and explanations, and the breaking of the glass, wait for 
 If a node later hears fewer clocks than that, the time in its leases runs on from when it last heard enough.
 
 **Test.** The node's `the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time` replaces the test that was expected to fail, and the log has `two_slow_clocks_of_five_keep_the_time_of_a_right_one_that_falls_silent`.
-Both fail without the fix. No test shows the wait of the node's own checks.
+Both fail without the fix. So do the node's `a_nodes_own_checks_wait_for_its_first_lease` and `so_does_the_breaking_of_the_glass`, each without its own wait.
 
 **Cost.** A node that has started grants no lease, and takes no write or check, until that gossip has reached it. That takes a dial and one message, which normally pass while it catches up. If only its gossip links fail, it stays so until they work.
 

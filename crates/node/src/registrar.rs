@@ -38,7 +38,9 @@ impl Registrar {
         // Revoking a certificate that the authority issued would not end those that came of it.
         let enrolled = proof.holder.server().zip(proof.generation);
         let (server, generation) = enrolled.ok_or_else(|| refused("this server never enrolled"))?;
-        self.check_clock()?;
+        let leases = &self.writer.leases;
+        // N4: until the first lease, the node may not even know how many clocks are a majority.
+        check_clock(leases.is_granting().then_some(&leases.wall_clock))?;
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;
@@ -73,16 +75,6 @@ impl Registrar {
         }
     }
 
-    /// No member refuses a postdated certificate, which would outlast `lifetime` and be renewed late.
-    fn check_clock(&self) -> Result<(), Reply> {
-        let agreed_ms = self.writer.leases.wall_clock.unix_ms();
-        let ahead = Duration::from_millis(WallClock::local_ms().saturating_sub(agreed_ms));
-        if ahead > BACKDATED {
-            return Err(unavailable("this node's clock is over 1 day ahead of the others'"));
-        }
-        Ok(())
-    }
-
     fn throttle(&self, server: CacheName) -> Result<(), Reply> {
         let mut last_asked = self.last_asked.lock();
         last_asked.retain(|_, at| at.elapsed() < MIN_INTERVAL);
@@ -94,10 +86,58 @@ impl Registrar {
     }
 }
 
+/// No member refuses a postdated certificate, which would outlast its lifetime and be renewed late.
+/// Most of the clocks that are heard may be wrong, so this goes by the time that ends grants.
+fn check_clock(clock: Option<&WallClock>) -> Result<(), Reply> {
+    let witnessed_ms = clock.and_then(WallClock::witnessed_ms);
+    let witnessed_ms = witnessed_ms
+        .ok_or_else(|| unavailable("this node has yet to hear the time from a majority"))?;
+    if Duration::from_millis(WallClock::local_ms().saturating_sub(witnessed_ms)) > BACKDATED {
+        return Err(unavailable("this node's clock is over 1 day ahead of the others'"));
+    }
+    Ok(())
+}
+
 fn refused(why: impl ToString) -> Reply {
     Reply::Refused(why.to_string())
 }
 
 fn unavailable(why: impl ToString) -> Reply {
     Reply::Unavailable(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_protocol::{Membership, NodeName, Roster};
+
+    use super::*;
+
+    /// Whether one of `nodes` signs, having heard clocks that are so many days behind its own.
+    fn signs(nodes: u64, days_behind: &[u64]) -> bool {
+        let clock = WallClock::default();
+        let roster = Roster((0..nodes).map(NodeName::from).collect());
+        clock.follow(&Membership { roster, ..Membership::default() });
+        for (peer, days) in (1_u64..).zip(days_behind) {
+            clock.hear(peer.into(), WallClock::local_ms() - days * 86_400_000);
+        }
+        check_clock(Some(&clock)).is_ok()
+    }
+
+    #[test]
+    fn a_node_signs_if_a_majoritys_clocks_have_reached_its_own() {
+        assert!(signs(1, &[]) && signs(3, &[0]) && signs(3, &[0, 200]));
+        assert!(signs(5, &[0, 0]) && signs(5, &[200, 0, 0]) && signs(5, &[200, 200, 0, 0]));
+    }
+
+    #[test]
+    fn it_declines_while_it_hears_too_few() {
+        assert!(!signs(3, &[]) && !signs(5, &[0]));
+    }
+
+    /// Its own clock may be right, but so may the one that is behind it.
+    #[test]
+    fn it_declines_if_only_a_minoritys_have() {
+        assert!(!signs(3, &[10]) && !signs(3, &[10, 10]));
+        assert!(!signs(5, &[0, 10]), "2 clocks of 5 that are ahead have outvoted the only other");
+    }
 }

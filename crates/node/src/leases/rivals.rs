@@ -129,6 +129,33 @@ pub(crate) async fn replace_predecessors(log: Log, leases: Arc<Leases>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node::tests::Cluster;
+
+    #[test]
+    fn a_founding_replaces_what_is_first_reported_by_4_s_after_it() {
+        let rivals = Rivals::default();
+        let after_founding = |ms: u64| Moment::ZERO + Duration::from_millis(10_000 + ms);
+        rivals.note(Moment::ZERO, None, Origin(1));
+        rivals.note(after_founding(4_000), None, Origin(2));
+        rivals.note(after_founding(4_001), None, Origin(3));
+        let predecessors = rivals.predecessors(after_founding(9_000), Duration::from_secs(9));
+        assert_eq!(predecessors, [Origin(1), Origin(2)]);
+    }
+
+    #[tokio::test]
+    async fn a_release_needs_no_flag_while_the_entry_that_replaces_those_is_on_its_way() {
+        let cluster = Cluster::start(1).await;
+        let node = &cluster.nodes[0];
+        let leases = &node.reader.leases;
+        let held_up = node.hold_up();
+        let origin = Origin(1);
+        let report = Report { origin, server: None, first: Moment::ZERO, last: boottime() };
+        leases.rivals.0.lock().push(report);
+        assert_eq!(leases.rivals(), [origin]);
+        assert!(!is_contested(node.log(), leases));
+        drop(held_up);
+        cluster.stop().await;
+    }
 
     #[test]
     fn a_release_covers_what_has_been_reported_for_a_while_and_still_is() {

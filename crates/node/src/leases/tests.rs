@@ -9,6 +9,13 @@ use tokio::runtime::Builder;
 
 use super::*;
 
+impl Leases {
+    /// As if the node had just started, it grants nothing until it is given a read index again.
+    pub(crate) fn start_again(&self) {
+        *self.grantor.lock() = Grantor::with_policy(clock::now(), Suppression::trusting(None));
+    }
+}
+
 fn name(nth: usize) -> NodeName {
     format!("node-{nth}").parse().unwrap()
 }

@@ -1,5 +1,7 @@
 //! Tests of whole nodes in one process, where holding a node's state keeps it from applying the log.
 
+mod starting;
+
 use std::sync::mpsc;
 
 use inforce_api::{Administration, Rights, RightsChange, WriteRequest};
@@ -21,13 +23,13 @@ use crate::write::{Proposal, WriteError};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-struct Cluster {
-    nodes: Vec<Node>,
+pub(crate) struct Cluster {
+    pub(crate) nodes: Vec<Node>,
     _dir: TempDir,
 }
 
 impl Cluster {
-    async fn start(size: usize) -> Self {
+    pub(crate) async fn start(size: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let authority = Authority::create(&dir.path().join("ca")).unwrap();
         let issue = |identity: Identity| {
@@ -72,7 +74,7 @@ impl Cluster {
         Self { nodes, _dir: dir }
     }
 
-    async fn stop(self) {
+    pub(crate) async fn stop(self) {
         for node in &self.nodes {
             node.log().stop().await;
         }
@@ -90,7 +92,7 @@ async fn eventually(condition: impl AsyncFn() -> bool) {
 
 impl Node {
     /// It applies nothing until the result is dropped.
-    fn hold_up(&self) -> mpsc::SyncSender<()> {
+    pub(crate) fn hold_up(&self) -> mpsc::SyncSender<()> {
         let (release, released) = mpsc::sync_channel(0);
         let state = self.reader.state.clone();
         std::thread::spawn(move || {
