@@ -9,6 +9,7 @@ State: mended.
 **Fix.** A restore, a skip and a forced excuse go by the median of several clocks. A restore also goes above the highest term that any server has reported to the new nodes.
 
 **Test.** `a_restore_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow` and `one_wrong_clock_does_not_date_an_excuse`, in `inforce-log`.
+There, `an_init_or_a_restore_is_dated_by_the_median_of_the_clocks` fails if the founder goes by its own clock.
 
 **Cost.** A server that lies can date a restored history up to a year ahead. Servers [no longer go by those dates](misdated_history_lets_old_nodes_return.md).
 

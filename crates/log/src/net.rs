@@ -4,7 +4,7 @@ mod client;
 pub(crate) mod message;
 mod server;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod transfer;
 mod wire;
 

@@ -8,6 +8,8 @@ mod command;
 pub(crate) mod marker;
 mod parking;
 mod refound;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -1,5 +1,7 @@
 //! A real follower, whose syncs the test holds up, and a leader that the test plays.
 
+pub(crate) mod dates;
+
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
