@@ -23,3 +23,6 @@ A false chain can make a member try 3 times where it tried once.
 `no_later_start_in_a_chain_gets_an_expired_part_or_a_stranger_past_a_right_clock` tries an expired certificate under a postdated issuer, the reverse, a forged issuer with a later start, and a postdated stranger, in both directions.
 By reading, each trial verifies the whole chain at one time that is no earlier than the clock, no revocation list's dates are judged, and the log bounds a postdated enrolment token.
 Also by reading, an agent still times its renewal by its own clock. One that stays over 45 days behind may let its certificate expire, and must then enrol again.
+
+A third reader attacked what remains. It falls short of promise 18 as first written, when clocks did not have to agree at all, but the argument holds. The one further hint is that the member's own certificate has expired too, and a machine that has been off for years sees that as well.
+`an_expired_certificate_is_refused_even_by_a_member_whose_own_has_expired_with_it` pins the choice, and fails if such a member goes by its own certificate's start.

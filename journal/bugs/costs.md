@@ -24,6 +24,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | With a bare majority running, one clock that is under 5 s off makes expiries late, or makes servers refuse before them, by as much. So does a clock that has been far off since the nodes started. | [small errors](skew_of_two_ends_grants_early.md), [large ones](two_wrong_clocks_outvote_the_third.md) |
 | If only 3 nodes of 5 have started, one clock that is behind shortens an emergency access by as much, and stops trims. Both are refused while the leader hears too few clocks. | [emergency access](wrong_clocks_prolong_emergency_access.md), [trims](wrong_clocks_trim_the_trail_early.md) |
 | A node that has started grants no lease, and takes no write or check, until it has heard a majority's clocks. That takes a dial and one message, or as long as its gossip links fail. | [unheard clocks](unheard_slow_clock_allows_overdue.md) |
+| With a bare majority running, a clock that has been over 1 day behind since the nodes started keeps the other nodes from signing servers' certificates. | [postdated certificates](postdated_certificate_outlasts_its_lifetime.md) |
 | With 2 nodes of 5 down, expiries wait if the other 3 clocks were all behind, until all 3 have been set. | [silent clocks](dead_nodes_clock_votes.md) |
 | An agent that restarts while none of its `--node` names resolves refuses until one does. | [lookups](unresolved_seeds_keep_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |

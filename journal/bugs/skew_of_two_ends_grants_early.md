@@ -18,3 +18,6 @@ With right clocks, an expiry is then later by one way of the slowest link among 
 **Review.** A second reader added `while_all_nodes_run_no_minority_of_clocks_moves_an_expiry`, for 1, 3 and 5 nodes whose wrong clocks drift or jump, together or apart. It passed. By reading, right clocks with 1 node of 3 dead give no refusal either.
 The cost is new where the leader's clock is right and the only follower's is not, which used to do no harm. The nodes cannot tell that from the cases above, so it stays.
 A provider's [rename still went by the stamp](rename_ends_blocks_early.md), which is mended.
+
+A third reader attacked that limit. Promise 15 demands both that no grant ends early and that each ends within 1 s, and two clocks that could each be right leave no way to keep both. To believe the leader kept the promise only by assuming that the right clock leads, which nothing ensures.
+`small_errors_neither_end_a_grant_nor_prolong_one_and_delay_it_only_if_too_few_are_right` pins the choice. The argument does not cover [a clock that is before the log's last entry](clock_before_the_log_counts.md), which is now an open bug.

@@ -1,5 +1,6 @@
 //! Servers that enrol with a one-time token, and renew their own certificates.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use x509_parser::pem::parse_x509_pem;
 
 use crate::backups::restore;
 use crate::certificates::dialer;
-use crate::expiry::build_false_clock;
+use crate::expiry::{build_false_clock, restart_two_with_one_clock_before_the_log};
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, reader};
 use crate::upgrades::{start_older, upgrade};
@@ -359,6 +360,32 @@ async fn a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong(
         let (_, kept) = parse_x509_pem(&fs::read(tls.join("cert.pem")).unwrap()).unwrap();
         assert!(kept.parse_x509().unwrap().validity.is_valid(), "it is postdated or has expired");
     }
+}
+
+/// What the other node signs has expired, so no server renews.
+#[tokio::test]
+#[should_panic(expected = "the node with the right clock declines")]
+async fn known_issue_a_clock_that_is_before_the_log_stops_renewals_while_a_node_is_down() {
+    let cluster = Cluster::start(0).await;
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+    restart_two_with_one_clock_before_the_log(&cluster).await;
+
+    let tls = cluster.dir().join("web-1");
+    let key = KeyPair::from_pem(&fs::read_to_string(tls.join("key.pem")).unwrap()).unwrap();
+    let declines = Cell::new(false);
+    eventually("the node signs or declines", async || {
+        let address = &cluster.nodes()[1].address;
+        let Ok(mut link) = dialer(&tls).dial(address, Purpose::Enrol).await else { return false };
+        _ = link.send(&Request { public_key: key.subject_public_key_info() }).await;
+        let reply = link.receive().await;
+        declines.set(matches!(&reply, Ok(Reply::Unavailable(why)) if why.contains("1 day ahead")));
+        declines.get() || matches!(reply, Ok(Reply::Issued(_)))
+    })
+    .await;
+    // A cluster that a panic drops keeps its directory.
+    drop(cluster);
+    assert!(!declines.get(), "the node with the right clock declines");
 }
 
 #[tokio::test]

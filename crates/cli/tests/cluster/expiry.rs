@@ -313,6 +313,38 @@ async fn nor_does_a_node_go_by_the_earlier_of_two_clocks() {
     .await;
 }
 
+/// All the nodes stop. The first returns with its clock 200 days behind, and the third does not.
+pub(crate) async fn restart_two_with_one_clock_before_the_log(cluster: &Cluster) {
+    cluster.write([reader("ana").grant()]).await;
+    let library = build_false_clock(cluster.dir());
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| node.kill());
+    std::fs::write(nodes[0].data.with_extension("ahead"), (-200 * 86_400).to_string()).unwrap();
+    restart_with_false_clock(&nodes[0], &library);
+    nodes[1].start().unwrap();
+    cluster.wait_for_node(1).await.unwrap();
+}
+
+/// The log's last entry shows which of the two clocks is wrong, and no node looks at that.
+#[tokio::test]
+#[should_panic(expected = "the expiry is over 1 s late")]
+async fn known_issue_a_clock_that_is_before_the_log_delays_expiries_while_a_node_is_down() {
+    let cluster = Cluster::start(0).await;
+    restart_two_with_one_clock_before_the_log(&cluster).await;
+    let end = Timestamp::now();
+    cluster
+        .client
+        .only(1)
+        .write(&WriteRequest::new(vec![until(end, reader("locum"))]))
+        .await
+        .unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let grants = cluster.export().await;
+    // A cluster that a panic drops keeps its directory.
+    drop(cluster);
+    assert_eq!(grants, ["ana,read,ward/4"], "the expiry is over 1 s late");
+}
+
 /// As with dead clock batteries. After a power cut, the nodes wait for each other.
 #[tokio::test]
 async fn a_node_and_a_server_that_boot_years_before_every_certificate_recover_unaided() {

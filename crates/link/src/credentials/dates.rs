@@ -251,6 +251,16 @@ mod tests {
         assert_eq!(links(&behind, &world.node([900, 1_300])).await, [true; 2]);
     }
 
+    /// A clock that is far ahead shows just this. So does a machine that has been off for years, to
+    /// somebody who has the old key of another.
+    #[tokio::test]
+    async fn an_expired_certificate_is_refused_even_by_a_member_whose_own_has_expired_with_it() {
+        let world = World::new();
+        for (days, is_accepted) in [([-730, 1], true), ([-730, -365], false)] {
+            assert_eq!(links(&world.node(days), &world.node(days)).await, [is_accepted; 2]);
+        }
+    }
+
     #[tokio::test]
     async fn no_later_start_in_a_chain_gets_an_expired_part_or_a_stranger_past_a_right_clock() {
         let world = World::new();
