@@ -34,15 +34,15 @@ founder has swapped in the new log, or has crashed and changed nothing. **A chan
 
 ## Knowing the entry, and whether it was acknowledged
 
-Around each batch a node overwrites a small file, unsynced: 2 writes to the page cache. A kill for memory leaves no last words, but
+Around each batch a node overwrites a small file, unsynced: 3 writes to the page cache. A kill for memory leaves no last words, but
 leaves this file. The next run takes that batch one entry at a time. The `define_role` crash came later, on the audit trail's thread.
 So after 3 runs in a row that get no further, a node takes every entry alone and waits for that thread each time.
 
 At first every run that got no further counted, even one that was stopped with SIGTERM. [The review of a6aca4c](review-of-a6aca4c.md) found that 3 such stops made the next replay 30 times slower.
 A run that is asked to stop now says so in the file, and the next run blames no entry for its end. The process does not wait for the batch in hand, which may hang.
 
-The file also holds the highest position replied to, written before the reply. If that is below the entry on every voter, no client
-was told of the entry or of any later one. After a reboot, with a voter absent, or once most voters' disks were replaced, this is unknown, and counts as acknowledged.
+The file also holds the highest position that was used, written before any reply, feed or read can show it. If that is below the entry on every member, no client
+was told of the entry or of any later one, and no server answered by it. After a reboot, with a voter absent, beside a learner, or once [any voter's disk was replaced](bugs/skip_calls_a_used_entry_unused.md), this is unknown, and counts as acknowledged.
 The command then refuses without `--accept-loss`, and the audit trail records which case it was.
 
 ## Limits

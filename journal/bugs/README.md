@@ -83,6 +83,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [After a forced excuse, positions of the lost log counted in the new one](lost_token_is_honoured.md) | mended |
 | [The word of an excused node had writes acknowledged before they were in force](excused_node_puts_writes_in_force.md) | mended |
 | [Servers answered by a very large request that then crashed every node, and was skipped](skipped_entry_was_served.md) | mended |
+| [`skip` dropped an entry that servers could have used, without `--accept-loss`](skip_calls_a_used_entry_unused.md) | mended |
 
 ## Security
 

@@ -11,6 +11,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A cluster waits for an operator if most of its disks are known to be bad. So does a node with the disk of a later history. | [bad disks](two_bad_disks_elect_a_stale_one.md), [histories](disk_from_before_init.md) |
 | An `excuse` takes 4 s, and needs `--force` more often. A forced one stops the running voters, makes every server load again, and ends all version tokens. | [excuse](excuse_trusts_a_longer_log.md), [its return](excused_member_returns.md), [tokens](lost_token_is_honoured.md) |
 | A forced `excuse` fails if a voter restarts meanwhile. After one that was interrupted, the operator may have to move a log away. | [stale founders](interrupted_excuse_leaves_a_stale_founder.md) |
+| `skip` needs `--accept-loss` while the cluster has a learner, or if any voter's disk has been replaced or rolled back since the entry. | [used entries](skip_calls_a_used_entry_unused.md) |
 | Every restore needs `inforce release`, and servers load the state only after that. Until then, only root may act, besides lock-outs. | [seals](copied_seal_skips_hold.md), [the hold](dismissed_admin_acts_while_held.md) |
 | A server that knows of two histories, of which neither has replaced the other, refuses until `inforce release --other-nodes-are-stopped`. That follows a founding which no server has reached, unless it was made from the server's own history. | [dates](misdated_history_lets_old_nodes_return.md) |
 | The release of a held cluster needs that flag too, if servers report a history that it has not replaced. An ordinary restore's does not. | [a stray release](stray_release_revives_held_nodes.md) |

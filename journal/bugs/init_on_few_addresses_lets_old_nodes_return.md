@@ -18,3 +18,6 @@ That lasts [until root releases their own cluster](../../docs/nodes.md#when-serv
 
 **Review.** By reading, ordinary operation meets no such refusal. A node that is fresh, wiped or being repaired says only that it is starting, and sends no snapshot, until it has caught up with a leader. A node that is being added is a learner, and one that has a new address keeps its history.
 It takes a node of another cluster that has a majority of its own, such as a voter that is started on the disk of a trial with 1 node. That one node then makes servers refuse until root acts, which falls short of promise 16. A server cannot tell it from the case above, so promise 2 goes first. The server still never loads that node's state.
+A third reader looked for a part of that refusal that could be avoided, and found none. It does not help to know that the other cluster's `init` was not forced, since a plain one succeeds too while the servers are cut off. Nor does it help that the old nodes have run all along, since the operator may have been cut off from them.
+A trial's earlier date proves nothing, as [a misdated founding](misdated_history_lets_old_nodes_return.md) shows. The stray node cannot tell either, since the old nodes may be its `--peer`s in both cases.
+The cases that can be told apart already cause no refusal. `an_impostor_at_a_nodes_address_is_found_out` holds that for another authority or name, `a_learner_takes_no_cache_to_another_history` for a learner, and `a_cache_learns_from_the_log_which_histories_its_own_has_replaced` for a history that was replaced.

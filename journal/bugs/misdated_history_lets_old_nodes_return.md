@@ -24,3 +24,4 @@ Lease requests and replies, heads, the nodes' gossip, the log's entries, snapsho
 
 **Review.** A second reader got stale answers in three ways, which are mended: [a forced `init` on few addresses](init_on_few_addresses_lets_old_nodes_return.md), [a release that strays](stray_release_revives_old_nodes.md), and [a checkpoint that comes back](returned_checkpoint_forgets_a_history.md).
 By reading, two restores of one backup, the restore of an older one, a lying server's reports and a list that overflows can cause only refusals, which a release ends. The cluster test fails on the binary from before the fix, and both tests of the reports fail without their limits.
+A third reader agreed that the refusal cannot be avoided. A server hears the same two histories whichever was founded last, if the clocks were wrong, and the last may have revoked what the other allows. `a_cache_takes_no_history_for_the_right_one_by_its_date` holds the refusal and its end.

@@ -15,5 +15,4 @@ The entry was committed, but a committed entry can still be skipped (S1), and a 
 **Cost.** A very large request comes into force later by the time that the node's index takes for it, as it did before that attempt.
 
 **Review.** A second reader found the undoing complete, by reading. The batcher and the applier are as they were before that attempt, and a delta reaches the feed only after the node's index and rights have it. [The changed tests](changed-tests/large.md) are sound.
-A narrower gap is older than that attempt, and was not reproduced. A node hands the delta to the feed just before it notes that it has finished the entry, and in between it waits for the audit trail if that has a full backlog.
-If one node died in that gap, and no node ever got past it, a server could have used an entry that `skip` drops without `--accept-loss`. The entry would not have been acknowledged.
+The reader also found a narrower gap that is older than that attempt: a node handed the delta to the feed just before it noted that it had finished the entry. [That is mended too](skip_calls_a_used_entry_unused.md).

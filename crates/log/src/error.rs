@@ -112,9 +112,9 @@ pub enum OperateError {
     NoCrash(Position),
     /// S1.
     #[error(
-        "the entry at position {} may have been acknowledged. Skipping it undoes its change, and \
-         any later one that rested on it. Prefer more memory or another release; to skip it \
-         anyway, add --accept-loss",
+        "the entry at position {} may have been acknowledged, or used by a server. Skipping it \
+         undoes its change, and any later one that rested on it. Prefer more memory or another \
+         release; to skip it anyway, add --accept-loss",
         .0.0
     )]
     MaybeAcknowledged(Position),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tokio::runtime::Runtime;
 
-use crate::disk::{DataDir, Disk, off_thread};
+use crate::disk::{DataDir, Disk, Integrity, off_thread};
 use crate::poison::Marker;
 use crate::repair::Outcome;
 use crate::run::Run;
@@ -54,8 +54,10 @@ impl Run {
         let dir = dir.insert(opened);
         let data = self.config.data.clone();
         let last = position(disk.contents().last());
-        let marker = off_thread(move || Marker::open(&data, last)).await;
-        let marker = marker.map_err(failed)?;
+        let integrity = Integrity::of(&disk.contents(), self.memory.expected());
+        let marker =
+            off_thread(move || Marker::open(&data, last).inspect(|it| it.note_disk(integrity)));
+        let marker = marker.await.map_err(failed)?;
         let marker = self.marker.get_or_init(|| Arc::new(marker));
         if marker.is_parked() {
             let run = self.clone();

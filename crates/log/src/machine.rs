@@ -17,7 +17,10 @@ pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send
 pub trait Machine: Send + 'static {
     /// Applies entries at consecutive positions, and returns one reply for each. An error stops the
     /// log.
-    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>>;
+    ///
+    /// A machine that lets anybody use the entries before it returns must call `before_use` first,
+    /// so that none of them is skipped as unused if it then dies (S1).
+    fn apply(&mut self, entries: &[Committed], before_use: &dyn Fn()) -> io::Result<Vec<Bytes>>;
 
     /// Waits for the work that applying has left to other threads, so that a crash in it is put
     /// down to the right entry.

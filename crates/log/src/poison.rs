@@ -28,7 +28,7 @@ pub struct Skip {
     pub positions: BTreeSet<Position>,
     /// Members that are stopped, and cannot be started.
     pub without: BTreeSet<NodeName>,
-    /// Go on even if a change that was acknowledged may be lost.
+    /// Go on even if a change that was acknowledged or used may be lost.
     pub accept_loss: bool,
 }
 
@@ -39,7 +39,8 @@ pub struct Skipped {
     pub position: Position,
     /// Who asked, by the name in their certificate.
     pub operator: String,
-    /// False only if no client can have been told that it, or any later entry, succeeded.
+    /// False only if nobody can have been told that it, or any later entry, succeeded, and no check
+    /// can have been answered by one.
     pub maybe_acknowledged: bool,
     /// The node that has kept its bytes.
     pub node: NodeName,

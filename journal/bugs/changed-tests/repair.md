@@ -95,3 +95,11 @@ These changed with [the fix for new nodes](../new_node_is_asked_late.md).
 | --- | --- | --- |
 | `known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again` | `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` | The old test took a vouch for an acknowledgement, and the fix keeps requests out of the log instead. The new one runs the scene on real nodes, and demands that the server does not allow once a revocation is acknowledged. |
 | The harness of the cluster tests, and that of the node's own | They start their nodes with the founding wait skipped. | It would add 10 s to every test. That test, and the restore in the deployment tests, do wait. |
+
+## The entries that `skip` drops
+
+This changed with [the rule that `skip` asks every member](../skip_calls_a_used_entry_unused.md):
+
+| test | change | why |
+| --- | --- | --- |
+| `poison::an_entry_that_crashes_every_node_is_named_skipped_and_audited` | The stand-in that commits the entry now fails on it too, and its node's disk is no longer wiped afterwards. The assertions are the same. | The old scene was the bug: a node could apply the entry and lose its disk, and `skip` then needed no `--accept-loss`. The log's tests now demand the flag after such a loss. |

@@ -21,7 +21,7 @@ pub(crate) struct Args {
     /// The entries' positions. A node must have crashed on each.
     #[arg(value_name = "POSITION", required = true)]
     positions: Vec<u64>,
-    /// Go on even if an entry may have been acknowledged. Its change is then lost.
+    /// Go on even if an entry may have been acknowledged, or used by a server. Its change is then lost.
     #[arg(long)]
     accept_loss: bool,
     /// A member that is stopped and cannot be started.
@@ -52,8 +52,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
 
 fn describe(Skipped { position, maybe_acknowledged, node, file, .. }: &Skipped) -> String {
     let consequence = if *maybe_acknowledged {
-        "It MAY HAVE BEEN ACKNOWLEDGED: if it revoked access, revoke that again now. Later entries \
-         were judged again without it, so look in `inforce audit` for any that are now turned down."
+        "It MAY HAVE BEEN ACKNOWLEDGED, or used by a server: if it revoked access, revoke that again \
+         now. Later entries were judged again without it, so look in `inforce audit` for any that \
+         are now turned down."
     } else {
         "It was never acknowledged."
     };

@@ -6,19 +6,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_faults::Wipe;
 use inforce_link::{Acceptor, Arrival, Credentials, Dialer};
 use inforce_local::Node;
-use inforce_log::{Committed, Config, Founding, Log, Machine, WriteSnapshot};
+use inforce_log::{Body, Committed, Config, Founding, Log, Machine, WriteSnapshot};
 use tokio::net::TcpListener;
 
 use crate::harness::{Answer, Cluster, Page, eventually, reader};
+
+const GARBAGE: &[u8] = b"\x7f";
 
 /// Stands for a release that writes entries which this one does not know.
 struct Stranger;
 
 impl Machine for Stranger {
-    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+    fn apply(&mut self, entries: &[Committed], _: &dyn Fn()) -> io::Result<Vec<Bytes>> {
+        // Or this node's disk would say that the entry had been used.
+        let is_garbage = |it: &Committed| matches!(&it.body, Body::Proposed { command: Some(it), .. } if it == GARBAGE);
+        if entries.iter().any(is_garbage) {
+            return Err(io::Error::other("garbage"));
+        }
         Ok(vec![Bytes::new(); entries.len()])
     }
 
@@ -31,7 +37,7 @@ impl Machine for Stranger {
     }
 }
 
-/// Takes the place of `node` and of its disk, and commits garbage.
+/// Takes the place of `node`, on its disk, and commits garbage.
 async fn commit_garbage(cluster: &Cluster, node: &Node) {
     node.kill();
     let argv = node.argv();
@@ -64,13 +70,12 @@ async fn commit_garbage(cluster: &Cluster, node: &Node) {
     let propose = async {
         eventually("it has joined", async || log.barrier().await.is_ok()).await;
         log.hand_over_leadership(log.name()).await.unwrap();
-        log.propose(Bytes::from_static(b"\x7f")).await.unwrap_err();
+        log.propose(Bytes::from_static(GARBAGE)).await.unwrap_err();
     };
     tokio::select! {
         () = serve => panic!("the listener has failed"),
         () = propose => log.stop().await,
     }
-    node.wipe().unwrap();
 }
 
 async fn supervise(cluster: &Cluster) -> Infallible {

@@ -19,7 +19,7 @@ use crate::{Committed, Founding, Machine, WriteSnapshot};
 pub(crate) struct Stateless;
 
 impl Machine for Stateless {
-    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+    fn apply(&mut self, entries: &[Committed], _: &dyn Fn()) -> io::Result<Vec<Bytes>> {
         Ok(vec![Bytes::new(); entries.len()])
     }
 

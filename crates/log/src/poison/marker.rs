@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::disk::Integrity;
 use crate::{Body, Committed, Machine};
 
 const FILE: &str = "applying";
@@ -29,12 +30,19 @@ const MAX_CRASHES: u32 = 3;
 /// What a node knows that bears on skipping an entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Evidence {
-    /// This node has replied to no entry past this one.
-    pub(crate) replied: Position,
-    /// Except that it may have replied to any entry up to this one before its disk was replaced.
+    /// This node has let nobody use an entry past this one, by a reply or in any other way.
+    pub(crate) used: Position,
+    /// Except that any entry up to this one may have been used before its disk was replaced.
     pub(crate) unknown_through: Position,
     /// How often the process has ended while it applied each of these entries alone.
     pub(crate) crashes: BTreeMap<Position, u32>,
+}
+
+impl Evidence {
+    /// Whether the node is sure that it has let nobody use the entry at `position`.
+    pub(super) fn clears(&self, position: Position) -> bool {
+        position > self.used.max(self.unknown_through)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -83,7 +91,7 @@ impl Marker {
         let mut note = read(&path).filter(|note| note.boot == boot && !boot.is_empty());
         let note = note.get_or_insert_with(|| {
             let unknown_through = Position(u64::MAX);
-            let evidence = Evidence { replied: last, unknown_through, ..Evidence::default() };
+            let evidence = Evidence { used: last, unknown_through, ..Evidence::default() };
             Note { boot, reached: last, evidence, ..Note::default() }
         });
         let crashed = !take(&mut note.stopped);
@@ -112,6 +120,14 @@ impl Marker {
 
     pub(crate) fn evidence(&self) -> Evidence {
         self.note.lock().evidence.clone()
+    }
+
+    /// If the disk has gone back, so may its note. A parked node's watermark names no entry, but
+    /// its note should then say that it is parked. Blocks.
+    pub(crate) fn note_disk(&self, integrity: Integrity) {
+        if integrity == Integrity::KnownBad || integrity == Integrity::Parked && !self.is_parked() {
+            self.update(|note| note.evidence.unknown_through = Position(u64::MAX));
+        }
     }
 
     /// The repaired log ends at `last`, so no earlier disk has held a committed entry past it. Blocks.
@@ -154,10 +170,11 @@ impl Marker {
         for batch in entries.chunk_by(|one, next| !is_suspect(one) && !is_suspect(next)) {
             let last = batch[batch.len() - 1].position;
             let isolated = self.relapses.is_some() && is_suspect(&batch[0]);
-            replies.extend(self.attempt(machine, batch, isolated)?);
+            let note_use = |note: &mut Note| note.evidence.used = note.evidence.used.max(last);
+            replies.extend(self.attempt(machine, batch, isolated, &|| self.update(note_use))?);
             self.update(|note| {
                 note.applying = None;
-                note.evidence.replied = note.evidence.replied.max(last);
+                note_use(note);
             });
             // Until the replay's other work is done, a crash still counts against the replay.
             if matches!(*run, Run::Replaying { through } if last > through && machine.try_flush(through))
@@ -173,10 +190,10 @@ impl Marker {
         Ok(replies)
     }
 
-    /// Has `machine` apply one entry whose reply goes to nobody. Blocks.
+    /// Has `machine` apply one entry while the node serves nobody. Blocks.
     pub(super) fn replay(&self, machine: &mut dyn Machine, entry: Committed) -> io::Result<()> {
         let has_command = matches!(entry.body, Body::Proposed { command: Some(_), .. });
-        self.attempt(machine, &[entry], has_command)?;
+        self.attempt(machine, &[entry], has_command, &|| ())?;
         self.update(|note| note.applying = None);
         Ok(())
     }
@@ -187,6 +204,7 @@ impl Marker {
         machine: &mut dyn Machine,
         batch: &[Committed],
         isolated: bool,
+        before_use: &dyn Fn(),
     ) -> io::Result<Vec<Bytes>> {
         let entries = batch[0].position..=batch[batch.len() - 1].position;
         if isolated {
@@ -197,7 +215,7 @@ impl Marker {
             note.applying = Some(entries.clone());
         });
         let replies = machine
-            .apply(batch)
+            .apply(batch, before_use)
             .map_err(|error| io::Error::other(format!("{error}. {}", advice(&entries))))?;
         if isolated {
             machine.flush();
@@ -205,7 +223,7 @@ impl Marker {
         Ok(replies)
     }
 
-    /// A note that cannot be written is emptied, since an old one would understate the replies.
+    /// A note that cannot be written is emptied, since an old one would understate what was used.
     fn update(&self, change: impl FnOnce(&mut Note)) {
         let file = self.file.lock();
         let mut note = self.note.lock();
@@ -273,7 +291,7 @@ mod tests {
     }
 
     impl Machine for Crashing {
-        fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        fn apply(&mut self, entries: &[Committed], _: &dyn Fn()) -> io::Result<Vec<Bytes>> {
             self.poisoned |= entries.iter().any(|entry| entry.position == POISON);
             assert!(self.late || !self.poisoned);
             Ok(vec![Bytes::new(); entries.len()])
@@ -308,15 +326,30 @@ mod tests {
             });
             let evidence = parked.expect("the node is parked").evidence();
             assert_eq!(evidence.crashes, [(POISON, MAX_CRASHES)].into());
-            assert_eq!(evidence.replied >= POISON, late);
+            assert_eq!(evidence.used >= POISON, late);
         }
+    }
+
+    #[test]
+    fn a_note_that_may_have_gone_back_clears_no_entry() {
+        let clears = |is_parked, integrity| {
+            let dir = tempfile::tempdir().unwrap();
+            let marker = Marker::open(dir.path(), Position::ZERO).unwrap();
+            marker.note_repair(Position::ZERO);
+            marker.set_parked(is_parked);
+            marker.note_disk(integrity);
+            marker.note_repair(POISON);
+            marker.evidence().clears(POISON)
+        };
+        assert!(clears(false, Integrity::Intact) && clears(true, Integrity::Parked));
+        assert!(!clears(true, Integrity::KnownBad) && !clears(false, Integrity::Parked));
     }
 
     /// Has work for an old entry that lasts as long as the test wants.
     struct Busy(bool);
 
     impl Machine for Busy {
-        fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+        fn apply(&mut self, entries: &[Committed], _: &dyn Fn()) -> io::Result<Vec<Bytes>> {
             Ok(vec![Bytes::new(); entries.len()])
         }
 

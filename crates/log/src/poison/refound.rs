@@ -3,24 +3,25 @@
 //! As after a restore, the state is made once and has a new history. So every other node copies it
 //! (D8), and every cache loads again (H1).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use inforce_link::Identity;
+use inforce_protocol::{NodeName, Position};
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::{Marker, Skip, Skipped};
 use crate::ballot::Ballot;
 use crate::clock::median_ms;
-use crate::disk::{DataDir, Disk, Edit, Header, off_thread};
+use crate::disk::{Contents, DataDir, Disk, Edit, Header, off_thread};
 use crate::history::HistoryId;
 use crate::net::RpcClient;
 use crate::operate::unreachable;
 use crate::repair::Report;
 use crate::run::Run;
-use crate::types::{Addresses, Vote, committed, position};
+use crate::types::{Addresses, Membership, Vote, committed, position};
 use crate::{Body, Machine, OperateError};
 
 /// A skip that may go ahead.
@@ -45,8 +46,6 @@ impl Run {
             return Err(OperateError::Failed("no majority remains; restore a backup".into()));
         }
         let mut evidence = BTreeMap::from([(self.name, self.health().evidence)]);
-        // Nothing is known of what a member that is left out has replied to.
-        let mut is_complete = true;
         let healths = join_all(voters.iter().map(RpcClient::health)).await;
         let peers = healths.iter().flatten().filter(|it| it.run_id != self.id);
         let history = HistoryId::replacing(own.history, median_ms(peers.map(|it| it.unix_ms)));
@@ -56,7 +55,7 @@ impl Run {
             let name = voter.peer().name;
             match health {
                 _ if name == self.name => {}
-                None if skip.without.contains(&name) => is_complete = false,
+                None if skip.without.contains(&name) => {}
                 Some(peer)
                     if peer.parked && (peer.history, peer.last) <= (own.history, own.last) =>
                 {
@@ -68,15 +67,13 @@ impl Run {
                 None => return Err(unreachable(name, "start it, or name it in --without")),
             }
         }
-        // An entry is acknowledged only once a majority has applied it (W1), so a majority that
-        // remembers must be asked. Wiping one crashing node after another leaves none.
-        let maybe_acknowledged = |position| {
-            let forgetful = evidence.iter().filter(|(_, it)| position <= it.unknown_through);
-            !is_complete
-                || evidence.values().any(|it| position <= it.replied)
-                || !own.electorate.has_majority_without(&forgetful.map(|(name, _)| *name).collect())
-        };
         let log = disk.contents();
+        // One node is enough to feed an entry to servers, even a learner. Nothing is known of a
+        // member that is not parked.
+        let maybe_acknowledged = |position| {
+            let clears = |name| evidence.get(name).is_some_and(|it| it.clears(position));
+            !members_since(&log, position).iter().all(clears)
+        };
         let commands = log.entries(log.snapshot().last.next_index()..u64::MAX).filter(
             |entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.is_some()),
         );
@@ -139,6 +136,21 @@ impl Run {
         *self.disk.lock() = Some(new);
         Ok(machine)
     }
+}
+
+/// The voters and learners that may have been sent the entry at `since`.
+fn members_since(log: &Contents, since: Position) -> BTreeSet<NodeName> {
+    let names = |members: &Membership| BTreeSet::from_iter(members.nodes().map(|(name, _)| *name));
+    let mut all = names(log.snapshot().members.membership());
+    for entry in log.entries(log.snapshot().last.next_index()..u64::MAX) {
+        if let EntryPayload::Membership(members) = &entry.payload {
+            if position(Some(entry.log_id)) < since {
+                all.clear();
+            }
+            all.extend(names(members));
+        }
+    }
+    all
 }
 
 /// Applies the whole log. Its end may not be committed, but then nobody was told that it failed.

@@ -34,6 +34,9 @@ pub(crate) type Poison = Arc<Mutex<Vec<Bytes>>>;
 /// A short command that takes 100 ms of CPU time to apply.
 pub(crate) const HEAVY: &str = "heavy";
 
+/// While this is their last command, the machines fail after they have let others use it.
+pub(crate) const SLOW_POISON: &str = "slow poison";
+
 fn spin(cpu_time: Duration) {
     let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let until = used() + cpu_time;
@@ -49,7 +52,7 @@ impl List {
 }
 
 impl Machine for List {
-    fn apply(&mut self, entries: &[Committed]) -> io::Result<Vec<Bytes>> {
+    fn apply(&mut self, entries: &[Committed], before_use: &dyn Fn()) -> io::Result<Vec<Bytes>> {
         assert!(entries[1..].iter().all(|it| it.command_bytes() < 1 << 20), "a long command leads");
         self.wait_while_paused();
         let apply = |entry: &Committed| match &entry.body {
@@ -65,7 +68,12 @@ impl Machine for List {
             }
             _ => Ok(Bytes::new()),
         };
-        entries.iter().map(apply).collect()
+        let replies = entries.iter().map(apply).collect::<io::Result<_>>()?;
+        before_use();
+        if self.0.lock().last().is_some_and(|(_, command)| command == SLOW_POISON) {
+            return Err(io::Error::other("slow poison"));
+        }
+        Ok(replies)
     }
 
     fn snapshot(&mut self) -> WriteSnapshot {

@@ -1,14 +1,17 @@
-//! Entries that were acknowledged, and only later began to crash the machines (S1).
+//! Entries that crash the machines, although they were acknowledged or used (S1).
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_log::{OperateError, Phase, Skip, Skipped, Stopped};
+use inforce_log::{Change, OperateError, Phase, Skip, Skipped, Stopped};
 use inforce_protocol::Position;
 use tokio::time::{sleep, timeout};
 
 use crate::foundings::restored_behind_its_servers;
-use crate::harness::{Cluster, copy_dir, name, unique_command, until};
+use crate::harness::{Cluster, SLOW_POISON, copy_dir, name, unique_command, until};
+use crate::members::change;
 
 pub(crate) const POLL: Duration = Duration::from_millis(20);
 
@@ -27,7 +30,8 @@ pub(crate) async fn supervised<T>(
             if let Ok(why) = timeout(Duration::ZERO, cluster.log(node).stopped()).await {
                 assert!(
                     matches!(why, Stopped::ForSkip | Stopped::ForExcuse)
-                        || why.to_string().contains("inforce skip")
+                        || why.to_string().contains("inforce skip"),
+                    "{why}"
                 );
                 cluster.stop(node).await;
                 cluster.boot(node);
@@ -143,6 +147,77 @@ async fn nodes_that_were_wiped_in_turn_do_not_call_an_entry_unacknowledged() {
         skip(&cluster, &request).await
     });
     assert_eq!(outcome.await, Err(OperateError::MaybeAcknowledged(position)));
+}
+
+/// Commits `command` while only `user` applies it. Each other voter then meets it for the first time,
+/// and so does every later run. With `is_poison`, they fail on it.
+async fn used_by_one(cluster: &Cluster, user: usize, command: Bytes, is_poison: bool) -> Position {
+    let paused = Arc::new(AtomicBool::new(false));
+    for node in (0..3).filter(|node| *node != user) {
+        cluster.stop(node).await;
+        cluster.boot_pausable(node, cluster.config(node), paused.clone());
+        cluster.agree([node]).await;
+    }
+    cluster.agree([0, 1, 2, user]).await;
+    paused.store(true, SeqCst);
+    let log = cluster.log(user);
+    let proposal = command.clone();
+    let proposing = tokio::spawn(async move { log.propose(proposal).await });
+    let applied = || cluster.list(user).into_iter().find(|(_, it)| *it == command);
+    until("the entry", || applied().is_some()).await;
+    proposing.abort();
+    let (position, _) = applied().unwrap();
+    cluster.poison.lock().extend(is_poison.then_some(command));
+    paused.store(false, SeqCst);
+    position
+}
+
+async fn assert_skipped_only_knowingly(cluster: &Cluster, position: Position) {
+    let mut request = Skip { positions: [position].into(), ..Skip::default() };
+    let skipped = supervised(cluster, &[0, 1, 2], async {
+        until("a parked node", || (0..3).any(|node| is_parked(cluster, node))).await;
+        assert_eq!(skip(cluster, &request).await, Err(OperateError::MaybeAcknowledged(position)));
+        request.accept_loss = true;
+        skip(cluster, &request).await.unwrap()
+    });
+    assert!(skipped.await[0].maybe_acknowledged);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_was_used_though_no_node_finished_it_is_skipped_only_knowingly() {
+    let cluster = Cluster::start(3, None).await;
+    let position = used_by_one(&cluster, 2, SLOW_POISON.into(), false).await;
+    assert_skipped_only_knowingly(&cluster, position).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_only_a_learner_has_used_is_skipped_only_knowingly() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.boot(3);
+    change(&cluster.log(0), Change::AddLearner(cluster.address(3))).await.unwrap();
+    let position = used_by_one(&cluster, 3, unique_command(), true).await;
+    assert_skipped_only_knowingly(&cluster, position).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_hides_no_use_of_an_entry() {
+    let cluster = Cluster::start(3, None).await;
+    cluster.agree(0..3).await;
+    cluster.stop(2).await;
+    let old = cluster.data(2).with_extension("old");
+    copy_dir(&cluster.data(2), &old);
+    cluster.boot(2);
+    cluster.agree(0..3).await;
+    let position = used_by_one(&cluster, 2, unique_command(), true).await;
+    // The others may not yet have heard that the entry is committed.
+    let has_met_it = until("a parked node", || (0..2).any(|node| is_parked(&cluster, node)));
+    supervised(&cluster, &[0, 1], has_met_it).await;
+
+    cluster.stop(2).await;
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    std::fs::rename(old, cluster.data(2)).unwrap();
+    cluster.boot(2);
+    assert_skipped_only_knowingly(&cluster, position).await;
 }
 
 /// The clock alone would date the new history in a term in which the voters have voted already.

@@ -1,5 +1,6 @@
 //! When a very long command gets to the caches, and which of the node's other work waits for that.
 
+use std::cell::Cell;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -92,17 +93,36 @@ fn no_cache_is_fed_a_very_long_write_that_the_node_may_yet_die_of() {
     thread::scope(|scope| {
         // The machine cannot finish an entry while the rights are held.
         rights.update(|_| {
-            scope.spawn(|| machine.apply(&entries[..1]).unwrap());
+            scope.spawn(|| machine.apply(&entries[..1], &|| ()).unwrap());
             wait_until("it is begun", || state.is_locked());
             thread::sleep(Duration::from_secs(1));
             assert_eq!(feed.ranges(), [], "it was fed too soon");
         });
     });
     wait_until("it is fed", || !feed.ranges().is_empty());
-    machine.apply(&entries[1..]).unwrap();
+    machine.apply(&entries[1..], &|| ()).unwrap();
     wait_until("the next entry is fed", || feed.ranges().len() > 1);
     let is_long = feed.ranges().into_iter().map(|(upto, bytes)| (upto.0, bytes > 1 << 20));
     assert_eq!(Vec::from_iter(is_long), [(1, true), (2, false)]);
+}
+
+/// S1: `skip` believes the log's note, whenever the node dies.
+#[test]
+fn the_log_is_told_before_anybody_can_use_an_entry() {
+    let Lone { mut machine, feed, _data, .. } = start();
+    let rights = machine.rights.clone();
+    let state = machine.state.clone();
+    let is_told = Cell::new(false);
+    let before_use = || {
+        assert!(state.is_locked(), "it can be read");
+        rights.update(|rights| assert_eq!(rights.applied, Position::ZERO, "its rights count"));
+        thread::sleep(Duration::from_millis(200));
+        assert_eq!(feed.ranges(), [], "it was fed");
+        is_told.set(true);
+    };
+    machine.apply(&[suspensions(1, 1)], &before_use).unwrap();
+    assert!(is_told.get(), "the log was not told");
+    wait_until("it is fed", || !feed.ranges().is_empty());
 }
 
 /// Notes when it is first written to.
@@ -124,7 +144,7 @@ fn its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_f
     let Lone { mut machine, trail, _data, .. } = start();
     let entry = very_long(1);
     let began = Instant::now();
-    machine.apply(&[entry]).unwrap();
+    machine.apply(&[entry], &|| ()).unwrap();
     let write_snapshot = machine.snapshot();
     let Machine { receipts, leftovers, .. } = &machine;
     let is_done_late = |what, is_done: &(dyn Fn() -> bool + Sync)| {

@@ -80,7 +80,7 @@ function changed(it, style) {
 function administered(action, { text, resource, time }) {
   const { rights, issue_token: issued, trim, roster, backup } = action;
   if (action.skip) {
-    const lost = action.skip.maybe_acknowledged ? ", and may have been acknowledged" : "";
+    const lost = action.skip.maybe_acknowledged ? ", and may have been acknowledged or used" : "";
     return [`Skip this entry, which crashed the nodes${lost}`];
   }
   if (action.restore) return ["Restore the cluster, and hold it"];

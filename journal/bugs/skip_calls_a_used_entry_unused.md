@@ -1,0 +1,22 @@
+# `skip` dropped an entry that servers could have used, without `--accept-loss`
+
+State: mended.
+
+**How it showed.** [A review](skipped_entry_was_served.md) found the first of three ways by reading, and tests of the log then forced each of them.
+
+- Every node dies of an entry after it has handed the entry to its feed.
+- A learner gets past the entry and may feed servers, while every voter dies of it.
+- One voter gets past it, and that voter's disk is then replaced or rolled back.
+
+Each time `skip` went ahead without `--accept-loss`, and recorded that the entry was never acknowledged. That was true. But a server could have let somebody in by a change that the audit trail lacks (promise 19), and nothing told the operator so.
+
+**Cause.** `skip` asked only whether a client had been told of the entry. That takes a reply and a majority of the voters, whereas one node of any kind can feed a server, and does so before it replies.
+
+**Fix.** One rule replaces the three that there were (S1). `skip` needs `--accept-loss` unless every node that has been a member since the entry is parked, and remembers that it let nobody use the entry.
+A node notes the use in the file that it already keeps for `skip`. It does so before its rights, its vouch, its feed or a reader of its state can see the entry.
+A node remembers nothing if its watermark shows that its disk has gone back (D5). No rollback can be noticed that the watermark does not show, as to a copy that has all that the node has synced.
+
+**Test.** In the log, `an_entry_that_was_used_though_no_node_finished_it_is_skipped_only_knowingly`, `an_entry_that_only_a_learner_has_used_is_skipped_only_knowingly` and `a_rollback_hides_no_use_of_an_entry`.
+Each fails under the old rules. `a_note_that_may_have_gone_back_clears_no_entry` adds any disk that is known bad, as an empty one is, and the rollback of a parked node. The node's `the_log_is_told_before_anybody_can_use_an_entry` holds the order within a node. [One existing test changed](changed-tests/repair.md).
+
+**Cost.** `skip` needs `--accept-loss` more often: while the cluster has a learner, and after any one voter's disk has been replaced or rolled back. Each batch takes a third small write to the page cache, which is not synced. No format changed.
