@@ -428,3 +428,97 @@ The cases about time ran one after another, and the others 4 at a time. **Of the
 
 The native libraries for C, Go and Java were older than the binary: they were release builds of d33be3b7, and `c_write_dies_of_sigpipe` used a later debug build. So those cases say nothing of later changes to the libraries.
 No control was run. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
+
+## c3176e68
+
+Somebody who wrote none of the code made these runs on a release build, once each. **No acknowledged write was lost.** The only stale answers were those of [a bug that was known](../bugs/new_node_is_asked_late.md), which a new variant showed on real processes.
+The scenarios and the variants had 8 cores, beside builds and tests on the other 24, and the machine's load was between 23 and 101 when it was read. No later commit is covered, except as the last section says.
+
+### All 19 scenarios, with 5 nodes
+
+The run had the seed 244999, and **broke no rule**, in 3,535,399 decisions and 170,759 writes, under 293 faults. All 6,187 expiries that were judged kept their 1 s.
+It is the first run with 5 nodes to pass, but it is one run, and does not close [the bug of one large request](../bugs/one_request_holds_the_log.md).
+
+### The variants
+
+All ran with 3 nodes and the seed 497082, 4 at a time. With 5 nodes and the seed 898884, only those 4 ran that had shown a finding on d33be3b7, other than the restores. No scene was changed.
+**The early times in `in_force_by`, the outage after torn pages and the needless suppression did not come back.** The first was racy, so its passes prove less than its tests do.
+
+Each cell gives the decisions and the writes, and then any verdict but a pass. The three artefacts of the checker are not counted, as above.
+
+| variant | 3 nodes | 5 nodes |
+| --- | --- | --- |
+| `failed-syncs` | 164,755 and 3,220 | |
+| `real-power` | 159,406 and 4,127 | |
+| `deaths-at-syncs` | 185,738 and 3,721 | |
+| `power-in-repair` | 221,785 and 6,536 | |
+| `skip-interrupted` | 63,101 and 2,547 | |
+| `excuse-interrupted` | 112,221 and 3,951 | |
+| `hung-then-power` | 202,036 and 4,571 | |
+| `clocks` | 131,959 and 4,794 | |
+| `clocks-no-leader` | 94,801 and 2,686 | |
+| `restore-interrupted` | 165,993 and 5,561: **failed** `Prefix` and `Together`, by a fault of the checker | |
+| `clocks-far` | 110,398 and 672 | |
+| `far` | 112,281 and 805 | |
+| `one-wrong-at-a-time` | 78,108 and 2,871 | |
+| `clock-behind` | 118,012 and 3,191: **failed** `Expiry` | |
+| `frozen-readings` | 175,309 and 7,846 | |
+| `founder-empty` | 53,999 and 1,923, with an operator's steps | |
+| `founder-power` | 57,260 and 2,036, with an operator's steps | |
+| `founder-parked` | 95,125 and 2,886, with an operator's steps | |
+| `founder-excused` | 54,651 and 2,057, with an operator's steps | |
+| `clock-at-start` | 119,124 and 3,505 | |
+| `roster-interrupted` | 92,404 and 2,133 | |
+| `full-disks` | 143,798 and 3,300 | |
+| `clock-drifts` | 104,292 and 3,924: **failed** `Expiry` | 85,747 and 4,359: **failed** `Expiry` |
+| `thawed-leader` | 168,220 and 4,846 | 132,052 and 6,324 |
+| `torn-roster` | 101,919 and 2,041 | |
+| `torn-tails` | 179,258 and 4,781 | |
+| `full-roster` | 98,056 and 1,883 | |
+| `torn-pages` | 163,233 and 4,469 | 125,235 and 4,962 |
+| `clock-and-power` | 108,824 and 3,566 | 88,339 and 5,017 |
+| `full-in-repair` | 174,809 and 5,287 | |
+| `hung-leaders` | 225,278 and 6,957 | |
+| `restore-failing-syncs` | 155,559 and 4,196 | |
+| the control, whose syncs do nothing | 315 lost writes, as it must have | |
+
+The cases `excuse_after_wrong_clock` and `restore_after_wrong_clock` passed.
+
+**Wrong clocks still delay expiries**, which breaks the 1 s of promise 15. They were up to 8.05 s late in `clock-drifts` with 3 nodes, and 1.23 s late both there with 5 and in `clock-behind`. In each case a minority was dead and one running clock was slow.
+No expired grant allowed beyond its bound. [The limits](../../docs/limits.md#failures) say why an expiry waits for the earlier of two clocks.
+
+**The failure of `restore-interrupted` is the checker's**, which knows only one history. In 14 checks, servers answered from position 5239 against the model. The sealed cluster had logged its rejections up to that position, but the archive ended at 5234, so the restored cluster used 5239 again, for a write.
+Those answers came 2.8 s before that write and before the restore began, and the one that has a token names the old history.
+The judge now holds an answer that ended before a restore, from past the archive's end, to the sealed state, and caps the old nodes' `in_force` there too. The same record then passes, with 570 such answers. The variant was not run again on this commit, and nobody else has yet checked that change.
+
+### Old nodes that feed servers during a founding
+
+In the new variant `old-feed`, a minority of the old machines is replaced by empty ones with the same names and addresses. Most old nodes run on and feed 6 servers, each of which can reach a new node from before the command begins.
+A restore or `init --force` then founds a new cluster. One client keeps sending it a revocation and a grant during the command, and another sends its own afterwards. A check is stale if it begins after such a write was acknowledged, and contradicts it.
+Each cell gives how long stale answers went on, with `init --force` and then with a restore. The runs on c3176e68 shared their cores with builds.
+
+| what the servers see of the replaced machines | c3176e68, 3 nodes (seed 429450) | c3176e68, 5 nodes (552104) | with the fix, 5 nodes (941544) |
+| --- | --- | --- | --- |
+| The process is killed, and the new one starts 3 s before the command. | **0.39 and 0.34 s** | **0.13 and 0.18 s** | none |
+| The same, but the command begins as the new nodes start. | none, and **0.04 s** | none, and **0.15 s** | none |
+| The machine vanishes without a word, and its successor is there at once. | **3.56 and 0.50 s** | **2.41 and 0.80 s** | none |
+| The machine is silent for 14 s, and its successor's network comes up just before the command. | **0.81 and 0.48 s** | **0.41 and 0.22 s** | none |
+| The new nodes that servers reach take 300 ms for each sync. | **1.65 and 1.38 s** | **1.57 and 1.85 s** | none |
+| The machine vanishes, and the other old nodes are frozen until about the time of the command. | **0.32 and 0.20 s** | none, and **0.14 s** | none |
+| As in the first row, but servers reach most of a smaller new cluster. | none, and **0.34 s** | **0.10 and 0.04 s** | none |
+| As in the third row, with that smaller cluster. | **2.32 and 2.35 s** | **3.09 and 1.16 s** | none |
+| A control, in which the old nodes are stopped. | none | none | none |
+
+Two shorter runs on c3176e68, with 3 nodes, **failed** too. The first (seed 687517) had the first and third rows, which gave stale answers for up to 3.17 s, and the control, which passed.
+After the full runs, the scene of a vanished machine was made stricter, by spreading the servers' idle links over their 10 s. All 4 such cases then gave stale answers, for 3.03 to 4.25 s (seed 182518). The last column has that stricter scene.
+
+### A test build with the founding wait
+
+These ran on an unoptimised build that had the fix of that bug, as of about eca12407.
+
+- All 18 cases of `old-feed` passed, as the table shows. The servers' last answer from the old state came at least 9.8 s before the new cluster's first acknowledgement. A forced `init` took 10.4 s or more, and a restore 12.4 s or more.
+- With 3 nodes and the seed 966639, `restore-interrupted` passed in 180,024 decisions and 5,577 writes, and `restore-failing-syncs` in 174,887 and 4,483. Both had the changed judge. In the first, one interrupted restore needed the runbook's step of emptying the nodes.
+- Of the cases of known bugs, 13 that use a restore or a forced `init` ran, and passed. So did the scenario `roster` (3 nodes, seed 286450).
+
+On c3176e68, only 9 cases of known bugs ran, to try the script that starts them. Of those, 6 passed, one of them once its Java library had been put where it looks. `provider_is_stopped_in_silence` and `console_says_offboarded` set no scene, as before, and their adapted copies passed.
+`c_write_dies_of_sigpipe` set none, since the library lacked the feature `admin`.
