@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use strum::VariantArray;
 
-use crate::model::{Key, UserKind};
+use crate::model::{Key, Label, UserKind};
 use crate::names::{
     Action, Entity, GROUPS, Grant, Link, Name, PEOPLE, RESOURCES, Relation, SUBJECTS, StoreName,
     Tuple, Type, User,
@@ -53,7 +53,8 @@ impl Generator {
 
     fn any_step(&mut self, world: &World) -> Step {
         let changes = match self.random.random_range(0..100) {
-            0..33 => vec![self.change(world)],
+            0..32 => vec![self.change(world)],
+            32 => return self.offboard_and_bury(world),
             33..36 => {
                 let name = self.lockable();
                 self.planned.push(Step::Write(Request {
@@ -198,6 +199,15 @@ impl Generator {
         self.planned.push(Step::BreakGlass(emergency));
         let changes = vec![Change::Grant(emergency.right(), Lifetime::Permanent)];
         Step::Write(Request { changes, is_guarded: false })
+    }
+
+    /// Whoever is offboarded mostly has a tuple of the tombstone's kind.
+    fn offboard_and_bury(&mut self, world: &World) -> Step {
+        let new = NewTuple { lifetime: Lifetime::Permanent, ..self.new_tuple(world) };
+        let there = world.stores.get(&new.store).into_iter().flat_map(|it| it.tuples.keys());
+        let alike = there.filter(|it| Label::of(**it) == Label::of(new.tuple));
+        let anybody = self.lockable();
+        Step::OffboardAndBury(self.mostly(alike.filter_map(|it| it.user.subject()), anybody), new)
     }
 
     /// A tuple that a store mostly has already, with other terms.

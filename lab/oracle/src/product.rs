@@ -4,14 +4,15 @@ mod node;
 mod wire;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use inforce_api::{Administration, Problem, Ulid, WriteRequest};
 use inforce_index::relate::{self, Scope, Stop, Unanswerable};
-use inforce_index::{Edge, Space, Verdict, Writer};
+use inforce_index::{Edge, Question, ReadError, Reader, Space, Verdict, Writer, boottime};
 use inforce_ledger::Pin;
 use inforce_model::Given;
-use inforce_protocol::{Incarnation, Origin};
+use inforce_protocol::{Incarnation, Origin, WallTime};
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Projection, Revision, View};
 use serde::de::DeserializeOwned;
@@ -19,8 +20,8 @@ use serde_json::{Value, json};
 
 use self::node::Node;
 pub(crate) use self::wire::context;
-use crate::names::{Entity, Link, Relation, StoreName, Tuple, Type, User};
-use crate::step::{Emergency, NewTuple, Provision, Request, WAIT_MINUTES};
+use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
+use crate::step::{Change, Emergency, NewTuple, Provision, Request, WAIT_MINUTES};
 use crate::world::{Check, Context, Venue};
 
 pub(crate) struct Product {
@@ -31,6 +32,13 @@ pub(crate) struct Product {
     full_context: Given,
     /// What the identity provider has been told.
     ids: BTreeMap<Entity, Id>,
+}
+
+/// What a worker has answered while expiries were overdue. It has no `answer` if it blamed those.
+pub(crate) struct Overdue {
+    pub(crate) check: Check,
+    pub(crate) context: Context,
+    pub(crate) answer: Option<Result<bool, Unanswerable>>,
 }
 
 /// Reads a request or a query as a node would, from its JSON.
@@ -96,6 +104,13 @@ impl Product {
         let write: inforce_openfga::Write = read(&json!({"writes": writes}));
         let changes = write.into_changes(&read(&new.store.to_string().into()));
         self.write(changes.expect("it is well formed")).map(drop)
+    }
+
+    pub(crate) fn offboard_and_bury(&mut self, name: Name, new: NewTuple) -> Result<(), Problem> {
+        let mut tombstone = self.change_json(&Change::WriteTuple(new));
+        tombstone["tombstone"] = true.into();
+        let offboarding = self.change_json(&Change::RevokeAll(name));
+        self.write(vec![read(&offboarding), read(&tombstone)]).map(drop)
     }
 
     /// The person is an administrator only meanwhile, since SCIM guards an administrator's name.
@@ -212,6 +227,45 @@ impl Product {
                 })
             }
         }
+    }
+
+    /// Asks the cache when its clock has come to the node's, and no expiry has been committed yet.
+    pub(crate) fn check_overdue(&self, checks: impl Iterator<Item = Check>) -> Vec<Overdue> {
+        let gate = self.cache.gate();
+        gate.set_deadline(boottime() + Duration::from_secs(3_600));
+        gate.set_overdue(WallTime::showing(self.node.machine.now_ms, boottime()));
+        let reader = self.cache.reader();
+        let ask = |check, context| {
+            let answer = match self.read_from(&reader, check, context) {
+                Ok(allowed) => Some(Ok(allowed)),
+                Err(ReadError::Unanswerable(_, why)) => Some(Err(why)),
+                Err(ReadError::ExpiryOverdue) => None,
+                Err(other) => panic!("{check}: {other}"),
+            };
+            Overdue { check, context, answer }
+        };
+        checks.flat_map(|it| [ask(it, Context::Full), ask(it, Context::Empty)]).collect()
+    }
+
+    fn read_from(
+        &self,
+        reader: &Reader,
+        check: Check,
+        context: Context,
+    ) -> Result<bool, ReadError> {
+        let mut allowed = [false];
+        let mut ask = |question: Question<'_>| reader.check(&[question], &mut allowed);
+        match check {
+            Check::Grant(it) => {
+                ask(Question::new(it.subject.as_str(), it.action.into(), it.resource.as_str()))
+            }
+            Check::Tuple(venue, it) => self.within(venue, context, |scope| {
+                let user = it.user.to_string();
+                let question = Question::new(&user, it.relation.into(), it.object.typed().as_str());
+                ask(Question { scope: Some(scope), ..question })
+            }),
+        }?;
+        Ok(allowed[0])
     }
 
     pub(crate) fn within<T>(

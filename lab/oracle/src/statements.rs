@@ -5,6 +5,7 @@
 
 mod audit;
 mod checks;
+mod copies;
 mod explanations;
 mod invariants;
 mod lists;
@@ -23,7 +24,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::coverage::Coverage;
 use crate::names::{Name, Relation, Tuple};
-use crate::product::Product;
+use crate::product::{Overdue, Product};
 use crate::step::Step;
 use crate::trial::Moment;
 use crate::world::Check;
@@ -38,8 +39,15 @@ pub(crate) struct Scene<'a> {
     random: StdRng,
 }
 
-pub(crate) fn judge(mut scene: Scene<'_>, receipt: Option<&Receipt>) -> Result<()> {
+pub(crate) fn judge(
+    mut scene: Scene<'_>,
+    receipt: Option<&Receipt>,
+    overdue: &[Overdue],
+) -> Result<()> {
     scene.checks().context("a check")?;
+    scene.overdue_checks(overdue).context("a check while expiries are overdue")?;
+    scene.copies().context("a copy")?;
+    scene.tuple_effects().context("the trail's effects on tuples")?;
     scene.tuples().context("the list of tuples")?;
     scene.scim_documents().context("SCIM")?;
     if scene.after.is_applied {

@@ -19,6 +19,8 @@ pub(crate) enum Step {
     /// OpenFGA's Write, with `on_duplicate: ignore`.
     WriteUnlessThere(NewTuple),
     BreakGlass(Emergency),
+    /// One request has a `revoke_all`, and then imports a tombstone.
+    OffboardAndBury(Name, NewTuple),
     Wait,
     /// The node and its cache start again from snapshots.
     Restart,
@@ -91,7 +93,7 @@ pub(crate) struct Emergency {
 }
 
 /// The condition `on_shift`, with the tuple's own context.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Shift {
     pub(crate) until: Option<i64>,
 }
@@ -128,6 +130,7 @@ impl Step {
             Self::Provision(provision) => provision.target() == entity,
             Self::WriteUnlessThere(new) => new.tuple.mentions(entity),
             Self::BreakGlass(emergency) => emergency.person == entity,
+            Self::OffboardAndBury(name, new) => name.entity == entity || new.tuple.mentions(entity),
             Self::Wait | Self::Restart | Self::Reimport(_) | Self::Namesake(_) => false,
         }
     }
@@ -186,6 +189,7 @@ impl Display for Step {
             Self::Provision(provision) => write!(f, "SCIM: {provision:?}"),
             Self::WriteUnlessThere(new) => write!(f, "{kind} {new}"),
             Self::BreakGlass(emergency) => write!(f, "{emergency:?}"),
+            Self::OffboardAndBury(name, new) => write!(f, "{kind} {name}, {new}"),
             Self::Wait | Self::Restart => f.write_str(kind),
             Self::Reimport(store) | Self::Namesake(store) => write!(f, "{kind} {store}"),
         }

@@ -12,7 +12,7 @@ use inforce_rights::Actor;
 use serde_json::json;
 
 use crate::coverage::{Coverage, Seen};
-use crate::names::StoreName;
+use crate::names::{Name, StoreName};
 use crate::product::{Product, read};
 use crate::statements::{self, Scene};
 use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
@@ -84,6 +84,7 @@ impl Trial {
         let was_departing = self.product.is_departing();
         let mut next = world.clone();
         let mut receipt = None;
+        let mut overdue = Vec::new();
         let is_applied = match *step {
             Step::Write(ref request) => {
                 receipt = self.write(request, &mut next)?;
@@ -92,7 +93,11 @@ impl Trial {
             Step::Provision(provision) => self.provision(provision, &mut next)?,
             Step::WriteUnlessThere(new) => self.write_unless_there(new, &mut next)?,
             Step::BreakGlass(emergency) => self.break_glass(emergency, &mut next)?,
-            Step::Wait => true,
+            Step::OffboardAndBury(name, new) => self.offboard_and_bury(name, new, &mut next)?,
+            Step::Wait => {
+                overdue = self.product.check_overdue(world.checks());
+                true
+            }
             Step::Restart => self.product.restart().map(|()| true)?,
             Step::Reimport(store) => {
                 self.reimport(store, &mut next).context("export and import")?
@@ -122,7 +127,7 @@ impl Trial {
             position,
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
-        statements::judge(scene, receipt.as_ref())
+        statements::judge(scene, receipt.as_ref(), &overdue)
     }
 
     fn write(&mut self, request: &Request, world: &mut World) -> Result<Option<Receipt>> {
@@ -174,6 +179,14 @@ impl Trial {
         let duty = world.write_unless_there(new);
         let reply = self.product.write_unless_there(new);
         self.as_is_due(duty, &reply)
+    }
+
+    fn offboard_and_bury(&mut self, name: Name, new: NewTuple, world: &mut World) -> Result<bool> {
+        if world.offboard_and_bury(name, new) != Duty::Accept {
+            return Ok(false);
+        }
+        let reply = self.product.offboard_and_bury(name, new);
+        self.as_is_due(Duty::Accept, &reply)
     }
 
     fn break_glass(&mut self, emergency: Emergency, world: &mut World) -> Result<bool> {

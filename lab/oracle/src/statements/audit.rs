@@ -1,16 +1,19 @@
 //! The audit trail: a search finds each step that named or touched a name, and the past is as it was.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context as _, Result, bail, ensure};
-use inforce_api::{Verdict, time};
+use inforce_api::{AuditQuery, Effect, TupleEffects, Verdict, time};
 use inforce_audit::ReadError;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 
-use super::Scene;
 use super::explanations::{reason, spelled};
+use super::{Scene, same};
 use crate::coverage::Seen;
-use crate::names::{Entity, Name};
+use crate::model::Key;
+use crate::names::{Entity, Name, StoreName, Tuple};
 use crate::product::{question, read};
 use crate::step::{Mentions, Step};
 use crate::world::{Check, Context, Venue};
@@ -43,6 +46,48 @@ impl Scene<'_> {
             );
         }
         Ok(())
+    }
+
+    /// Whoever follows a store's effects, as ReadChanges does, has its tuples and their conditions.
+    pub(super) fn tuple_effects(&mut self) -> Result<()> {
+        for (name, store) in &self.after.world.stores {
+            let Some(old) = self.before.world.stores.get(name) else { continue };
+            if matches!(self.after.step, Step::Reimport(_)) {
+                continue;
+            }
+            // A tuple whose writing the follower has seen is as it was written.
+            let mut followed =
+                BTreeMap::from_iter(old.live_tuples().map(|(it, terms)| (it, terms.condition)));
+            for (tuple, is_added) in self.effects_in(*name)? {
+                let condition = store.tuples.get(&tuple).and_then(|it| it.condition);
+                followed.remove(&tuple);
+                followed.extend(is_added.then_some((tuple, condition)));
+                self.coverage.note(Seen::TupleEffect);
+            }
+            let is_listed =
+                |it: &(Tuple, _)| Key::of(it.0) != Key::BOUND || !(store.is_bound || old.is_bound);
+            let live = store.live_tuples().map(|(it, terms)| (it, terms.condition));
+            same(followed.into_iter().filter(is_listed), live.filter(is_listed))?;
+        }
+        Ok(())
+    }
+
+    /// The tuples that the step is said to have added to a store or removed from it, in order.
+    fn effects_in(&self, store: StoreName) -> Result<Vec<(Tuple, bool)>> {
+        let label_prefix = format!("{}:", self.product.pin.store(store.into())?.info().id);
+        let query = AuditQuery {
+            after: Some(self.before.position),
+            oldest_first: true,
+            only_tuples: Some(TupleEffects { label_prefix, skipped: 0, most: 1_000 }),
+            ..read(&json!({"limit": 1_000}))
+        };
+        let entries = self.product.node.trail().search(&query)?.entries;
+        let parse = |effect: &Effect| {
+            let (_, it) = effect.tuple().context("an effect is not on a tuple")?;
+            let tuple = Tuple::parse(&it.user.to_string(), it.relation, &it.object.to_string())?;
+            Ok((tuple, effect.added))
+        };
+        entries.iter().flat_map(|it| it.effects.iter().flatten()).map(parse).collect()
     }
 
     /// Asks about an earlier moment, and if it can, about a check that has been reversed since.

@@ -7,6 +7,7 @@ use strum::VariantArray;
 use super::Scene;
 use crate::coverage::Seen;
 use crate::names::{Entity, Relation, StoreName, Tuple, User};
+use crate::product::Overdue;
 use crate::world::{Check, Context, Truth, Venue};
 
 impl Scene<'_> {
@@ -30,6 +31,22 @@ impl Scene<'_> {
             self.is_right(check, Context::Empty, self.product.check(check, Context::Empty))?;
         }
         self.absent_stores()
+    }
+
+    /// C8: a cache that lacks an expiry answers as if it had it, or refuses because that matters.
+    pub(super) fn overdue_checks(&mut self, answers: &[Overdue]) -> Result<()> {
+        for &Overdue { check, context, answer } in answers {
+            if let Some(answer) = answer {
+                self.is_right(check, context, answer)?;
+                continue;
+            }
+            let [before, after] =
+                [self.before, self.after].map(|it| it.world.truth(check, context));
+            // An undecided check may be a denial or an error, and the expiry can decide which.
+            ensure!(before != after || before == Truth::Undecided, "{check} is refused in vain");
+            self.coverage.note(Seen::OverdueCheckRefused);
+        }
+        Ok(())
     }
 
     /// A check may be an error only if a condition fails, and the rest does not settle it.

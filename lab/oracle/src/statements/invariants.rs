@@ -37,7 +37,7 @@ impl Scene<'_> {
             Step::Restart | Step::Reimport(_) | Step::Namesake(_) => {
                 same_answers(self.before, self.after)
             }
-            Step::Provision(_) | Step::WriteUnlessThere(_) => Ok(()),
+            Step::Provision(_) | Step::WriteUnlessThere(_) | Step::OffboardAndBury(..) => Ok(()),
         }
     }
 

@@ -70,6 +70,18 @@ impl World {
         duty.max(refuse_if(there != self.terms_of(new)))
     }
 
+    /// A request's tombstone marks its kind before the first change. Only a new one is written here,
+    /// and none of a bound relation.
+    pub(crate) fn offboard_and_bury(&mut self, name: Name, new: NewTuple) -> Duty {
+        let terms = Terms { is_tombstone: true, ..self.terms_of(new) };
+        let marked = self.in_store(new.store, |store| {
+            store.denying.insert(Label::of(new.tuple));
+            refuse_if(store.tuples.contains_key(&new.tuple))
+        });
+        self.revoke_all(name);
+        marked.max(self.in_store(new.store, |store| store.write(new.tuple, terms)))
+    }
+
     /// An export leaves out what no model admits, and its import stops at a block of that kind.
     pub(crate) fn reimport(&mut self, store: StoreName) -> Duty {
         self.in_store(store, |store| {
