@@ -15,10 +15,6 @@ use std::env;
 use std::ops::Range;
 
 use inforce_api::MAX_CHANGES;
-// The counting allocator calls `malloc`, which this replaces. The system's charges a small request
-// tens of milliseconds for tidying what the generator has freed.
-#[cfg(feature = "mimalloc")]
-use mimalloc as _;
 
 use self::requests::Generator;
 use self::runner::Runner;
@@ -46,6 +42,20 @@ fn fuzz(seeds: Range<u64>, scale: usize) {
     }
 }
 
+/// The counting allocator calls `malloc`, which mimalloc replaces. Both it and the system's would charge
+/// a small request tens of milliseconds for giving back what others have freed. A node has a thread do
+/// that, with these same settings.
+#[cfg(feature = "mimalloc")]
+fn purge_in_the_background() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 60_000);
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(std::time::Duration::from_secs(4));
+            mimalloc::collect(true);
+        }
+    });
+}
+
 #[test]
 fn requests_of_any_shape_stay_within_their_budget() {
     fuzz(0..6, 4_000);
@@ -54,6 +64,8 @@ fn requests_of_any_shape_stay_within_their_budget() {
 #[test]
 #[ignore = "takes a minute for each seed; CONTRIBUTING.md says how to run it"]
 fn requests_up_to_the_limits_stay_within_their_budget() {
+    #[cfg(feature = "mimalloc")]
+    purge_in_the_background();
     let seeds = env::var("SEEDS").unwrap_or_else(|_| "0..10".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
     fuzz(first.parse().unwrap()..end.parse().unwrap(), MAX_CHANGES);
