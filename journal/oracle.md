@@ -117,6 +117,25 @@ These 5 are out of its reach:
 | `scoped_admin_reads_groups` | the handler of `POST /v1/changes` | `a_receipt_tells_nothing_to_an_administrator_who_may_not_read` |
 | `names_steer_the_terminal` | the commands' output | `no_name_steers_the_terminal_or_forges_a_line` |
 
+## The bugs that it missed
+
+Later we went through [the mended wrong answers and security bugs](bugs/README.md), and picked those whose cause lay in code that the oracle drives. It had been extended for only 2 of them, and had itself found [a third](bugs/import_marks_a_retired_block.md).
+Each mutant below undoes a fix, or a part of one, and the oracle caught each within its ordinary 1,000 histories.
+
+| bug | what the oracle gained | mutant |
+| --- | --- | --- |
+| [A removal](bugs/suspend_verified_beside_typed_grant.md) or [a `leave`](bugs/leave_misses_typed_names.md) was verified beside another spelling. | It had gained this with the fixes. | `removal-ignores-other-spellings`, `leave-ignores-other-spellings` |
+| [Half an import lifted a block](bugs/half_an_import_lifts_block.md), and [a copy lacked the lock-outs](bugs/export_and_import_give_access.md). | It imports into an empty cluster, and asks every check after each line. | `half-an-import-lifts-a-block`, `copy-lacks-the-lockouts` |
+| An overdue grant [allowed](bugs/expired_grant_outlives_leader.md), and an overdue tuple [failed a check](bugs/overdue_tuple_fails_a_check.md). | At each wait, it asks every check before the expiries are committed. | `overdue-grant-allows`, `overdue-tuple-fails-a-check` |
+| [A new condition had no effect in the trail.](bugs/read_changes_misses_condition.md) | It follows the trail's effects on tuples. | `new-condition-has-no-effect` |
+| [An offboarding beside a first tombstone depended on its size.](bugs/offboarding_beside_first_tombstone.md) | It sends that request. | `first-tombstone-is-not-foreseen` |
+
+The others in the state machine stay out of its reach, and have only their own tests:
+
+- The security bugs need administrators, tokens or scopes, of which the reference model knows nothing.
+- [A binding's copy](bugs/binding_copies_access_before_block.md), [a block during one](bugs/block_verified_during_copy.md) and [a very large offboarding](bugs/offboarding_from_many_groups_suspends.md) need thousands of memberships.
+- Its names have no slash in [a type](bugs/lockout_misses_slashed_type.md) or [a user](bugs/deactivation_misses_slashed_name.md), and its models put no block on a group's own relations, which the other half of the bug about imports needs.
+
 ## The long run
 
 **The ninth run was clean: all 288,000 histories of seeds 0 to 288,000 agreed**, in parts of 1,000 that each met every kind of change and of statement. It was of the commit

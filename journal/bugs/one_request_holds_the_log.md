@@ -123,7 +123,12 @@ Three nodes applied 38 mixed requests of 60,000 changes, with frequent snapshots
 With 3 nodes on 4 cores, 45 requests of 2 MiB at once were all applied within 6 s, and 20 of 250,000 tuples within 51 s. Lock-outs waited up to **2.2 s** behind the latter.
 The tests of leftovers, of the two threads, of free ids and of the right of way each failed once their code was broken. The cluster tests of limits, budgets and poison passed with both kinds of lease.
 **The fuzzer at the limits failed in some runs of seeds 100 and 101, both before and after this attempt**, on a busy machine. Both seeds also passed on both. The failures were of CPU time: a sweep, which otherwise takes up to 25 ms, took 54 to 68 ms after and 78 ms before, where 50 are allowed.
-One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed. The cause of those peaks was not found.
+One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed.
+
+**The peaks of the sweeps** were traced later, in the tests' build, to the allocator. Some time after memory is freed, mimalloc gives it back to the kernel on whichever thread next frees a large block, and that costs about 160 ms for each GiB here.
+A node leaves this to a thread of its own, and the fuzzer did not. In 4 runs of those seeds, none of 1,714 sweeps met a purge, and the longest took 18 ms. In 3 runs with shorter delays, so that purges came more often, the only sweeps over 20 ms were 4 that gave back 73 to 208 MiB, and took 21 to 38 ms.
+The fuzzer now purges as a node does, and its limits are unchanged. The failures of 54 to 78 ms were not themselves reproduced.
+The receipt's peak was not reproduced either, and its cause is not proved. That receipt is real work of 2.0 to 2.4 s in the tests' build, with or without purges, so a machine that runs it 20 to 40% slower fails it. It does not hold the log.
 
 ## One subject in millions of groups
 

@@ -22,3 +22,5 @@ These changed when [the early sending of a delta was undone](../skipped_entry_wa
 | `a_very_long_write_is_fed_before_the_node_has_finished_it_and_only_once` | It is now `no_cache_is_fed_a_very_long_write_that_the_node_may_yet_die_of`, and demands the opposite. | Needed, since it demanded the bug. It still demands that the write is fed once, in a range of its own. A slow machine cannot fail it, but could let an early delta pass, since it watches for only 1 s. It also lost a short first entry, and the assertion that the suspensions reach the node's rights. Both guarded a path that is gone. |
 | `a_very_long_command_is_applied_in_a_batch_of_its_own` | It is deleted, with the machine's assertion of the same rule. | Needed, since the rule is gone, and the applier is as it was before that rule. The node still relies on a long command's beginning its batch, which the log's machine still asserts. No unit test gives the node a very long command with short ones behind it. |
 | `a_second_thread_changes_nothing` | It no longer compares the early delta with the final one. | As strict, since there is no early delta. It still compares the encoded delta, the effects, the size, the next expiry and the snapshot between one thread and two. It still demands that the delta is not empty, and that the other work has run. |
+
+`requests_up_to_the_limits_stay_within_their_budget`, which CI does not run, now has a thread give freed memory back, as a node does. It used to [charge that to whichever request came by](../one_request_holds_the_log.md#the-second-attempt). Its limits, seeds and requests are unchanged. No second reader has checked this yet.

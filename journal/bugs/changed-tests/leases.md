@@ -68,5 +68,11 @@ These changed with [a surplus for spent allowances](../spent_allowance_delays_re
 | `join`, in `feed/snapshots/tests.rs` | It shared a function with new tests. | It was as strict. |
 
 `a_private_cache_keeps_the_same_promise_with_leases_of_its_own` failed in a full run, and then in 14 of 150 runs side by side with fixed leases. It demanded that the very next write count a cache that had just been thawed.
-In the 5 failures that were traced, that write came within about 10 ms of the cache's first answer and counted it as fenced, and writes counted it again from about 35 ms on. The likely cause is the short lease that a cache gets while it is behind. That is not proved, and the test was not run this way on earlier code.
+In the 5 failures that were traced, that write came within about 10 ms of the cache's first answer and counted it as fenced, and writes counted it again from about 35 ms on. The test was not run this way on earlier code.
 The test now waits until two writes 500 ms apart count both caches, demands that within promise 18's 5 s, and then makes its last assertion as before. A second reader found that no promise backs the old demand, and that the assertions about stale answers are intact. The 5 s were added at that reader's request.
+
+The cause has since been proved. In 2 more failures out of 60 runs, the nodes logged their replies: two of them gave the thawed cache a lease of 20 to 27 ms. It had asked before it read its feed, and a lease is shortened by the time for which its cache has been behind and has heard nothing, which was nearly the whole second.
+The cache caught up and answered under those leases, they ran out, and the next write did not have to wait for it. In the trace that was read in full, it had whole leases from a majority again 26 ms after the short ones.
+A cache that far behind is usually given no lease at all. This one got some because it had advanced less than a second before, and because nodes that have waited 2 s for their first caches take the fleet for slow, and find nobody late for 4 s.
+The protocol's `thaws::` tests play both cases in virtual time. That of the short lease fails if leases are not shortened.
+**No promise is broken.** The cache refuses from before its leases end until it has the write, which is promise 4, and that is well within promise 18's 5 s. A third reader therefore agrees that the old demand was wrong, and that the new test is as strict about every promise.
