@@ -56,7 +56,7 @@ fn thaw(stage: &mut Stage) -> Vec<Result<Duration, Withheld>> {
 
 #[test]
 fn it_gets_no_lease_while_it_is_late() {
-    assert_eq!(thaw(&mut frozen(Duration::ZERO)), [Err(Withheld::Behind); 2]);
+    assert_eq!(thaw(&mut frozen(Duration::ZERO)), [Err(Withheld::Behind); 3]);
 }
 
 /// Nodes that waited 2 s for their first caches take the fleet for slow, and find nobody late for a
@@ -64,7 +64,7 @@ fn it_gets_no_lease_while_it_is_late() {
 #[test]
 fn in_a_new_fleet_it_answers_under_a_short_lease_and_is_fenced_once_more_but_is_never_stale() {
     let mut stage = frozen(ms(2_000));
-    assert_eq!(thaw(&mut stage), [Ok(ms(20)); 2]);
+    assert_eq!(thaw(&mut stage), [Ok(ms(20)); 3]);
     assert_eq!(stage.check(), None);
     stage.feed(stage.range(2, 3));
     assert_eq!(stage.check(), Some(Position(3)));
