@@ -127,7 +127,7 @@ One receipt of seed 100 took 3.4 s after and 3.0 s before, where 2.8 are allowed
 
 **The peaks of the sweeps** were traced later, in the tests' build, to the allocator. Some time after memory is freed, mimalloc gives it back to the kernel on whichever thread next frees a large block, and that costs about 160 ms for each GiB here.
 A node leaves this to a thread of its own, and the fuzzer did not. In 4 runs of those seeds, none of 1,714 sweeps met a purge, and the longest took 18 ms. In 3 runs with shorter delays, so that purges came more often, the only sweeps over 20 ms were 4 that gave back 73 to 208 MiB, and took 21 to 38 ms.
-The fuzzer now purges as a node does, and its limits are unchanged. The failures of 54 to 78 ms were not themselves reproduced.
+The fuzzer now purges as a node does, with the same limits, and both seeds passed once so. The failures of 54 to 78 ms were not themselves reproduced.
 The receipt's peak was not reproduced either, and its cause is not proved. That receipt is real work of 2.0 to 2.4 s in the tests' build, with or without purges, so a machine that runs it 20 to 40% slower fails it. It does not hold the log.
 
 ## One subject in millions of groups

@@ -109,6 +109,9 @@ All 83 mutants were caught at f05bab9.
 At d33be3b7, 139 of the 173 mutants were run, and all of those were caught. Each took 20 to 60 s on a crowded machine, and one of the log's cluster tests about 2 minutes.
 The 34 that were not run need a new build of the node: the oracle's 17, the 4 of `verify`, the 12 of the real clusters, and `restart-forgets-the-accounts`.
 
+On c3176e68, 30 of those 34 were run, and 29 were caught. **`a-held-cache-answers` survived**: no server is given a held state any more, so its cluster test cannot reach the cache's own rule. A new test of the protocol catches it.
+So were 9 new mutants caught, and `node-of-another-cluster-is-ignored`, which had replaced another. The 4 of `verify` were not run.
+
 ### Why `verify` failed at full size
 
 We first blamed the checks under models, which `verify` had gained since its last pass, for no longer fitting one machine. **That guess was wrong.**
