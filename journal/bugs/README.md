@@ -231,6 +231,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A node whose log had stopped did not exit while its decision log's disk hung](stopped_node_hangs_on.md) | mended |
 | [An application could not close its handle, or exit, while its decision log's disk hung](closing_a_handle_hangs_on_its_log.md) | mended |
 | [A node or an agent could end without logging why](member_ends_without_a_word.md) | mended |
+| [A log that was stopped during its repair could keep its files locked](stopped_repair_keeps_its_files.md) | mended |
 
 ## Time and recovery
 

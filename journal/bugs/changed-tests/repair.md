@@ -103,3 +103,9 @@ This changed with [the rule that `skip` asks every member](../skip_calls_a_used_
 | test | change | why |
 | --- | --- | --- |
 | `poison::an_entry_that_crashes_every_node_is_named_skipped_and_audited` | The stand-in that commits the entry now fails on it too, and its node's disk is no longer wiped afterwards. The assertions are the same. | The old scene was the bug: a node could apply the entry and lose its disk, and `skip` then needed no `--accept-loss`. The log's tests now demand the flag after such a loss. |
+
+A second reader checked it:
+
+| test | verdict |
+| --- | --- |
+| `poison::an_entry_that_crashes_every_node_is_named_skipped_and_audited` | The change was needed, and no assertion is weaker. The test passes with both kinds of lease. It no longer skips beside a wiped node, which the log's `an_entry_that_only_a_lost_disk_knew_to_be_used_is_skipped_only_knowingly` now does. |

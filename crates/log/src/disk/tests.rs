@@ -410,3 +410,14 @@ fn the_watermark_covers_each_promise_and_never_runs_ahead_of_the_disk() {
     }
     disk.close();
 }
+
+/// A log that stops during a repair drops its copy, or the disk that it was just opening.
+#[test]
+fn a_disk_that_is_dropped_has_let_go_of_its_files() {
+    let dir = TempDir::new().unwrap();
+    let disk = open(dir.path());
+    let keep_busy = || std::thread::sleep(Duration::from_millis(300));
+    disk.write_then(Edit::Vote(Vote::new(7, 1.into())), Some(Box::new(keep_busy)));
+    drop(disk);
+    assert_eq!(open(dir.path()).contents().term(), 7);
+}

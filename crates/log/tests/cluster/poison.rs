@@ -238,3 +238,17 @@ async fn a_skip_founds_a_history_though_the_terms_are_ahead_of_the_clock() {
     cluster.agree(0..3).await;
     assert_eq!(cluster.list(0).len(), 10);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_only_a_lost_disk_knew_to_be_used_is_skipped_only_knowingly() {
+    let cluster = Cluster::start(3, None).await;
+    let position = used_by_one(&cluster, 2, unique_command(), true).await;
+    // The others may not yet have heard that the entry is committed.
+    let has_met_it = until("a parked node", || (0..2).any(|node| is_parked(&cluster, node)));
+    supervised(&cluster, &[0, 1], has_met_it).await;
+    cluster.stop(2).await;
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    std::fs::create_dir(cluster.data(2)).unwrap();
+    cluster.boot(2);
+    assert_skipped_only_knowingly(&cluster, position).await;
+}
