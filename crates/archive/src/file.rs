@@ -12,7 +12,7 @@ use inforce_protocol::{Origin, Position};
 
 use crate::{Batch, Point};
 
-const MAGIC: &str = "inforce archive 5\n";
+const MAGIC: &str = "inforce archive 6\n";
 
 /// The hash of a record, and so of all before it.
 pub(crate) type Hash = [u8; blake3::OUT_LEN];

@@ -23,7 +23,7 @@ use crate::Stopped;
 use crate::error::Halt;
 
 /// Raised whenever the data directory changes in a way that a release cannot read.
-const FORMAT: &str = "inforce log 6";
+const FORMAT: &str = "inforce log 7";
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_DIR: &str = "copy";
