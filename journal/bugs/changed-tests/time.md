@@ -17,3 +17,6 @@ Somebody who wrote none of these changes has checked each.
 | the log's `net::tests` | `engine::start` now stores the handle of Raft itself. | The same tests. |
 | `agents::no_signal_that_operators_send_ends_a_member_without_a_word` | Its second reader added SIGXFSZ. | It only demands more. Another reader agrees, and it passed 13 runs of 13. |
 | the follower of the log's `net::tests` | It is given its disk, which a pre-vote needs. | No assertion has changed, and another reader found it as strict. |
+
+The review of [the fix to emergency access](../wrong_clocks_prolong_emergency_access.md) changed `nor_does_it_prolong_an_emergency_access`. With a lead of 12 hours it demanded success for an access that was already over, and now demands a refusal.
+It is as strict: with a lead just under 65 s, an access of 60 s must still end 65 s after the witnessed time, and with 65 s it must be refused.

@@ -63,7 +63,8 @@ impl State {
             return Ok(Entered::Before(first));
         }
         self.admit(act, Need::Nothing, now_ms)?;
-        if at.witnessed_ms() == 0 {
+        // One that is over by the stamp would only be refused by every server, as overdue.
+        if at.witnessed_ms() == 0 || access.expires_at <= time(now_ms) {
             return Err(Refusal::NoTime);
         }
         let Opening { store, change } = self.ledger.opening(&access).map_err(refusal)?;

@@ -497,7 +497,9 @@ fn nor_does_it_prolong_an_emergency_access() {
     let command = Command::Act(act.into(), InForceStamp::default(), None).encode();
     let ahead_ms = 12 * 3_600_000;
     let unix_ms = node.now_ms + ahead_ms;
-    for (lead_ms, end_ms) in [(unix_ms, None), (ahead_ms, Some(node.now_ms + 65_000))] {
+    // From a lead of 65 s on, nothing would be left of the access.
+    let shortened = (64_999, Some(unix_ms + 1));
+    for (lead_ms, end_ms) in [(unix_ms, None), (ahead_ms, None), (65_000, None), shortened] {
         let stamp = Stamp { run_id: 1, unix_ms, lead_ms, steady_ms: node.now_ms };
         let body = Body::Proposed { stamp, command: Some(command.clone()) };
         let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
