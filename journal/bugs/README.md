@@ -73,6 +73,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [One clock of two that was behind kept an expired grant allowing](slow_clock_of_two_prolongs_grants.md) | mended |
 | [One clock of two that drifted kept expired grants allowing, or ended grants early](drifting_clock_of_two.md) | mended |
 | [A leader whose clock was ahead could make an emergency access last that much longer](wrong_clocks_prolong_emergency_access.md) | mended |
+| [A minority's slow clocks prolonged tokens](slow_clocks_prolong_tokens.md) | mended |
 | [After one wrong clock, servers took a restored cluster for an earlier one, and went back to the old nodes](restore_after_wrong_clock.md) | mended |
 | [Servers took a new cluster for an earlier one, if `init` ran on a clock that was behind](init_after_wrong_clock.md) | mended |
 | [An agent that was pointed at another cluster went on answering from the old one](moved_agent_serves_old_cluster.md) | mended |

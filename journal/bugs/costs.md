@@ -24,6 +24,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
 | With a bare majority running, one clock that is under 5 s off makes expiries late, or makes servers refuse before them, by as much. So does a clock that has been far off since the nodes started. | [small errors](skew_of_two_ends_grants_early.md), [large ones](two_wrong_clocks_outvote_the_third.md) |
 | If only 3 nodes of 5 have started, one clock that is behind shortens an emergency access by as much, and stops trims. Both are refused while the leader hears too few clocks. | [emergency access](wrong_clocks_prolong_emergency_access.md), [trims](wrong_clocks_trim_the_trail_early.md) |
+| If only a bare majority runs, one clock that is ahead can get tokens refused that much early. A node that has just started takes only the root token until it has heard a majority's clocks. | [tokens](slow_clocks_prolong_tokens.md) |
 | A node that has started grants no lease, and takes no write or check, until it has heard a majority's clocks. That takes a dial and one message, or as long as its gossip links fail. | [unheard clocks](unheard_slow_clock_allows_overdue.md) |
 | With a bare majority running, a clock that has been over 1 day behind since the nodes started keeps the other nodes from signing servers' certificates. | [postdated certificates](postdated_certificate_outlasts_its_lifetime.md) |
 | With 2 nodes of 5 down, expiries wait if the other 3 clocks were all behind, until all 3 have been set. | [silent clocks](dead_nodes_clock_votes.md) |

@@ -12,3 +12,5 @@ State: mended.
 **Test.** The cluster test `a_failed_copy_deletes_no_store_that_a_restore_has_brought_back`. [One test changed](changed-tests/tears.md), since it demanded the deletion.
 
 **Cost.** If the new history has the unfinished copy, an operator must delete it, as after a migration that was killed. It denies too much meanwhile, and allows nothing that its source did not.
+
+**Review.** By reading, the clean-up goes the way of the copy's own writes, and a refusal deletes nothing. The test restores only once the source has stalled, so its order is forced.

@@ -10,3 +10,5 @@ If it heard a new leader's word before it knew who led, and the cluster was idle
 **Fix.** It also looks every 50 ms.
 
 **Test.** `a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads` in `inforce-node`.
+
+**Review.** By reading, the condition for a reply is unchanged, and is only looked at more often, so no reply can come early. The test runs on paused time.

@@ -10,3 +10,5 @@ That broke promise 15, by up to 5 s.
 **Fix.** A provider's requests go by the majority's time too.
 
 **Test.** `nor_does_a_rename_which_writes_the_grant_again` in `inforce-node`.
+
+**Review.** By reading, a rename now uses the same time as any other write. If that is unknown, it ends nothing, and servers refuse what is overdue. An older entry could replay differently, so the formats of the log and of the archive were raised.

@@ -11,5 +11,9 @@ An access may last 4 hours at most. By reading, one clock that was ahead did the
 
 **Test.** `nor_does_it_prolong_an_emergency_access` in `inforce-node`.
 
-**Cost.** If only 3 nodes of 5 have started, one clock among them that is behind shortens an access by as much, so that its checks may be refused from the start. The nodes cannot tell that from the case above, in which they are refused too. With 2 nodes of 3, both were already so.
+**Cost.** If only 3 nodes of 5 have started, one clock among them that is behind shortens an access by as much, and if nothing would be left, the request gets a 503. The nodes cannot tell that from the case above, in which they are refused too. With 2 nodes of 3, both were already so.
 The replies between nodes have one more kind of refusal.
+
+**Review.** By reading, the fix uses only what the entry carries, so every node decides alike. It shortens no access while the running clocks are within 5 s of each other, be it on a single node or with one node down. A new leader has heard the clocks already, as a follower.
+The fix had two faults. With one slow clock among 3 nodes of 5, it reported success for an access that was already over, and which made the nodes refuse their own checks as overdue. That request now gets a 503, and [the test](changed-tests/time.md) holds the boundary.
+And an older entry could replay differently, so the formats of the log and of the archive were raised, and older ones are refused. Going through the other uses of an entry's time showed [one more bug](slow_clocks_prolong_tokens.md).

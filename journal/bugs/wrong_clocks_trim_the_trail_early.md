@@ -11,3 +11,5 @@ State: mended.
 **Test.** `nor_does_it_let_the_trail_be_trimmed_within_its_retention` in `inforce-node`.
 
 **Cost.** If only 3 nodes of 5 have started, one clock among them that is far behind stops trims, until it is set or a fourth node starts.
+
+**Review.** By reading, a leader that has heard too few clocks gives the whole stamp as its lead, and so refuses. A trim has no id under which the refusal could be remembered. One can still be 5 s early, of 366 days.

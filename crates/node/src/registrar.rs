@@ -13,20 +13,22 @@ use inforce_rights::{Act, Actor, Refusal};
 use parking_lot::Mutex;
 use rcgen::SubjectPublicKeyInfo;
 
+use crate::read::StateReader;
 use crate::write::{Proposal, Writer};
 
 /// Each request is an entry in the audit trail, which a hostile server must not be able to flood.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Registrar {
+    reader: StateReader,
     writer: Arc<Writer>,
     lifetime: Duration,
     last_asked: Mutex<HashMap<CacheName, Instant>>,
 }
 
 impl Registrar {
-    pub(crate) fn new(writer: Arc<Writer>, lifetime: Duration) -> Self {
-        Self { writer, lifetime, last_asked: Mutex::default() }
+    pub(crate) fn new(reader: StateReader, writer: Arc<Writer>, lifetime: Duration) -> Self {
+        Self { reader, writer, lifetime, last_asked: Mutex::default() }
     }
 
     /// Answers the holder of `proof`, which is a token or an earlier certificate.
@@ -48,6 +50,14 @@ impl Registrar {
         let issuer = Issuer::of(&self.writer.credentials);
         let signed = issuer.and_then(|it| it.sign(&holder, generation, &key, self.lifetime));
         let chain = signed.map_err(unavailable)?;
+
+        if let (Identity::Enrolling(_), Some(issued_at)) = (&proof.holder, proof.issued_at) {
+            let all = self.reader.read(|it| it.enrolments.clone()).await.map_err(unavailable)?;
+            let expiry_ms = all.expiry_ms(&holder.to_string(), issued_at);
+            leases
+                .admit_until(expiry_ms)
+                .map_err(|_| unavailable("this token may have expired"))?;
+        }
 
         let actor =
             Actor { name: Name::new(holder.to_string()).map_err(refused)?, ..Actor::root() };

@@ -109,6 +109,7 @@ impl RosterDriver<'_> {
         let now_ms = self.reader.leases.wall_clock.unix_ms();
         let locked_out = &|it: &str| applied.locks_out(it);
         administrators.admit(actor, Need::Operate, Context { now_ms, locked_out })?;
+        self.reader.leases.admit_until(administrators.expiry_ms(actor.credential))?;
         Ok(())
     }
 

@@ -131,8 +131,8 @@ pub enum Refusal {
     /// It would stop with its issuer, who has seen it, and with it all deactivations.
     #[error("only the root token may issue a token to a holder of the right `provision`")]
     ProvidersToken,
-    /// The leader's time may be ahead, which would prolong an emergency access, or let a trim through.
-    #[error("this needs the time, and the leader hears too few clocks that agree on it")]
+    /// A minority's wrong clocks could prolong a token or an emergency access, or let a trim through.
+    #[error("this needs the time, and too few of the nodes' clocks agree on it")]
     NoTime,
 }
 

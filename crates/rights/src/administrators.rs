@@ -164,17 +164,22 @@ impl Administrators {
         need.check(rights).map(|()| rights)
     }
 
+    /// When `credential` expires. Only the root token never does.
+    pub fn expiry_ms(&self, credential: Credential) -> Option<u64> {
+        Some(match credential {
+            Credential::Root => return None,
+            Credential::Token(id) => self.tokens.get(&id).map_or(0, |it| unix_ms(it.expires_at)),
+            Credential::Provider { expires_unix_ms } => expires_unix_ms,
+        })
+    }
+
     fn rights_of(
         &self,
         name: &str,
         credential: Credential,
         Context { now_ms, locked_out }: Context<'_>,
     ) -> Result<&Rights, Refusal> {
-        let expires_ms = match credential {
-            Credential::Root => return Ok(&EVERY_RIGHT),
-            Credential::Token(id) => self.tokens.get(&id).map_or(0, |it| unix_ms(it.expires_at)),
-            Credential::Provider { expires_unix_ms } => expires_unix_ms,
-        };
+        let Some(expires_ms) = self.expiry_ms(credential) else { return Ok(&EVERY_RIGHT) };
         if expires_ms <= now_ms {
             return Err(Refusal::BadToken);
         }

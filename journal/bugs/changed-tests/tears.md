@@ -10,3 +10,5 @@ The review of [the fix to imports](../import_goes_on_after_restore.md) changed t
 
 [The fix to a failed migration's clean-up](../failed_migration_deletes_restored_store.md) changed one assertion of `a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caught_up`. It demanded that the copy "has been deleted" in the new history, which was the bug, and now demands "must be deleted".
 The stand-in accepts a write that names no history, so a command that still deleted there would fail it.
+
+A second reader has checked that change, by reading. It was needed, and is as strict: the exit code and the first message are unchanged, and `an_interrupted_copy_is_deleted` still demands the deletion within one history.

@@ -7,19 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use inforce_api::{EnrolmentRequest, Timestamp, TokenRequest, WriteRequest};
 use inforce_enrol::{Reply, Request, Token};
 use inforce_faults::Wipe;
 use inforce_link::{Dialer, Generation, Issuer, LinkError, Purpose, new_key};
 use inforce_local::Server;
 use rcgen::{CertificateParams, KeyPair, PublicKeyData};
+use reqwest::Method;
 use tokio::time::sleep;
 use x509_parser::pem::parse_x509_pem;
 
 use crate::backups::restore;
 use crate::certificates::dialer;
-use crate::expiry::{build_false_clock, restart_two_with_one_clock_before_the_log};
+use crate::expiry::{
+    build_false_clock, restart_two_with_one_clock_before_the_log, restart_with_false_clock,
+};
 use crate::harness::Answer::{Allow, Refused};
-use crate::harness::{Cluster, Ran, eventually, reader};
+use crate::harness::{Cluster, Ran, eventually, http, reader, reply};
 use crate::upgrades::{start_older, upgrade};
 
 impl Cluster {
@@ -198,7 +202,7 @@ async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_res
     cluster.inforce("cert revoke-server server-1").run().await.succeeded();
     assert_eq!(worker.check(&ana).await, Refused);
     for (node, tls) in ["stolen", "manual", "fresh"].into_iter().enumerate() {
-        cluster.client.only(node).write(&inforce_api::WriteRequest::new(vec![])).await.unwrap();
+        cluster.client.only(node).write(&WriteRequest::new(vec![])).await.unwrap();
         cluster.enrol("server-1", tls, node).await.ended(1, "revoked");
     }
     server.kill();
@@ -386,6 +390,44 @@ async fn known_issue_a_clock_that_is_before_the_log_stops_renewals_while_a_node_
     // A cluster that a panic drops keeps its directory.
     drop(cluster);
     assert!(!declines.get(), "the node with the right clock declines");
+}
+
+/// The log goes by the slow clock, since 2 nodes cannot tell which is wrong.
+#[tokio::test]
+async fn a_slow_clock_prolongs_no_token_while_a_node_is_down() {
+    let cluster = Cluster::start(0).await;
+    let lasting = cluster.appoint("ana", "--read --change").await;
+    let nodes = cluster.nodes();
+    let library = build_false_clock(cluster.dir());
+    nodes.iter().for_each(|node| node.kill());
+    fs::write(nodes[0].data.with_extension("ahead"), "-600").unwrap();
+    restart_with_false_clock(&nodes[0], &library);
+    nodes[1].start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.wait_for_node(1).await.unwrap();
+
+    let expires_at = Timestamp::now() - Duration::from_secs(1);
+    let root = cluster.client.only(0);
+    let servers = vec!["web-1".parse().unwrap()];
+    let request = EnrolmentRequest { servers, expires_at, reason: None };
+    let tokens = root.enrolment_tokens(&request).await.unwrap().tokens;
+    fs::create_dir(cluster.dir().join("tokens")).unwrap();
+    fs::write(cluster.dir().join("tokens/web-1.token"), tokens.values().next().unwrap()).unwrap();
+    let token = "--enrol-token-file tokens/web-1.token";
+    let node = &nodes[0].address;
+    let enrol = cluster.inforce(&format!("cert enrol --tls web-1 {token} --node {node}"));
+    let enrol =
+        enrol.env("LD_PRELOAD", &library).env("AHEAD", nodes[0].data.with_extension("ahead"));
+    enrol.run().await.ended(1, "this token may have expired");
+
+    let request = TokenRequest { name: "ana".parse().unwrap(), expires_at, reason: None };
+    let expired = root.issue_token(&request).await.unwrap().token;
+    let write = WriteRequest::new(vec![reader("ana").grant()]);
+    let url = format!("{}/v1/changes", nodes[0].url);
+    let send = |token: &str| http(Method::POST, url.clone()).bearer_auth(token).json(&write);
+    let (status, problem) = reply(send(&expired)).await;
+    assert!(status == 503 && problem.to_string().contains("clocks"), "{status} {problem}");
+    cluster.client_with(&lasting).only(0).write(&write).await.unwrap();
 }
 
 #[tokio::test]

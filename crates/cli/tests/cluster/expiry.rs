@@ -51,7 +51,7 @@ async fn with_false_clocks() -> Cluster {
     cluster
 }
 
-fn restart_with_false_clock(node: &Node, library: &Path) {
+pub(crate) fn restart_with_false_clock(node: &Node, library: &Path) {
     let preload = format!("LD_PRELOAD={}", library.display());
     let switch = format!("AHEAD={}", node.data.with_extension("ahead").display());
     node.edit_argv(|argv| drop(argv.splice(..0, ["env".to_owned(), preload, switch])));

@@ -175,7 +175,10 @@ impl Api {
 
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
-        self.node.reader.rights.get().admit(actor, need, self.leases.wall_clock.unix_ms())
+        let applied = self.node.reader.rights.get();
+        let rights = applied.admit(actor, need, self.leases.wall_clock.unix_ms())?;
+        self.leases.admit_until(applied.administrators.expiry_ms(actor.credential))?;
+        Ok(rights)
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {

@@ -82,6 +82,12 @@ impl Enrolments {
         push_bounded(&mut server.unused, invitation);
     }
 
+    /// When the unused token expires that was issued for `server` at that position, if there is one.
+    pub(crate) fn expiry_ms(&self, server: &str, issued_at: Position) -> Option<u64> {
+        let unused = &self.servers.get(server)?.unused;
+        unused.iter().find(|it| it.position == issued_at).map(|it| it.expires_ms)
+    }
+
     /// `may_operate` judges whoever issued a token by their rights now, and their credential as of then.
     ///
     /// The same key again is a server that lost the reply. A certificate for that key is of no use

@@ -98,7 +98,8 @@ async fn so_does_the_breaking_of_the_glass() {
 async fn a_node_hands_out_no_certificate_that_it_dated_before_its_first_lease() {
     let cluster = Cluster::start(3).await;
     let node = &cluster.nodes[0];
-    let registrar = Registrar::new(node.writer.clone(), Authority::DEFAULT_LIFETIME);
+    let registrar =
+        Registrar::new(node.reader.clone(), node.writer.clone(), Authority::DEFAULT_LIFETIME);
     let server = "web-1".parse().unwrap();
     let expires_at = Timestamp::now() + Duration::from_hours(1);
     let issued_at = OnceCell::new();
