@@ -15,3 +15,5 @@ By reading, servers would have allowed expired grants for as long as only 3 node
 
 **Review.** By reading, a node that has just started puts its own clock in its leases until it first hears another node's. A server goes by the time that a majority of the roster has given, so that changes nothing while most clocks are right and running.
 With a bare majority, a clock that is behind could delay the server's refusal of an overdue grant until then. That was so before the fix too, and is [a bug that has since been mended](unheard_slow_clock_allows_overdue.md).
+
+A later reader found that 2 clocks that were ahead [still ended grants after a restart](own_clock_confirms_itself.md), which is mended.
