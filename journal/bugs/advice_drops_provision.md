@@ -10,3 +10,5 @@ Only a holder of `provision` counts as a stopped provider, so by reading, the wa
 **Fix.** Each of them now names `--provision` too, or says to give all the rights again. All five messages were read on real processes, and a provider that was appointed as they say deactivated users again.
 
 **Test.** `administrators::a_stopped_provider_goes_on_once_it_is_appointed_with_just_the_flags_that_status_names`, in the cluster tests, runs the flags that `status` prints. With the old advice it got a 403. No test holds the other four messages.
+
+**Review.** A second reader found no race in the test, by reading. It passed 6 runs of 6, with 3 clusters on one core, and 4 of those runs had fixed leases.

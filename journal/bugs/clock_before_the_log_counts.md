@@ -17,5 +17,14 @@ That had been written down as a limit that no rule could lift. It is one only wh
 Both break [the assumption](../../docs/guarantees.md#assumed) that most clocks are right, so the rule would be within the promises. It would still trade a refusal for lost grants.
 A certificate could be dated by the log's time without that risk, but the state does not keep the latest time that was witnessed.
 
+**The two fault variants that still fail.** In [`clock-drifts` and `clock-behind`](../runs/promise-checks.md), a bare majority runs and one of its clocks is slow. Expiries were up to 8.05 s and 1.23 s late, and no expired grant allowed. Neither clock is wrong from its node's start.
+What the nodes end up with is [the limit](../../docs/limits.md#failures): a clock that is 10% slow reaches the same gaps in 80 s and 40 s, and looks just like a right one beside one that is 10% fast.
+But the variants get there sooner, and so leave a hint that no node uses. In `clock-drifts`, the clock is set back by 8 s within 6 s, in steps too small to count as a jump. In `clock-behind`, it is set back by 4 s at once, which is under the 5 s that count as one.
+As they are run, both therefore belong to this bug. To follow the hint would let one clock end grants alone, as above. If the clock that moved was a fast one being set right, grants would be lost.
+
 **Test.** The cluster tests `known_issue_a_clock_that_is_before_the_log_delays_expiries_while_a_node_is_down` and `known_issue_a_clock_that_is_before_the_log_stops_renewals_while_a_node_is_down` are expected to fail.
 `expiry::nor_does_a_node_go_by_the_earlier_of_two_clocks` shows that nothing is allowed meanwhile.
+
+The log's `a_clock_of_two_that_drifts_neither_ends_a_grant_nor_prolongs_one` and `nor_does_one_that_goes_wrong_in_steps` hold what the nodes do with a clock that leaves the other slowly. No test in CI is expected to fail for the two variants.
+
+**Review.** By reading, neither cluster test can pass by chance, since no node grants a lease before it has heard the slow clock, and a longer wait changes nothing. Each failed for its stated reason in 6 runs of 6, with 3 clusters on one core, and 4 of those runs had fixed leases.

@@ -34,3 +34,6 @@ That is about a quarter of the time. The results are the same: in 304,500 random
 **Test.** `known_issue_an_offboarding_reads_every_group_of_its_subject`, in the ledger's `lockouts/offboarding.rs`, counts the groups that the search reads.
 The fuzzer's `an_offboarding_starts_no_walk_from_a_group_with_nothing_above_it` holds the part that is mended. Without it, 50,000 groups took 100,074 allocations.
 `a_group_that_had_nothing_above_it_is_judged_by_the_changes_before_the_offboarding` shows that the shorter way misses no lock-out that the request itself makes. It passes without the fix too.
+
+**Review.** By reading, `stores_none` looks at the very record and sets that the walk would read, and a set that holds only ended edges makes it say no, so it can only send a group the long way. A group that the request itself introduces has no record, and is judged by the request's changes.
+A second reader switched off each of the 5 conditions in turn. `a_group_that_had_nothing_above_it_…` failed for each of the 3 about the request, and the ledger's other tests failed for the 2 about the state.

@@ -40,3 +40,6 @@ The attack used only feed links, so one that also used links for sharing could g
 
 **Test.** `known_issue_a_server_takes_a_share_of_the_network_for_each_of_its_links`, in `node/src/feed/pieces.rs`, is expected to fail. In virtual time, on a link that gives each connection an equal share, a server catches up on 100 MiB in under 2 s beside 1 link of another, and in 52 s beside 64.
 It shows the log's past, and not snapshots.
+
+**Review.** A second reader checked this page and the test by reading, and saw no small fix. The test runs the node's own pacing in virtual time, so it cannot fail by chance, and its control fails with another message.
+The equal shares come from the test's model of the network. A lower default for `--caches-per-server` would turn away honest servers that have more private caches.

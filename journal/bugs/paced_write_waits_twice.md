@@ -16,3 +16,6 @@ A limit on that wait would have to be far below 2 s to keep the sum within 2 s, 
 The window could stop waiting for a cache that is dead and not just slow, which would have passed this run. But a node learns that only when the lease ends, and a guess would not help with a slow cache.
 
 **Test.** The log's `known_issue_a_paced_write_waits_for_the_caches_twice` is expected to fail. The rule `Wait` is unchanged.
+
+**Review.** A second reader checked this page and the test by reading, and saw no small fix. The test's two waits of 1.33 s follow one another, so a busy machine can only lengthen their sum, and it cannot pass by chance.
+It uses a short costly command and a slow cache, where the run had a long command and dead caches. Both kinds of command wait in the same window.

@@ -23,3 +23,6 @@ The slow node still signs, and its certificates last for less time. If it is so 
 
 **Review.** A second reader checked the first fix and [its test](changed-tests/certificates.md) by reading, and found the gap at a start and the right node's refusal.
 Enrolments and renewals both pass the check before anything is signed or spent, and the server takes the refusal as a reason to ask the next node.
+
+A third reader checked the second fix by reading. A single node needs no other clock, and a node that still declines just after `init` is asked again for 30 s, by an enrolment and by a renewal alike.
+But the time that it goes by could be [moved by a minority's clocks](own_clock_confirms_itself.md), after a restart or beside learners. That page has the fix, and the one case that remains on a learner.

@@ -13,3 +13,5 @@ It was followed again with 3 nodes, after a dismissal, a revoked token, deactiva
 [Moving a cluster](../../docs/backups.md#moving-a-cluster) failed without an archive, and now says to leave out `--replay` then. It was followed again both ways.
 
 **Test.** `archives::undoing_a_mistake_as_the_runbook_says_leaves_an_administrator_dismissed`, in the cluster tests, restores with the runbook's own flags, and repeats the dismissal that `restore` lists. That the runbook has this step is checked only by its words. The test failed on the old procedure, which lacks them.
+
+**Review.** A second reader found no race in the test, by reading. It passed 6 runs of 6, with 3 clusters on one core, and 4 of those runs had fixed leases.

@@ -147,7 +147,6 @@ fn a_request_of_offboardings_that_all_leave_tombstones_applies_cheaply() {
     assert!(send(&mut runner, "clearings", (0..MAX_CHANGES).map(|n| block("delete_tuple", n))));
 }
 
-/// It changes nothing, and so can be sent again and again.
 /// A walk allocates, so this counts walks, whatever the speed of the machine.
 #[test]
 fn an_offboarding_starts_no_walk_from_a_group_with_nothing_above_it() {
@@ -161,6 +160,7 @@ fn an_offboarding_starts_no_walk_from_a_group_with_nothing_above_it() {
     assert!(used.count_total < COUNT as u64 / 10, "{} allocations", used.count_total);
 }
 
+/// It changes nothing, and so can be sent again and again.
 #[test]
 fn a_safeguard_refuses_an_offboarding_from_very_many_groups_before_it_reads_them_all() {
     let mut runner = Runner::new();
