@@ -54,6 +54,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | what went wrong | state |
 | --- | --- |
 | [A server that old nodes fed was late to hear a new node](new_node_is_asked_late.md) | mended |
+| [A cluster replaced one that was founded just after it, and a server went back to it](two_foundings_replace_each_other.md) | mended |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
 | [After a forced `init` on a minority of the old addresses, servers followed old nodes that returned](init_on_few_addresses_lets_old_nodes_return.md) | mended |
 | [A release that reached old nodes made servers follow them, and ignore the restored cluster](stray_release_revives_old_nodes.md) | mended |

@@ -19,7 +19,8 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | The removal of a node waits until a majority has the audit trail, which can take hours. | [the trail](replacing_nodes_drops_the_trail.md) |
 | A small write through a node that lags by over 1.75 s gets no receipt, so a removal is reported as unverified. | [lagging followers](lagging_follower_replies_late.md) |
 | A node that is starting or being repaired gets up to 2 requests a second from each cache that others feed. One that a cache's feeder cannot hear gets 1. | [new nodes](new_node_is_asked_late.md) |
-| A restore and a forced `init` take 10 s longer, counted from when the slowest running voter serves. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one. | [new nodes](new_node_is_asked_late.md) |
+| A restore and a forced `init` first listen for 4 s, as a plain `init` does. A history that is first reported after a founding, be it by a skip or a forced `excuse`, makes its servers refuse until a release. | [two foundings](two_foundings_replace_each_other.md) |
+| A restore and an `init` take 10 s longer, counted from when the slowest running voter serves. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one. | [new nodes](new_node_is_asked_late.md) |
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
 | With a bare majority running, one clock that is under 5 s off makes expiries late, or makes servers refuse before them, by as much. So does a clock that has been far off since the nodes started. | [small errors](skew_of_two_ends_grants_early.md), [large ones](two_wrong_clocks_outvote_the_third.md) |

@@ -29,7 +29,7 @@ pub struct Config {
     pub node_args: Vec<String>,
     /// Appended to the command line of `inforce init`.
     pub init_args: Vec<String>,
-    /// Whether the nodes take requests at once after a restore or a forced `init`.
+    /// Whether the nodes take requests at once after a restore or an `init`.
     pub skips_founding_wait: bool,
     /// Required if any member is proxied.
     pub router: Option<Arc<dyn Router>>,

@@ -20,7 +20,8 @@ use crate::disk::{Draft, Edit, Header, Snapshot, off_thread};
 use crate::history::HistoryId;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{
-    FORMATION_TIMEOUT, await_formation, client, command, founder, report, unreachable,
+    FORMATION_TIMEOUT, await_formation, await_reports, client, command, founder, report,
+    unreachable,
 };
 use crate::run::Run;
 use crate::types::{Addresses, Types, Vote, addresses, log_id, node_address, position};
@@ -131,6 +132,7 @@ pub async fn restore(
     backup: &Backup,
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
+    await_reports(dialer, members).await;
     let old = backup.0.header.members.nodes().map(node_address);
     let old: Vec<_> = old.map(|node| client(dialer, &node)).collect();
     for (client, report) in old.iter().zip(join_all(old.iter().map(report)).await) {

@@ -7,7 +7,7 @@ use inforce_link::{Dialer, NodeAddress, Purpose};
 use inforce_protocol::{FOUNDING_WAIT, NodeName, Position};
 use openraft::EntryPayload;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::OperateError;
 use crate::clock::median_ms;
@@ -31,25 +31,32 @@ const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
 
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
 ///
-/// Unless `force` is set, it first listens for caches, and is refused if one holds a history.
+/// It first listens for caches. Unless `force` is set, it is refused if one holds a history.
 pub async fn init(
     dialer: &Dialer,
     members: &[NodeAddress],
     force: bool,
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
-    if !force {
+    if force {
+        await_reports(dialer, members).await;
+    } else {
         rule_out_history(dialer, members).await?;
     }
     command(&founder, Request::Found(addresses(members))).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT).await?;
-    if !force {
-        // A node that misses this only waits needlessly.
-        let tell = async |member| command(&client(dialer, member), Request::NoPredecessor).await;
-        _ = timeout(FORMATION_TIMEOUT, join_all(members.iter().map(tell))).await;
-    }
     await_founding_wait(dialer, members).await;
     Ok(())
+}
+
+/// H1: a founding replaces only what was reported before it, so the servers get the time to report.
+/// Nodes that skip the founding wait also take later reports, and need none.
+pub(crate) async fn await_reports(dialer: &Dialer, members: &[NodeAddress]) {
+    let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
+    let healths = join_all(clients.iter().map(RpcClient::health)).await;
+    if healths.iter().flatten().any(|health| health.is_in_founding_wait) {
+        sleep(REDIAL_TIME).await;
+    }
 }
 
 /// H4: returns once the `members` of a new cluster take requests, so that the operator's next is not

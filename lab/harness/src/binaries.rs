@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use inforce_local::Config;
 
 /// The programs of one build of inforce.
 #[derive(Clone, Debug)]
@@ -43,6 +44,14 @@ impl Build {
     pub(crate) fn default_lease(&self) -> Option<Duration> {
         (self.worker == self.inforce).then_some(Duration::from_millis(500))
     }
+}
+
+/// A cluster in `dir`. Its authority is its own, so it skips the founding wait, unless `inforce` is
+/// of another build, which may not know the flag.
+pub(crate) fn cluster_config(inforce: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Config {
+    let inforce = inforce.into();
+    let is_own = std::env::current_exe().is_ok_and(|it| it.with_file_name("inforce") == inforce);
+    Config { skips_founding_wait: is_own, ..Config::new(inforce, dir) }
 }
 
 /// Builds from before `inforce-lab` existed have the workers as hidden subcommands.

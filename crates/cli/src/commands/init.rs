@@ -11,14 +11,14 @@ use crate::output::Output;
 /// A node never makes a cluster by itself, since an empty disk may just be a lost one. Run this
 /// once, after starting the nodes. It is refused if any of them has a log. It then listens for
 /// servers for 4 s, and is refused if one holds a history: such nodes need `inforce restore`. It
-/// succeeds once all of the nodes have joined and one leads.
+/// succeeds once all of the nodes have joined, one leads, and they have served for 10 s, in which
+/// they take no request while any server hears of them.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce init --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
     /// Go on even if servers hold a history. They drop it, and deny every check until there are grants.
-    /// The nodes then take no request for 10 s, while the servers hear of them.
     #[arg(long)]
     force: bool,
     #[command(flatten)]

@@ -68,7 +68,7 @@ pub(crate) struct Args {
     /// for a round trip of up to a third of it. Set it if a few servers are far more distant than the rest.
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     trusted_lease: Option<LeaseLength>,
-    /// Take requests at once after a restore or a forced `init`. Only a program that runs every node
+    /// Take requests at once after a restore or an `init`. Only a program that runs every node
     /// under the authority, as `inforce up` does, can know that no old one still feeds a server.
     #[arg(long, hide = true)]
     skip_founding_wait: bool,

@@ -79,8 +79,6 @@ pub(crate) enum Request {
     Within(HistoryId),
     /// D10.
     Ballot(Ballot),
-    /// H4: the `init` that has just founded the cluster listened first, and heard of no history.
-    NoPredecessor,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

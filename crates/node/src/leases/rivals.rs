@@ -4,7 +4,7 @@
 //! too. Only an operator's does: a founding, or a release that confirms that the other nodes are
 //! stopped.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inforce_index::boottime;
@@ -30,7 +30,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The histories that have been reported lately.
 #[derive(Default)]
-pub(crate) struct Rivals(Mutex<Vec<Report>>);
+pub(crate) struct Rivals {
+    reports: Mutex<Vec<Report>>,
+    /// For how long after the founding a first report still counts as made before it.
+    grace: OnceLock<Duration>,
+}
 
 struct Report {
     origin: Origin,
@@ -43,7 +47,7 @@ struct Report {
 impl Rivals {
     /// Notes the word of a `server`, or else of another node.
     pub(super) fn note(&self, now: Moment, server: Option<CacheName>, origin: Origin) {
-        let mut reports = self.0.lock();
+        let mut reports = self.reports.lock();
         reports.retain(|it| now.since(it.last) < KEPT_FOR);
         let from_server = reports.iter().filter(|it| server.is_some() && it.server == server);
         let has_room = from_server.count() < MAX_REPORTS_EACH && reports.len() < MAX_REPORTS;
@@ -61,9 +65,10 @@ impl Rivals {
         self.select(now, |it| it.server.is_some())
     }
 
-    /// What a history that was founded `age` ago replaces by that alone.
+    /// What a history that was founded `age` ago replaces by that alone. One that is first reported
+    /// after the founding may be the later of the two, and then each would replace the other.
     fn predecessors(&self, now: Moment, age: Duration) -> Vec<Origin> {
-        self.older_than(now, age.saturating_sub(REDIAL_TIME))
+        self.older_than(now, age.saturating_sub(self.grace.get().copied().unwrap_or_default()))
     }
 
     fn older_than(&self, now: Moment, age: Duration) -> Vec<Origin> {
@@ -71,13 +76,18 @@ impl Rivals {
     }
 
     fn select(&self, now: Moment, is_wanted: impl Fn(&Report) -> bool) -> Vec<Origin> {
-        let reports = self.0.lock();
+        let reports = self.reports.lock();
         let recent = reports.iter().filter(|it| now.since(it.last) < KEPT_FOR && is_wanted(it));
         recent.map(|it| it.origin).collect()
     }
 }
 
 impl Leases {
+    /// No other history's nodes run, so its founder need not listen for the servers beforehand.
+    pub(crate) fn take_late_reports(&self) {
+        _ = self.rivals.grace.set(REDIAL_TIME);
+    }
+
     /// The histories for which servers refuse to load this one.
     pub(crate) fn rivals(&self) -> Vec<Origin> {
         self.unreplaced(self.rivals.older_than(boottime(), NEW_FOR))
@@ -108,8 +118,7 @@ pub(crate) async fn replace(log: &Log, origins: Vec<Origin>) -> Result<(), Propo
     Ok(())
 }
 
-/// A history replaces those that were reported to its founders before the founding, or within the
-/// time that a running server needs to reach them.
+/// A history replaces those that were reported to its founders before the founding.
 pub(crate) async fn replace_predecessors(log: Log, leases: Arc<Leases>) {
     while !leases.is_granting() {
         sleep(POLL_INTERVAL).await;
@@ -132,8 +141,17 @@ mod tests {
     use crate::node::tests::Cluster;
 
     #[test]
-    fn a_founding_replaces_what_is_first_reported_by_4_s_after_it() {
+    fn a_founding_replaces_only_what_was_reported_before_it() {
         let rivals = Rivals::default();
+        let at = |ms: u64| Moment::ZERO + Duration::from_millis(ms);
+        rivals.note(at(1_000), None, Origin(1));
+        rivals.note(at(1_001), None, Origin(2));
+        assert_eq!(rivals.predecessors(at(3_000), Duration::from_secs(2)), [Origin(1)]);
+    }
+
+    #[test]
+    fn a_founding_that_skips_the_wait_replaces_what_is_first_reported_by_4_s_after_it() {
+        let rivals = Rivals { grace: REDIAL_TIME.into(), ..Rivals::default() };
         let after_founding = |ms: u64| Moment::ZERO + Duration::from_millis(10_000 + ms);
         rivals.note(Moment::ZERO, None, Origin(1));
         rivals.note(after_founding(4_000), None, Origin(2));
@@ -150,7 +168,7 @@ mod tests {
         let held_up = node.hold_up();
         let origin = Origin(1);
         let report = Report { origin, server: None, first: Moment::ZERO, last: boottime() };
-        leases.rivals.0.lock().push(report);
+        leases.rivals.reports.lock().push(report);
         assert_eq!(leases.rivals(), [origin]);
         assert!(!is_contested(node.log(), leases));
         drop(held_up);

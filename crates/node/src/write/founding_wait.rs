@@ -25,17 +25,24 @@ impl Writer {
 
     /// Until the node grants, its state may be of another history than the one that it will serve.
     fn is_wait_needless(&self) -> bool {
-        self.has_waited.load(Ordering::Relaxed)
-            || self.log.has_no_predecessor()
-            || self.leases.is_granting() && !self.is_new()
+        self.has_waited.load(Ordering::Relaxed) || self.leases.is_granting() && !self.is_new()
+    }
+}
+
+/// Begins the wait, unless the node was told to skip it.
+pub(crate) fn begin(writer: &Arc<Writer>) {
+    if writer.has_waited.load(Ordering::Relaxed) {
+        writer.leases.take_late_reports();
+    } else {
+        writer.log.note_founding_wait(true);
+        tokio::spawn(run(writer.clone()));
     }
 }
 
 /// Lets requests in once the wait is over, or has turned out to be needless.
-pub(crate) async fn run(writer: Arc<Writer>) {
+async fn run(writer: Arc<Writer>) {
     let mut served = Duration::ZERO;
     while served < FOUNDING_WAIT && !writer.is_wait_needless() {
-        writer.log.note_founding_wait(true);
         let were_granting = writer.leases.are_all_granting();
         sleep(POLL_INTERVAL).await;
         // Polls are counted and no clock is read, since a node that is paused answers no server.

@@ -24,7 +24,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::binaries::Build;
+use crate::binaries::{Build, cluster_config};
 use crate::verify::{
     administrator::Administrator,
     clock::Clock,
@@ -99,7 +99,7 @@ impl Testbed {
             node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
             router: Some(network.clone()),
             proxied_nodes: true,
-            ..Config::new(inforce, dir)
+            ..cluster_config(inforce, dir)
         })
         .await?;
 

@@ -382,3 +382,42 @@ async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_h
     })
     .await;
 }
+
+/// H1, H4. The second cluster is founded just after the first, which was made by a plain `init`.
+#[tokio::test]
+async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 2;
+    })
+    .await;
+    let [original, first, second] = cluster.nodes() else { unreachable!() };
+    let init = |node: &inforce_local::Node, flags: &str| {
+        let line = format!("init {flags} --peer {} --tls", node.address);
+        cluster.inforce(&line).arg(cluster.operator_tls())
+    };
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    original.kill();
+    first.edit_argv(|argv| argv.retain(|it| it != "--skip-founding-wait"));
+    first.start().unwrap();
+    second.start().unwrap();
+    let _founding = init(first, "").spawn();
+    let nothing = WriteRequest::new(Vec::new());
+    eventually("the first says that it waits", async || {
+        let sent = cluster.http(1, Method::POST, "/v1/changes").json(&nothing).send().await;
+        let Ok(reply) = sent else { return false };
+        assert!(!reply.status().is_success(), "a plain `init` does not wait for the servers");
+        reply.text().await.unwrap().contains("a new cluster takes no request")
+    })
+    .await;
+    init(second, "--force").run().await.succeeded();
+    // Restarted, it replaces nothing, so the server goes on reporting both.
+    second.kill();
+    second.start().unwrap();
+    server.start().unwrap();
+    eventually("the first leaves it to root to say which is right", async || {
+        let outage = cluster.client.only(1).status().await.ok().and_then(|it| it.outage);
+        outage.is_some_and(|it| it.advice.contains("release --other-nodes-are-stopped"))
+    })
+    .await;
+}
