@@ -130,7 +130,9 @@ Each mutant below undoes a fix, or a part of one, and the oracle caught each wit
 | [A new condition had no effect in the trail.](bugs/read_changes_misses_condition.md) | It follows the trail's effects on tuples. | `new-condition-has-no-effect` |
 | [An offboarding beside a first tombstone depended on its size.](bugs/offboarding_beside_first_tombstone.md) | It sends that request. | `first-tombstone-is-not-foreseen` |
 
-The others in the state machine stay out of its reach, and have only their own tests:
+So extended, it agreed with the product on the 20,000 histories of seeds 4,000 to 24,000.
+
+The other bugs in the state machine stay out of its reach, and have only their own tests:
 
 - The security bugs need administrators, tokens or scopes, of which the reference model knows nothing.
 - [A binding's copy](bugs/binding_copies_access_before_block.md), [a block during one](bugs/block_verified_during_copy.md) and [a very large offboarding](bugs/offboarding_from_many_groups_suspends.md) need thousands of memberships.

@@ -110,7 +110,7 @@ At d33be3b7, 139 of the 173 mutants were run, and all of those were caught. Each
 The 34 that were not run need a new build of the node: the oracle's 17, the 4 of `verify`, the 12 of the real clusters, and `restart-forgets-the-accounts`.
 
 On c3176e68, 30 of those 34 were run, and 29 were caught. **`a-held-cache-answers` survived**: no server is given a held state any more, so its cluster test cannot reach the cache's own rule. A new test of the protocol catches it.
-So were 9 new mutants caught, and `node-of-another-cluster-is-ignored`, which had replaced another. The 4 of `verify` were not run.
+9 new mutants were caught too, as was `node-of-another-cluster-is-ignored`, which had replaced another. The 4 of `verify` were run a few commits later, and all were caught.
 
 ### Why `verify` failed at full size
 
