@@ -41,6 +41,7 @@ An acknowledged change, or its audit trail, was lost.
 | [While the leader's clock was seconds ahead, a rename ended grants and blocks early](rename_ends_blocks_early.md) | mended |
 | [After a power cut, 2 wrong clocks of 5 outvoted the only right one that was up](two_wrong_clocks_outvote_the_third.md) | mended |
 | [A node that had restarted with its clock ahead let 2 clocks of 5 end grants for good](own_clock_confirms_itself.md) | mended |
+| [A minority's clocks could still end grants early, around a change of the roster or after late gossip](minority_of_clocks_in_a_model.md) | mended |
 | [A minority's clocks that were ahead let the trail be trimmed within its retention](wrong_clocks_trim_the_trail_early.md) | mended |
 | [Replacing every node lost the audit trail](replacing_nodes_drops_the_trail.md) | mended |
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |

@@ -29,6 +29,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A node that has started grants no lease, and takes no write or check, until it has heard a majority's clocks. That takes a dial and one message, or as long as its gossip links fail. | [unheard clocks](unheard_slow_clock_allows_overdue.md) |
 | With a bare majority running, a clock that has been over 1 day behind since the nodes started keeps the other nodes from signing servers' certificates. | [postdated certificates](postdated_certificate_outlasts_its_lifetime.md) |
 | With 2 learners or more, one wrong clock delays expiries unless the right ones that are heard could outvote a minority of all the members. | [learners' clocks](own_clock_confirms_itself.md) |
+| While the right clocks that are heard are no majority, one that is far behind delays expiries from a change of the members on, or until it is 5 s behind the last confirmed time. | [a minority's clocks](minority_of_clocks_in_a_model.md) |
 | With 2 nodes of 5 down, expiries wait if the other 3 clocks were all behind, until all 3 have been set. | [silent clocks](dead_nodes_clock_votes.md) |
 | An agent that restarts while none of its `--node` names resolves refuses until one does. | [lookups](unresolved_seeds_keep_old_cluster.md) |
 | A node that wakes from a pause answers 503 for up to 1 minute: to SCIM requests that would restore access, and after an hour's pause to all writes. | [SCIM](scim_backlog_reactivates.md), [old requests](abandoned_attempt_grants_again.md) |

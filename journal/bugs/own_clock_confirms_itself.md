@@ -16,4 +16,5 @@ On real processes the grant now outlasts 5 such restarts.
 
 **Cost.** With 2 learners or more, one wrong clock can delay expiries while so many nodes are down that the right clocks are no majority of all the members. No format changed.
 
-A node does not count itself among the learners. So, by reading, a learner that is days ahead can still sign a certificate that lasts too long, if a voter is as far ahead and the other learner is not heard. A learner never leads, and so ends no grant.
+**Review.** A second reader wrote a seeded model of starts, rosters, gossip and wrong clocks. It shows this bug with the fix off, and it found [five more ways to a time that is ahead](minority_of_clocks_in_a_model.md), which are mended. One of them let a learner sign a certificate that lasts too long.
+The model also shows that right clocks of a majority of the voters tell the time, whichever learners are dead.

@@ -4,6 +4,8 @@
 //! can be undone, so one node's wall clock is trusted only while most of the others agree.
 
 #[cfg(test)]
+mod model_tests;
+#[cfg(test)]
 mod roster_tests;
 #[cfg(test)]
 mod tests;
@@ -32,9 +34,14 @@ pub struct WallClock(Arc<Mutex<Readings>>);
 
 #[derive(Debug, Default)]
 struct Readings {
+    /// This node's, whose clock is always heard.
+    name: Option<NodeName>,
     peers: BTreeMap<NodeName, Reading>,
     /// How many voters may have a wrong clock: the most that are a minority of the roster.
     minority: usize,
+    members: Vec<NodeName>,
+    /// Those that the last change removed. A message of theirs may have been on its way.
+    departed: Vec<NodeName>,
     learners: Vec<NodeName>,
     /// How many more nodes than that are still a minority, with the learners counted in.
     more_with_learners: usize,
@@ -73,6 +80,9 @@ impl Reading {
 impl Readings {
     /// Notes a `peer`'s reading, which came when this node's clock read `own`.
     fn hear(&mut self, peer: NodeName, reading: Reading, own: u64) {
+        if self.departed.contains(&peer) {
+            return;
+        }
         self.peers.insert(peer, reading);
         let at = reading.at;
         self.peers.retain(|_, it| at.saturating_duration_since(it.at) < MAX_SILENCE);
@@ -98,8 +108,8 @@ impl Readings {
     /// How many of the clocks that are heard may be wrong. A learner counts only while it is heard,
     /// so a majority of the voters is always enough to tell the time.
     fn may_be_wrong(&self) -> usize {
-        let heard = self.learners.iter().filter(|it| self.peers.contains_key(it));
-        self.minority + heard.count().min(self.more_with_learners)
+        let is_heard = |it: &&NodeName| self.name == Some(**it) || self.peers.contains_key(it);
+        self.minority + self.learners.iter().filter(is_heard).count().min(self.more_with_learners)
     }
 
     /// Whether there are enough clocks, with this node's, for a right one to be among them.
@@ -141,11 +151,14 @@ impl Readings {
         let unix_ms = upwards.find(|&it| believed.saturating_sub(it) <= MAX_SKEW_MS)?;
         let is_far_past = |time: u64| unix_ms.saturating_sub(time) > MAX_SKEW_MS;
         if !is_far_past(reached) {
+            let unix_ms = unix_ms.min(reached);
             self.confirmed = Some(Reading { unix_ms, at: now });
-        } else if self.confirmed.is_none_or(|it| is_far_past(it.by(now))) {
-            return Some(reached);
+            return Some(unix_ms);
         }
-        Some(unix_ms)
+        // A right clock whose reading was delayed can be far behind the others, but not behind this.
+        let was = self.confirmed.map(|it| it.by(now)).filter(|&it| !is_far_past(it)).unwrap_or(0);
+        let kept = clocks[rank..].iter().find(|&&it| was.saturating_sub(it) <= MAX_SKEW_MS);
+        Some(unix_ms.min(*kept.unwrap_or(&reached)))
     }
 
     /// If the middle two disagree, the one that has jumped is wrong. If that is not known, the
@@ -213,6 +226,11 @@ impl Readings {
 }
 
 impl WallClock {
+    /// The clock of the node `name`, which may be a learner.
+    pub fn of(name: NodeName) -> Self {
+        Self(Arc::new(Mutex::new(Readings { name: Some(name), ..Readings::default() })))
+    }
+
     /// What this machine's own clock reads, in milliseconds since 1970.
     pub fn local_ms() -> u64 {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
@@ -228,14 +246,22 @@ impl WallClock {
         let mut readings = self.0.lock();
         readings.peers.retain(|&peer, _| membership.nodes.iter().any(|it| it.name == peer));
         let minority = membership.roster.majority() - 1;
-        if minority > readings.minority {
-            // Too few clocks stood behind these. Before the first roster, this node's own was enough.
+        let members = Vec::from_iter(membership.nodes.iter().map(|it| it.name));
+        let learners: Vec<_> =
+            members.iter().copied().filter(|&it| membership.is_learner(it)).collect();
+        if minority > readings.minority
+            || members != readings.members
+            || learners != readings.learners
+        {
+            // The clocks behind these may be a minority now. Before any roster, its own was enough.
             readings.confirmed = None;
             readings.settled = None;
+            readings.departed = std::mem::take(&mut readings.members);
+            readings.departed.retain(|it| !members.contains(it));
         }
+        readings.members = members;
         readings.minority = minority;
-        let members = membership.nodes.iter().map(|it| it.name);
-        readings.learners = members.filter(|&it| membership.is_learner(it)).collect();
+        readings.learners = learners;
         let minority_of_all = membership.nodes.len().saturating_sub(1) / 2;
         readings.more_with_learners = minority_of_all.saturating_sub(minority);
     }

@@ -118,7 +118,7 @@ fn unavailable(why: impl ToString) -> Reply {
 
 #[cfg(test)]
 mod tests {
-    use inforce_protocol::{Membership, NodeName, Roster};
+    use inforce_protocol::{Membership, NodeAddress, NodeName, Roster};
 
     use super::*;
 
@@ -149,5 +149,20 @@ mod tests {
     fn it_declines_if_only_a_minoritys_have() {
         assert!(!signs(3, &[10]) && !signs(3, &[10, 10]));
         assert!(!signs(5, &[0, 10]), "2 clocks of 5 that are ahead have outvoted the only other");
+    }
+
+    #[test]
+    fn a_learner_of_two_declines_on_the_word_of_one_voter() {
+        let member = |nth: u64| NodeAddress { name: nth.into(), address: String::new() };
+        let clock = WallClock::of(3.into());
+        clock.follow(&Membership {
+            nodes: (0..5).map(member).collect(),
+            roster: Roster((0..3).map(NodeName::from).collect()),
+            ..Membership::default()
+        });
+        clock.hear(0.into(), WallClock::local_ms());
+        assert!(check_clock(Some(&clock)).is_err(), "both may be ahead, as 2 clocks of 5");
+        clock.hear(1.into(), WallClock::local_ms());
+        assert!(check_clock(Some(&clock)).is_ok());
     }
 }
