@@ -22,6 +22,11 @@ impl Distance {
         self.0 = Some((aged.map_or(took, |aged| aged.min(took)), now));
     }
 
+    /// An answer has come within `took`, perhaps by way of the feeder, which is no shorter a way.
+    pub(crate) fn limit(&mut self, took: Duration) {
+        self.0 = self.0.map(|(quickest, at)| (quickest.min(took), at));
+    }
+
     /// Zero until a request has been answered.
     pub(crate) fn get(self) -> Duration {
         self.0.map_or(Duration::ZERO, |(quickest, _)| quickest)

@@ -126,6 +126,17 @@ fn a_minute_of_slow_replies_does_not_pass_for_distance_and_a_longer_route_does_i
     assert!(line.stage.cache.is_distant());
 }
 
+/// The next direct request is 10 s away, and until then its lease would be that of a distant cache.
+#[test]
+fn a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick() {
+    let mut line = Line::<3>::new(None, 300, false);
+    line.run(ms(6_000));
+    assert!(line.stage.cache.is_distant());
+    line.round_trip = ms(10);
+    line.run(ms(1_000));
+    assert!(!line.stage.cache.is_distant());
+}
+
 /// It holds up one write for over a second, which is its feeder's fault.
 #[test]
 fn a_distant_cache_among_near_ones_refuses_nothing_when_its_feeder_freezes() {

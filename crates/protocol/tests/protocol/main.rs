@@ -9,6 +9,7 @@ mod feeders;
 mod garbage;
 mod holds;
 mod hostile;
+mod learners;
 mod line;
 mod links;
 mod pacing;
