@@ -10,9 +10,12 @@ By reading, the same held for an identity provider's tokens, and with 2 slow clo
 **Fix.** The node that receives a token also judges it by the latest that the time may be, as servers judge grants. If the token has expired only by that time, or the node has never heard a majority's clocks, the request gets a 503.
 The log judges as before, so the state machine reads no clock.
 
-**Test.** The cluster test `a_slow_clock_prolongs_no_token_while_a_node_is_down`. No test holds the refusal by a node that has heard too few clocks.
+**Test.** The cluster test `a_slow_clock_prolongs_no_token_while_a_node_is_down`. The node's `a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_latest` holds the refusal by a node that has just started.
 
 **Cost.** If only a bare majority runs, one clock that is ahead can get a token refused that much early. A node that has just started takes only the root token until it has heard a majority's clocks. An enrolment waits for one more read of the log.
+
+**Review.** On 3 real nodes, `status` answered an API token as it did before the fix: with one node dead, on a node that had lost its majority, and during a node's restart. A node that restarts alone answers only the root token, as it did before, since it has applied nothing.
+By reading, a node that is ready grants leases, and so has heard the clocks, be it a learner or in the founding wait. A dead node's reading runs on, or is dropped, and does not age into a refusal. Only the root token never expires, and it needs no clock.
 
 ## Every use of an entry's time
 

@@ -70,6 +70,32 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
     }
 }
 
+/// This node's clock is an hour behind, and it has just started.
+#[test]
+fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_latest() {
+    let data = tempfile::tempdir().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name(0)), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
+    let lock = tempfile::tempfile().unwrap();
+    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    let roster = Roster((0..3).map(name).collect());
+    let membership = Arc::new(Membership { roster, ..Membership::default() });
+    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default());
+
+    let right = WallClock::local_ms() + 3_600_000;
+    let [expired, lasting] = [right, right + 3_600_000].map(Some);
+    assert_eq!(leases.admit_until(lasting), Err(Refusal::NoTime));
+    assert_eq!(leases.admit_until(None), Ok(()), "the root token needs no clock");
+
+    leases.hear_clock(name(1), right);
+    assert!(!leases.is_granting());
+    assert_eq!(leases.admit_until(lasting), Ok(()));
+    assert_eq!(leases.admit_until(expired), Err(Refusal::NoTime));
+}
+
 /// Gossip and Raft have links of their own, so the word may come before the leader is known.
 #[test]
 fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
