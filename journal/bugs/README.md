@@ -297,6 +297,7 @@ A promise about time or recovery was broken.
 | [A long call was refused as overtaken during a sweep](heavy_call_is_overtaken.md) | mended |
 | [An audit segment on a bad sector was never fetched again](unreadable_segment_is_not_mended.md) | mended |
 | [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug. The refusal is documented and retryable, changes nothing, and ends by itself. |
+| [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
 
 ## Changed tests
 

@@ -14,3 +14,6 @@ A node that skips the founding wait knows that no other history's nodes run. It 
 **Test.** The cluster test `a_new_cluster_does_not_replace_one_that_is_founded_just_after_it`, and the node's `a_founding_replaces_only_what_was_reported_before_it`.
 
 **Cost.** A restore and a forced `init` take 4 s longer. A skip and a forced `excuse` do not listen first. If a server reports a third history only after one of them, it refuses until a release.
+
+**Review.** On real nodes that take the founding wait, running servers answered again after a forced `init`, after a forced `excuse`, and after each of two restores of one backup and its plain release.
+The commands [did not always listen](founding_does_not_listen.md), which is mended. By reading, a release with `--other-nodes-are-stopped` ends every refusal that the fix adds. A skip was not tried.

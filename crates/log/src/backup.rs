@@ -132,7 +132,6 @@ pub async fn restore(
     backup: &Backup,
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
-    await_reports(dialer, members).await;
     let old = backup.0.header.members.nodes().map(node_address);
     let old: Vec<_> = old.map(|node| client(dialer, &node)).collect();
     for (client, report) in old.iter().zip(join_all(old.iter().map(report)).await) {
@@ -140,6 +139,7 @@ pub async fn restore(
             return Err(OperateError::StillRunning(client.peer().name));
         }
     }
+    await_reports(dialer, members).await?;
 
     let members_named = addresses(members);
     let header = backup.0.header.clone();

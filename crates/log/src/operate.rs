@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::OperateError;
 use crate::clock::median_ms;
 use crate::disk::{Disk, Edit};
+use crate::health::Health;
 use crate::history::HistoryId;
 use crate::net::{Reply, Request, RpcClient};
 use crate::repair::Report;
@@ -39,7 +40,7 @@ pub async fn init(
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
     if force {
-        await_reports(dialer, members).await;
+        await_reports(dialer, members).await?;
     } else {
         rule_out_history(dialer, members).await?;
     }
@@ -51,11 +52,26 @@ pub async fn init(
 
 /// H1: a founding replaces only what was reported before it, so the servers get the time to report.
 /// Nodes that skip the founding wait also take later reports, and need none.
-pub(crate) async fn await_reports(dialer: &Dialer, members: &[NodeAddress]) {
-    let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
-    let healths = join_all(clients.iter().map(RpcClient::health)).await;
-    if healths.iter().flatten().any(|health| health.is_in_founding_wait) {
-        sleep(REDIAL_TIME).await;
+///
+/// A node that does not answer yet hears no server either, and might still be up for the founding.
+pub(crate) async fn await_reports(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+) -> Result<(), OperateError> {
+    if !health(&client(dialer, founder(members)?)).await?.is_in_founding_wait {
+        return Ok(());
+    }
+    for member in members {
+        health(&client(dialer, member)).await?;
+    }
+    sleep(REDIAL_TIME).await;
+    Ok(())
+}
+
+async fn health(node: &RpcClient) -> Result<Health, OperateError> {
+    match call(node, Request::Health).await? {
+        Reply::Health(health) => Ok(health),
+        _ => Err(starting(node.peer().name)),
     }
 }
 
@@ -82,9 +98,7 @@ async fn rule_out_history(dialer: &Dialer, members: &[NodeAddress]) -> Result<()
         let is_last_round = Instant::now() >= deadline;
         let mut seen = Position::ZERO;
         for node in &clients {
-            let Reply::Health(health) = call(node, Request::Health).await? else {
-                return Err(starting(node.peer().name));
-            };
+            let health = health(node).await?;
             if health.last.is_some() {
                 return Err(OperateError::NotEmpty(node.peer().name));
             }

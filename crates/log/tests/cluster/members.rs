@@ -6,6 +6,8 @@ use std::time::Duration;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_log::{Change, ChangeError, Log, OperateError, Phase, init};
 use inforce_protocol::Position;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Cluster, name, until};
 
@@ -154,4 +156,26 @@ async fn init_fails_if_a_member_answers_but_cannot_reach_the_others() {
         tokio::time::resume();
     });
     assert!(matches!(outcome, Err(OperateError::NotFormed(_))), "{outcome:?}");
+}
+
+/// H1: the founder comes up just after it is first dialed, and has had no time to hear a server.
+#[tokio::test]
+async fn a_founder_that_missed_the_first_question_founds_nothing_unless_it_is_asked_again() {
+    let cluster = Cluster::prepare(1, None).await;
+    cluster.boot(0);
+    cluster.reaches([0], |phase| *phase == Phase::AwaitingInit).await;
+    let founder = cluster.address(0);
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = NodeAddress { address: proxy.local_addr().unwrap().to_string(), ..founder.clone() };
+    tokio::spawn(async move {
+        drop(proxy.accept().await);
+        while let Ok((mut from, _)) = proxy.accept().await {
+            let mut to = TcpStream::connect(&founder.address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut from, &mut to).await });
+        }
+    });
+    let operator = Dialer::new(cluster.operator.credentials().clone(), vec![route]);
+    let early = init(&operator, &cluster.seeds(), true).await;
+    assert!(matches!(early, Err(OperateError::Unreachable { .. })), "{early:?}");
+    init(&operator, &cluster.seeds(), true).await.unwrap();
 }
