@@ -12,3 +12,6 @@ A node's process ends when its log stops, and that frees the files. So this was 
 **Test.** The log's `a_disk_that_is_dropped_has_let_go_of_its_files` keeps the thread busy, and fails without the fix with the same message. The two tests that showed it have since passed over 2,600 runs under load.
 
 **Cost.** A log that is stopped during a repair waits for its copy's queued writes, as it already did for those of its own disk.
+
+**Review.** By reading, the drop does block the log's own thread until the disk has written its queue. A running node never drops its current disk, so no hand-over waits for it. A stop is announced before the drop, and the process waits 500 ms at most for its log.
+Nothing that the disk's thread holds owns the disk, so it cannot wait for itself. If a repair fails while its copy's disk also hangs, the node exits only when that hang ends. It neither votes nor serves meanwhile.

@@ -95,8 +95,8 @@ These changed with [the fix for new nodes](../new_node_is_asked_late.md).
 | --- | --- | --- | --- |
 | `known_issue_a_new_node_vouches_before_a_cache_that_old_nodes_feed_has_asked_again` | `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` | The old test took a vouch for an acknowledgement, and the fix keeps requests out of the log instead. The new one runs the scene on real nodes, and demands that the server does not allow once a revocation is acknowledged. | As strict in what is promised, and the change was needed. |
 | The harness of the cluster tests, and that of the node's own | They start their nodes with the founding wait skipped. | It would add 10 s to every test. That test, and the restore in the deployment tests, do wait. | Needed. It hides only the waits, which those tests show. |
-| The clusters of `inforce-lab` and of its tests | They skip the wait too, unless they run another build. | A plain `init` now waits. They start as they did before. | |
-| `a_founding_replaces_what_is_first_reported_by_4_s_after_it` | `a_founding_that_skips_the_wait_replaces_what_is_first_reported_by_4_s_after_it` | It has the same assertions. Other nodes [take no later report](../two_foundings_replace_each_other.md), which a new test holds. | |
+| The clusters of `inforce-lab` and of its tests | They skip the wait too, unless they run another build. | A plain `init` now waits. They start as they did before. | Needed, and as strict: no assertion changed, and those clusters took no wait before. |
+| `a_founding_replaces_what_is_first_reported_by_4_s_after_it` | `a_founding_that_skips_the_wait_replaces_what_is_first_reported_by_4_s_after_it` | It has the same assertions. Other nodes [take no later report](../two_foundings_replace_each_other.md), which a new test holds. | Needed, and as strict. The new test holds the other rule to the millisecond. |
 
 ## The entries that `skip` drops
 

@@ -20,3 +20,5 @@ Somebody who wrote none of these changes has checked each.
 
 The review of [the fix to emergency access](../wrong_clocks_prolong_emergency_access.md) changed `nor_does_it_prolong_an_emergency_access`. With a lead of 12 hours it demanded success for an access that was already over, and now demands a refusal.
 It is as strict: with a lead just under 65 s, an access of 60 s must still end 65 s after the witnessed time, and with 65 s it must be refused.
+
+A second reader agrees, by reading. The old case demanded the bug, so the change was needed. The end is still asserted to the millisecond, and now on both sides of the boundary.
