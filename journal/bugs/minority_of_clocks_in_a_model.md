@@ -18,3 +18,5 @@ State: mended.
 The model's monotonic clocks are exact, and it does not check that servers refuse in time while clocks are wrong.
 
 **Cost.** While the right clocks that are heard are no majority, one that is far behind delays expiries from a change of the members on, and so does one that has fallen behind gradually, until it is 5 s behind the last confirmed time. No format changed.
+
+**Review.** A second reader found by reading that the new rules can only lower the time that ends grants, or raise the time by which servers refuse. The exception is the rule that ignores a removed node's last message: it can move either time both ways, but only to what the members' own clocks give. A node that is added back is heard again.

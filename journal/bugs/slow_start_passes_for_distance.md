@@ -9,3 +9,7 @@ State: mended.
 **Fix.** An answer that comes through the feeder also limits the distance to its node, since that way is no shorter. It can only lower the distance.
 
 **Test.** `distance::a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick` in `inforce-protocol`.
+
+**Cost.** By reading, and not shown by a test: if the way through the feeder takes under 100 ms while the direct ways to most nodes are much slower, the cache now counts as near. It then keeps no spare feed links, and may refuse for longer when that feeder freezes.
+
+**Review.** A second reader found by reading that a relayed answer is timed from its own request, so the distance never falls below a round trip that really happened. A cache that is far from every node therefore stays distant, and the tests of distance pass unchanged. That reader added the cost above.

@@ -112,6 +112,8 @@ The 34 that were not run need a new build of the node: the oracle's 17, the 4 of
 On c3176e68, 30 of those 34 were run, and 29 were caught. **`a-held-cache-answers` survived**: no server is given a held state any more, so its cluster test cannot reach the cache's own rule. A new test of the protocol catches it.
 9 new mutants were caught too, as was `node-of-another-cluster-is-ignored`, which had replaced another. The 4 of `verify` were run a few commits later, and all were caught.
 
+At f4f455ac, the edits of `new-cluster-waits-for-no-cache`, `silent-node-is-not-probed` and the reworded `node-of-another-cluster-is-ignored` were each made in a working tree, without `cargo xtask mutants`. Their listed tests caught all 3.
+
 ### Why `verify` failed at full size
 
 We first blamed the checks under models, which `verify` had gained since its last pass, for no longer fitting one machine. **That guess was wrong.**
