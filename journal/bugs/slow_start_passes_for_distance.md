@@ -6,10 +6,10 @@ State: mended.
 
 **Cause.** A cache measured its distance only on its direct links. If all of an incarnation's direct replies had been slow, it took itself to be distant, and asked for leases of 3 such round trips. Once its leases rode on the feed, it used a direct link only every 10 s, so it did not notice that the network had recovered.
 
-**Fix.** An answer that comes through the feeder also limits the distance to its node, since that way is no shorter. It can only lower the distance.
+**Fix.** An answer that comes through the feeder also limits the distance to its node, since that way is seldom shorter. It can only lower the distance.
 
 **Test.** `distance::a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick` in `inforce-protocol`.
 
-**Cost.** By reading, and not shown by a test: if the way through the feeder takes under 100 ms while the direct ways to most nodes are much slower, the cache now counts as near. It then keeps no spare feed links, and may refuse for longer when that feeder freezes.
+**Cost.** Where the way through the feeder is the shorter one, it brought [a new bug](near_feeder_hides_distance.md), which is open.
 
-**Review.** A second reader found by reading that a relayed answer is timed from its own request, so the distance never falls below a round trip that really happened. A cache that is far from every node therefore stays distant, and the tests of distance pass unchanged. That reader added the cost above.
+**Review.** A second reader found by reading that a relayed answer is timed from its own request, so a cache that is far from every node stays distant. The tests of distance pass unchanged. A trial with one near node and two far ones showed the new bug.

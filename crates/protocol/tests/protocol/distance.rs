@@ -137,6 +137,18 @@ fn a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick() 
     assert!(!line.stage.cache.is_distant());
 }
 
+/// The other nodes' answers come quickly through the feeder, so the cache takes itself to be near.
+#[test]
+#[should_panic(expected = "its lapse outlasted the grace period")]
+fn known_issue_a_cache_that_is_near_only_its_feeder_refuses_when_that_freezes() {
+    let mut line = Line::<3>::new(None, 400, false);
+    line.near = Some(0);
+    line.run(ms(20_000));
+    assert_eq!(line.link, line.near);
+    let lapse = line.lose_feeder(ms(0));
+    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
+}
+
 /// It holds up one write for over a second, which is its feeder's fault.
 #[test]
 fn a_distant_cache_among_near_ones_refuses_nothing_when_its_feeder_freezes() {

@@ -39,6 +39,8 @@ pub(crate) struct Subscription {
 pub(crate) struct Line<const NODES: usize = 3> {
     pub(crate) stage: Stage<NODES>,
     pub(crate) round_trip: Duration,
+    /// A node that is only 20 ms away, whatever the line's length.
+    pub(crate) near: Option<usize>,
     /// Nothing arrives before this time, as if a lost packet were being sent again.
     pub(crate) stalled_until: Moment,
     /// Whether the fleet has other servers, which are beside the nodes.
@@ -92,6 +94,7 @@ impl<const NODES: usize> Line<NODES> {
             answered: stage.now,
             stage,
             round_trip: ms(round_trip),
+            near: None,
             stalled_until: Moment::ZERO,
             has_near_peers,
             frozen: Vec::new(),
@@ -159,7 +162,8 @@ impl<const NODES: usize> Line<NODES> {
     }
 
     fn send(&mut self, number: usize, message: Message) {
-        self.under_way.push((self.stage.now + self.round_trip / 2, number, message));
+        let round_trip = if self.near == Some(number) { ms(20) } else { self.round_trip };
+        self.under_way.push((self.stage.now + round_trip / 2, number, message));
     }
 
     fn receive(&mut self, number: usize, message: Message) {
