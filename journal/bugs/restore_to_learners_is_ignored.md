@@ -3,19 +3,27 @@
 State: open.
 
 **How it showed.** In about 1 of 70,000 seeds of the simulation, a cache never answered again. At `1607db24`, seeds 62701, 104061 and 224590 show it. The roster had moved to other nodes, and the cluster was then restored on the former ones, which the cache's state still named as learners.
+With real processes, a cluster of 3 was restored on its one learner, a grant was revoked there, and the old nodes were started again. An agent that had never heard the learner allowed the revoked grant. One that had heard it refused, and never loaded, even with the learner in its `--node` list.
 
-**Cause.** A cache ignores a learner of another history, since [its disk may be left over from a rehearsal](disk_from_before_init.md). Here every restored node was a learner, so nothing told the cache to leave its history.
+**Cause.** A cache ignored a learner of another history, since [its disk may be left over from a rehearsal](disk_from_before_init.md). Here every restored node was a learner, so nothing told the cache to leave its history.
 
-**Partial fix.** A learner that the cache has heard serve its own history, since the node last became a member, has no such disk. The cache now leaves its history when that learner shows another, as it does for a voter, and so never answers from old nodes again.
+**Partial fix.** There are three rules.
 
-**What remains.** An agent that has left does not load from a node that it knew as a learner, even one in its `--node` list. So it refuses until an operator restarts it, although a simulated cache recovers. Loading from such a node was not tried, since a mistake there would answer from a rehearsal.
+- A learner that the cache has heard serve its own history, since the node last became a member, has no such disk. The cache leaves its history when that learner shows another, as it does for a voter.
+- An agent loads from such a learner if it is in its `--node` list, which must never lead to a rehearsal.
+- When any other learner shows a history that the cache's own has not replaced, the cache answers from neither, and its log names the node. That ends when the node serves the cache's history or is no longer a member. The node's silence does not end it, since a restored node can fail too.
 
-A cache that has heard none of the restored learners since it last started or loaded still ignores them all. It refuses while the old nodes are stopped, and **answers from the old history if most of them run**, whatever the new cluster has revoked. The founding wait does not help it. From what it knows, they may be a rehearsal's. Believing them once its own voters have fallen silent was rejected, since a cache that is cut off from those could then answer from a rehearsal.
+In the same scenes, the first agent now refuses, and the second loads and answers rightly if it lists the learner.
+
+**What remains.** A cache that has heard none of the restored learners since it last started or loaded does not follow them, and refuses until an operator restarts it with the new nodes. From what it knows, they may be a rehearsal's: the same replies come from a node that was added while it was down, and then started on a rehearsal's disk. Believing them once its own voters have fallen silent was rejected, since a cache that is cut off from those could then answer from a rehearsal.
+
+Only the incarnation remembers such a learner. After a restart or a load, the server **answers from old nodes that run** until it hears the learner again, which takes one dial if it can reach it. It also does so once the old nodes are told to remove that learner, unless the learner is in its `--node` list. Recording the history on disk, as for a voter, was rejected, since one leftover disk would then stop every server until root had declared that history replaced.
 A whole fix would record in the log which learners have joined. That changes the log's, the checkpoint's and the feed's formats, and has not been tried.
 
-**Test.** `learners::a_cache_follows_a_restore_to_a_learner_that_has_served_its_history` and `learners::a_node_that_has_left_and_come_back_takes_no_cache_to_another_history` in `inforce-protocol`. `learners::known_issue_a_cache_ignores_a_restore_to_a_learner_that_it_has_never_heard` shows what remains.
+**Test.** The tests in `learners` of `inforce-protocol`, and `the_next_load_tries_a_learner_only_if_it_is_listed_and_has_served_the_history` in `inforce-cache`. `learners::known_issue_a_cache_ignores_a_restore_to_a_learner_that_it_has_never_heard` and `learners::known_issue_a_restart_forgets_the_history_that_an_unheard_learner_has_shown` show what remains.
 
 **Cost.** A learner that has served a server's history, and then serves another, makes that server leave its own, as a voter does.
+A learner that starts on a rehearsal's or a trial's disk makes every server that reaches it refuse, with the reason `no_majority`. `roster add` turns such a node away if it runs, so it must have been added while it was down. With real processes, the server answered again within 0.2 s of `roster remove`, or of starting the node with an empty disk.
+A reply does not say whether its history is held, so a held one causes the refusal too. It must, since it can acknowledge lock-outs.
 
-**Review.** A second reader restored a cluster of 3 on its one learner, with real processes, revoked a grant there, and started the old nodes again. An agent that had never heard the learner allowed the revoked grant. One that had heard it refused throughout, with the learner in its `--node` list or without, and never loaded. This page had admitted neither. The README's remedy gave right answers in all 3 cases.
-The cases of [a disk from a trial or a rehearsal](disk_from_before_init.md) still pass on real processes. By reading, a learner that is believed can do no more than a voter could. A cache that applies a node's removal and its return in one range still believes that node, so a rehearsal's disk on it would make the cache refuse.
+**Review.** The cases of [a disk from a trial or a rehearsal](disk_from_before_init.md) still pass on real processes. By reading, a learner that is believed can do no more than a voter could. A cache that applies a node's removal and its return in one range still believes that node, so a rehearsal's disk on it would make the cache leave its history.
