@@ -279,7 +279,7 @@ A promise about time or recovery was broken.
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |
 | [A server does not follow a restore to nodes that it knows only as learners](restore_to_learners_is_ignored.md) | **open** |
-| [A server that is near only its feeder refuses for seconds when that node freezes](near_feeder_hides_distance.md) | **open** |
+| [A server that was near only its feeder refused for seconds when that node froze](near_feeder_hides_distance.md) | mended |
 | [A near cache whose first replies were slow kept a long lease for 10 s](slow_start_passes_for_distance.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
 | [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | mended |

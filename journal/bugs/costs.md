@@ -10,7 +10,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | While any expiry is overdue, a node makes its own checks, lists and explanations wait, and the breaking of the glass too. After 6 s it refuses them, which lasts as long as the only 2 clocks have never agreed, or have drifted apart. | [overdue at a node](node_answers_by_overdue_expiry.md), [two clocks](slow_clock_of_two_prolongs_grants.md), [drift](drifting_clock_of_two.md) |
 | A learner that has served a server's history, and then serves another, makes that server leave its own, as a voter does. | [restores to learners](restore_to_learners_is_ignored.md) |
 | A node that was added while it was down, and then starts on a rehearsal's or a trial's disk, makes every server that reaches it refuse, until it is removed or joins with an empty disk. | [restores to learners](restore_to_learners_is_ignored.md) |
-| A cache that is near its feeder, and whose direct ways to most nodes are slower than the way through that feeder, no longer counts as distant. It [refuses for seconds](near_feeder_hides_distance.md) when the feeder freezes. | [slow starts](slow_start_passes_for_distance.md) |
+| A cache asks a distant node directly up to once a second, while that node's answers come sooner through the feeder. | [slow starts](slow_start_passes_for_distance.md), [near feeders](near_feeder_hides_distance.md) |
 | A cluster waits for an operator if most of its disks are known to be bad. So does a node with the disk of a later history. | [bad disks](two_bad_disks_elect_a_stale_one.md), [histories](disk_from_before_init.md) |
 | An `excuse` takes 4 s, and needs `--force` more often. A forced one stops the running voters, makes every server load again, and ends all version tokens. | [excuse](excuse_trusts_a_longer_log.md), [its return](excused_member_returns.md), [tokens](lost_token_is_honoured.md) |
 | A forced `excuse` fails if a voter restarts meanwhile. After one that was interrupted, the operator may have to move a log away. | [stale founders](interrupted_excuse_leaves_a_stale_founder.md) |

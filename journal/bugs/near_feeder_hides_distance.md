@@ -1,12 +1,14 @@
-# A server that is near only its feeder refuses for seconds when that node freezes
+# A server that was near only its feeder refused for seconds when that node froze
 
-State: open.
+State: mended.
 
-**How it showed.** In the protocol's tests, a cache was 20 ms from its feeder, and its direct round trip to the other 2 nodes was 100, 400 or 700 ms. When the feeder froze, it had no lease for 1.6, 6.1 or 10.1 s, which breaks promise 16. It was not tried on real processes. No answer is wrong.
+**How it showed.** In the protocol's tests, a cache was 20 ms from its feeder, and its direct round trip to the other 2 nodes was 100, 400 or 700 ms. When the feeder froze, it had no lease for 1.6, 6.1 or 10.1 s, which breaks promise 16. It was not tried on real processes. No answer was wrong.
 
-**Cause.** [The fix for slow starts](slow_start_passes_for_distance.md) brought it. That takes the way through the feeder to be no shorter than the direct one, which is untrue if the nodes are close together and only some of a server's routes are slow. The cache then counts as near, asks for short leases, and keeps no spare feed links.
-With that fix off, the same lapses are under 0.14 s.
+**Cause.** [The first fix for slow starts](slow_start_passes_for_distance.md) brought it. That took the way through the feeder to be no shorter than the direct one, which is untrue if the nodes are close together and only some of a server's routes are slow. The cache then counted as near, asked for short leases, and kept no spare feed links.
 
-**What remains.** No fix has been tried. A quick answer through the feeder could prompt a direct request instead, so that only direct replies set the distance.
+**Fix.** Only direct replies set the distance. If a node is 100 ms or more away, and its answer comes sooner than that distance through the feeder, the cache asks it directly, unless it has within the last second. The same lapses are now under 0.14 s.
+A cache whose network has recovered is near again within about 1 s, and its longest lease has ended 1.5 s after that. The simulation requires a short lease no sooner than 4 s after its last fault has ended.
 
-**Test.** `distance::known_issue_a_cache_that_is_near_only_its_feeder_refuses_when_that_freezes` in `inforce-protocol`.
+**Test.** In `inforce-protocol`, `distance::a_cache_that_is_near_only_its_feeder_refuses_nothing_when_that_freezes` holds the fix, and `distance::a_cache_that_is_near_only_its_feeder_asks_each_far_node_at_most_once_a_second` holds its bound.
+
+**Cost.** A cache that really is in that position sends each far node a direct request every second, instead of every 10 s. A cache whose quickest direct round trips are under 100 ms sends no more than before, even in an overload.

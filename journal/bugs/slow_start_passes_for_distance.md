@@ -6,10 +6,10 @@ State: mended.
 
 **Cause.** A cache measured its distance only on its direct links. If all of an incarnation's direct replies had been slow, it took itself to be distant, and asked for leases of 3 such round trips. Once its leases rode on the feed, it used a direct link only every 10 s, so it did not notice that the network had recovered.
 
-**Fix.** An answer that comes through the feeder also limits the distance to its node, since that way is seldom shorter. It can only lower the distance.
+**Fix.** If a node counts as distant, and its answer comes through the feeder in less than that distance, the cache asks it directly, at most once a second. That reply measures the distance again.
 
 **Test.** `distance::a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick` in `inforce-protocol`.
 
-**Cost.** Where the way through the feeder is the shorter one, it brought [a new bug](near_feeder_hides_distance.md), which is open.
+**Cost.** The first fix let the relayed answer lower the distance itself, which brought [another bug](near_feeder_hides_distance.md). That is mended, and its page has the cost of the present rule.
 
-**Review.** A second reader found by reading that a relayed answer is timed from its own request, so a cache that is far from every node stays distant. The tests of distance pass unchanged. A trial with one near node and two far ones showed the new bug.
+**Review.** A second reader of the first fix found by reading that a relayed answer is timed from its own request, so a cache that is far from every node stays distant. The tests of distance pass unchanged. A trial with one near node and two far ones showed the new bug.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::tuning::DISTANT;
 use crate::Moment;
 
 /// The quickest round trip is forgotten by 1 ms in this many, in case the route has changed. An
@@ -22,9 +23,9 @@ impl Distance {
         self.0 = Some((aged.map_or(took, |aged| aged.min(took)), now));
     }
 
-    /// An answer has come within `took`, perhaps by way of the feeder, which is no shorter a way.
-    pub(crate) fn limit(&mut self, took: Duration) {
-        self.0 = self.0.map(|(quickest, at)| (quickest.min(took), at));
+    /// Whether the node counts as distant, although an answer of its has come sooner than that allows.
+    pub(crate) fn is_belied_by(self, took: Duration) -> bool {
+        self.get() >= DISTANT && took < self.get()
     }
 
     /// Zero until a request has been answered.

@@ -127,6 +127,9 @@ pub(super) const LONGEST_QUIET: Duration = Duration::from_millis(500);
 /// time to judge its feeder by the other nodes' replies, and then to shake hands with the next.
 pub(super) const DISTANT: Duration = Duration::from_millis(100);
 
+/// A distant node whose answers come sooner through the feeder is asked directly at most this often.
+pub(crate) const REMEASURE_EVERY: Duration = Duration::from_secs(1);
+
 /// A direct link that has been idle for this long is used once, which keeps it open and tests it.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 

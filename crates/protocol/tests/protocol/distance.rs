@@ -137,16 +137,38 @@ fn a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick() 
     assert!(!line.stage.cache.is_distant());
 }
 
-/// The other nodes' answers come quickly through the feeder, so the cache takes itself to be near.
-#[test]
-#[should_panic(expected = "its lapse outlasted the grace period")]
-fn known_issue_a_cache_that_is_near_only_its_feeder_refuses_when_that_freezes() {
-    let mut line = Line::<3>::new(None, 400, false);
+/// The other nodes' answers come quickly through the feeder, although they are far away.
+fn near_only_its_feeder(round_trip: u64) -> Line {
+    let mut line = Line::<3>::new(None, round_trip, false);
     line.near = Some(0);
     line.run(ms(20_000));
     assert_eq!(line.link, line.near);
-    let lapse = line.lose_feeder(ms(0));
-    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
+    line
+}
+
+#[test]
+fn a_cache_that_is_near_only_its_feeder_refuses_nothing_when_that_freezes() {
+    for round_trip in [100, 400, 700] {
+        for phase in (0..1_200).step_by(100) {
+            let mut line = near_only_its_feeder(round_trip);
+            line.run(ms(phase));
+            let lapse = line.lose_feeder(ms(0));
+            assert!(lapse < GRACE_PERIOD, "{lapse:?} at {round_trip} ms, after {phase} ms");
+        }
+    }
+}
+
+#[test]
+fn a_cache_that_is_near_only_its_feeder_asks_each_far_node_at_most_once_a_second() {
+    let mut line = near_only_its_feeder(100);
+    line.requests = [0; 3];
+    assert_eq!(line.run(ms(10_000)), ms(0));
+    assert!(line.stage.cache.is_distant());
+    assert!(
+        line.requests[0] <= 1 && line.requests.iter().all(|&it| it <= 10),
+        "{:?}",
+        line.requests
+    );
 }
 
 /// It holds up one write for over a second, which is its feeder's fault.

@@ -57,6 +57,8 @@ pub(crate) struct Line<const NODES: usize = 3> {
     /// From when the cache has a spare link to each node.
     spares_from: [Option<Moment>; NODES],
     pub(crate) follows: usize,
+    /// How many direct requests each node has been sent.
+    pub(crate) requests: [usize; NODES],
     deadline: Moment,
     /// When the cache last had a lease.
     answered: Moment,
@@ -106,6 +108,7 @@ impl<const NODES: usize> Line<NODES> {
             subscription: None,
             spares_from: [None; NODES],
             follows: 0,
+            requests: [0; NODES],
             deadline: Moment::ZERO,
         }
     }
@@ -262,6 +265,7 @@ impl<const NODES: usize> Line<NODES> {
                 Effect::Apply { .. } => self.stage.cache.published(),
                 Effect::SetDeadline(deadline) => self.deadline = deadline,
                 Effect::Tell(name, ToGrantor::Request(asked)) => {
+                    self.requests[number(name)] += 1;
                     self.send(number(name), Message::Request(asked));
                 }
                 Effect::Follow(name, first) => self.follow(now, number(name), first),
