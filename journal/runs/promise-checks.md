@@ -489,7 +489,7 @@ No expired grant allowed beyond its bound. [The limits](../../docs/limits.md#fai
 
 **The failure of `restore-interrupted` is the checker's**, which knows only one history. In 14 checks, servers answered from position 5239 against the model. The sealed cluster had logged its rejections up to that position, but the archive ended at 5234, so the restored cluster used 5239 again, for a write.
 Those answers came 2.8 s before that write and before the restore began, and the one that has a token names the old history.
-The judge now holds an answer that ended before a restore, from past the archive's end, to the sealed state, and caps the old nodes' `in_force` there too. The same record then passes, with 570 such answers. The variant was not run again on this commit, and nobody else has yet checked that change.
+The judge now holds an answer that ended before a restore, from past the archive's end, to the sealed state, and caps the old nodes' `in_force` there too. The same record then passes, with 570 such answers. The variant was not run again on this commit, and [a second reader has checked that change](#the-changed-judge).
 
 ### Old nodes that feed servers during a founding
 
@@ -522,3 +522,82 @@ These ran on an unoptimised build that had the fix of that bug, as of about eca1
 
 On c3176e68, only 9 cases of known bugs ran, to try the script that starts them. Of those, 6 passed, one of them once its Java library had been put where it looks. `provider_is_stopped_in_silence` and `console_says_offboarded` set no scene, as before, and their adapted copies passed.
 `c_write_dies_of_sigpipe` set none, since the library lacked the feature `admin`.
+
+## The last builds
+
+Somebody who wrote none of the code, and none of the checks, made these runs on release builds, once each and with new seeds. **No acknowledged write was lost, and no answer was stale.**
+
+### The changed judge
+
+That reader checked the change that is described under c3176e68. **It is sound, and as strict about loss, stale answers and wrong ones.** It excuses no answer: it only names the state that an answer must equal.
+On the same record, the earlier judge fails the 14 checks and the changed one passes. The 570 answers that it moves were at most 5 positions past an archive's end, and ended at least 0.7 s before the restore's entry. No write was acknowledged past an archive's end.
+Five faults were then planted in that record, one at a time, and the changed judge caught each.
+
+| planted fault | rules that caught it |
+| --- | --- |
+| One of the moved answers is reversed. | `Prefix` and `Together` |
+| One of them comes from 600 positions before the archive's end. | `Fresh`, `InForce`, `Prefix` and `Together` |
+| An answer comes from the sealed state after the restored cluster has acknowledged writes. | `Fresh` and `InForce` |
+| The old cluster acknowledges a write past the archive's end. | `Durable`, `Fresh`, `Export` and `Inquiry` |
+| An old node says, 10 s before the restore, that a position past the archive's end is in force. | `InForce` |
+
+It no longer sees a server go back among the positions past an archive's end, which all have one state. It trusts the date of the restore's entry, which is right in the two variants that restore.
+
+### The variants
+
+With 5 nodes, the variants ran on f4f455ac with the seed 678463, 4 at a time on 8 cores. The full CI and the cases of known bugs had the other 24, and the machine's load was between 48 and 84 when it was read.
+Each cell gives the decisions and the writes, and then any verdict but a pass.
+
+| variant | 5 nodes |
+| --- | --- |
+| `failed-syncs` | 107,503 and 2,999 |
+| `deaths-at-syncs` | 136,189 and 3,753 |
+| `real-power` | 122,005 and 4,535 |
+| `power-in-repair` | 198,874 and 9,653 |
+| `skip-interrupted` | 54,484 and 3,332 |
+| `excuse-interrupted` | 127,123 and 6,238, with an operator's steps |
+| `hung-then-power` | 186,945 and 6,506 |
+| `clocks` | 121,623 and 7,150 |
+| `clocks-no-leader` | 82,417 and 3,764 |
+| `clocks-far` | 104,592 and 511: **failed** `Expiry` and `Wait` |
+| `far` | 105,730 and 721: **failed** `Receipt`, `Early`, `Expiry`, `Wait` and `Lease` |
+| `restore-interrupted` | 130,705 and 6,083, with an operator's steps |
+| `clock-behind` | 99,056 and 3,937 |
+| `one-wrong-at-a-time` | 70,999 and 4,002 |
+| `clock-drifts` | 95,023 and 5,437: **failed** `Receipt`, `Prefix` and `Expiry` |
+| `frozen-readings` | 138,542 and 10,645 |
+| `clock-at-start` | 109,003 and 5,047 |
+| `roster-interrupted` | 79,927 and 2,746 |
+| `full-disks` | 122,363 and 4,022 |
+| `thawed-leader` | 144,956 and 6,920 |
+| `torn-roster` | 89,784 and 2,703 |
+| `torn-tails` | 146,829 and 5,015 |
+| `torn-pages` | 138,735 and 5,206 |
+| `full-roster` | 96,705 and 2,959 |
+| `full-in-repair` | 202,862 and 9,665 |
+| `clock-and-power` | 81,625 and 4,876 |
+| `hung-leaders` | 252,891 and 11,556 |
+| `restore-failing-syncs` | 149,000 and 5,963, with an operator's steps |
+| the control, whose syncs do nothing | 499 lost writes, as it must have |
+
+**`far` and `clock-drifts` failed rules about answers, for one reason.** In each, one request carried a grant whose expiry had just passed by the entry's date, 119 and 35 ms before. The model takes that for a revocation, as the documents of 9aaba77 did.
+Since [a fix for wrong clocks](../bugs/skew_of_two_ends_grants_early.md), the nodes go by the time that a majority's clocks are known to have reached, which slow links or a slow clock hold back. So they made the grant, and said so in the receipt.
+In `far`, an expiry removed it 0.2 s later, and no check saw it. In `clock-drifts`, **2 checks allowed by it, 0.25 and 0.27 s after its expiry**, and a later receipt also differed from the model's. That is within the 1 s of promise 15, but it is not what the older sentence said.
+With that one entry of each record dated just before the expiry, only the rules about time still fail. The judge was not changed, and both runs count as failed.
+
+**Wrong clocks still delay expiries**, by 8.02 s in `clock-drifts` with 5 nodes, as under c3176e68.
+
+**Writes were slow in `far` and `clocks-far` with 5 nodes, and the cause is not proven.** They waited for up to 4.33 and 4.08 s, and expiries were up to 3.57 and 1.66 s late. The leader stayed, but followers kept dialling other nodes, and got no connection within 2 s.
+One Python process relays all the nodes' links in these scenes. To find out whether the code had become slower, both ran again with the same seed, on c3176e68 and on 2a74e9a9, side by side on those 8 cores, with a relay that reports its own delays.
+None of those 4 runs broke a rule, or had such a dial. The relay was itself up to 1.8 s late with c3176e68, and 3.6 s with 2a74e9a9, to which the reporting adds. So the relay is the likely cause, but these passes do not cancel the failures.
+
+| variant, with 5 nodes | c3176e68 | 2a74e9a9 |
+| --- | --- | --- |
+| `far` | 107,945 and 577 | 111,738 and 390 |
+| `clocks-far` | 107,612 and 540 | 110,264 and 434 |
+
+### The cases of known bugs
+
+The 146 cases that are not about time ran on f4f455ac, 4 at a time, on the 24 cores that the full CI was using. The native libraries were of the same build. **Of those, 143 passed, none failed, and 3 could not set their scene.**
+The 3 are `provider_is_stopped_in_silence`, `console_says_offboarded` and `echoed_header_fills_memory`, as before. Their adapted copies passed, the last at 147 and 769 MB. So did `excuse_after_wrong_clock` and `restore_after_wrong_clock`.
+No case lost its scene to the longer `init`. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
