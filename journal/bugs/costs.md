@@ -74,7 +74,8 @@ The figures of [the performance page](../../docs/performance.md) were all measur
 
 ### Before and after
 
-This compares 9aaba77 (before) with 36e2528f (after). The later commit also holds the other work of 2b091fcb, so a difference cannot be put down to the fixes alone.
+This compares 9aaba77 (before) with b1118408 (after). The later commit also holds the other work of 2b091fcb, so a difference cannot be put down to the fixes alone.
+It lacks the last fixes, for [near feeders](near_feeder_hides_distance.md) and [restores to learners](restore_to_learners_is_ignored.md).
 Release builds ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores and 125 GiB. The fleet had 2,400 workers and made 500,000 checks a second:
 
 ```sh
@@ -85,26 +86,32 @@ Each cell gives the three runs in order. Times are in milliseconds.
 
 | | steady, before | steady, after | storm, before | storm, after |
 | --- | --- | --- | --- | --- |
-| wait, p50 | 9.01, 9.03, 9.52 | 9.92, 10.4, 10.3 | 9.55, 10.2, 9.49 | 10.1, 11.3, 10.4 |
-| wait, p99 | 12.3, 12.4, 13.8 | 13.5, 13.5, 13.4 | 93.7, 93.0, 92.6 | 91.6, 93.4, 91.8 |
-| wait, longest | 19.8, 20.7, 21.4 | 39.4, 25.2, 18.2 | 107, 107, 105 | 108, 108, 105 |
-| check's call, p99 | 0.0074, 0.0074, 0.0077 | 0.0072, 0.0072, 0.0069 | 0.0069, 0.0069, 0.0067 | 0.0067, 0.0069, 0.0064 |
-| check from due, p99 | 1.02, 0.983, 1.11 | 0.786, 0.819, 0.786 | 1.18, 1.25, 1.18 | 0.754, 1.25, 0.754 |
-| check from due, p99.9 | 1.51, 1.51, 1.70 | 2.23, 1.77, 1.97 | 1.64, 1.77, 1.64 | 1.77, 2.36, 1.84 |
-| check from due, longest | 5.24, 6.03, 8.91 | 21.0, 9.96, 9.44 | 5.24, 8.91, 4.46 | 9.44, 12.6, 3.41 |
+| wait, p50 | 8.52, 8.05, 9.49 | 9.85, 9.83, 10.4 | 9.37, 9.30, 10.2 | 9.96, 10.3, 10.4 |
+| wait, p99 | 11.9, 11.0, 13.1 | 13.1, 13.2, 15.4 | 94.3, 90.9, 92.1 | 92.0, 91.7, 93.1 |
+| wait, longest | 27.5, 16.1, 19.6 | 34.5, 21.6, 28.7 | 108, 104, 107 | 106, 108, 107 |
+| check's call, p99 | 0.0069, 0.0069, 0.0072 | 0.0067, 0.0067, 0.0069 | 0.0067, 0.0064, 0.0067 | 0.0064, 0.0064, 0.0064 |
+| check from due, p99 | 0.950, 0.950, 1.11 | 0.786, 0.754, 0.918 | 1.11, 1.18, 1.25 | 0.754, 0.786, 0.754 |
+| check from due, p99.9 | 1.44, 1.38, 1.64 | 2.03, 1.84, 2.23 | 1.64, 1.64, 1.90 | 1.64, 1.97, 1.77 |
+| check from due, longest | 9.96, 6.03, 8.91 | 24.1, 10.5, 11.0 | 6.03, 8.13, 10.5 | 8.39, 8.91, 5.51 |
 | refused on healthy servers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
-| refused on faulty servers | 0, 0, 0 | 0, 0, 0 | 36,046, 35,536, 36,418 | 32,042, 31,795, 31,744 |
+| refused on faulty servers | 0, 0, 0 | 0, 0, 0 | 36,242, 36,029, 36,332 | 32,042, 31,756, 31,834 |
 | stale or wrong answers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
-| agents' memory, MiB | 2,451, 2,486, 2,513 | 2,924, 2,894, 2,849 | 2,470, 2,478, 2,506 | 2,951, 2,914, 2,908 |
-| sent to caches, MB/s | 13.7, 13.8, 13.0 | 16.8, 17.2, 16.9 | 13.1, 12.6, 13.0 | 16.8, 17.2, 16.8 |
+| agents' memory, MiB | 2,449, 2,436, 2,499 | 2,898, 2,874, 2,858 | 2,494, 2,427, 2,501 | 2,903, 2,874, 2,843 |
+| sent to caches, MB/s | 14.0, 14.4, 13.1 | 16.8, 16.4, 16.4 | 13.1, 13.0, 12.3 | 16.8, 16.4, 16.4 |
 
-By the medians, the steady median wait is 14% longer, agents use 16 to 18% more memory, and nodes send 23 to 29% more. The slowest checks are slower, and a storm's p99 is no longer.
+By the medians, the steady wait is 16% longer at p50 and 11% longer at p99, agents use 15 to 17% more memory, and nodes send 17 to 26% more.
+Without faults, the slowest waits and checks are slower. In a storm, the wait is 10% longer at p50 and no longer at p99, and faulty servers refuse 12% fewer checks.
 
 Each run ended with an `inforce import` of 1 million grants, for 50,000 users, into a new `inforce up` cluster of 3 nodes and 4 servers.
-It took 2.30, 2.57 and 2.35 s before, and 2.88, 3.32 and 2.86 s after, which is 23% longer by the medians.
+It took 2.28, 2.13 and 2.82 s before, and 2.61, 2.97 and 2.92 s after, which is 28% longer by the medians, although the ranges overlap.
 
-The second run after the fixes waited longer for the host's processors than the others (19 s in all, against at most 6 s), which may explain its slower storm and import. Bursts, expiries and the full size were not measured.
-An earlier comparison of 9aaba77 with 414100c4, which had only some of the fixes, found a steady median wait about 20% longer, about 15% more memory in agents, and 20 to 30% more sent.
+The third run of each commit waited longer for the host's processors than the others (8 s in all, against under 1 s), which may explain its higher figures. Bursts, expiries and the full size were not measured.
+Earlier comparisons with 9aaba77, of commits that had only some of the fixes, found much the same:
+
+| commit | steady wait, p50 | agents' memory | sent to caches | the import |
+| --- | --- | --- | --- | --- |
+| 414100c4 | about 20% longer | about 15% more | 20 to 30% more | not measured |
+| 36e2528f | 14% longer | 16 to 18% more | 23 to 29% more | 23% longer |
 
 ## Capacity
 
