@@ -175,6 +175,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An export came in a content type that the API's description did not list](export_type_is_undocumented.md) | mended |
 | [After a restore, a skip or a forced excuse, a retry gets another token](retry_gets_the_new_historys_token.md) | no bug. The first token is refused in the new history, and the new one names the same request. |
 | [A costly SCIM request was refused although its deactivation had applied](refused_after_its_deactivation.md) | mended |
+| [An enrolment that failed could give the wrong reason](enrolment_hides_its_reason.md) | mended |
 
 ## Crashes and hangs
 

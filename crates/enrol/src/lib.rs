@@ -8,11 +8,17 @@ mod renewal;
 mod server;
 mod token;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 pub use renewal::keep_renewed;
 pub use server::{Error, Server};
 pub use token::{BadToken, Token};
+
+/// A node takes one request in this time from each server. Each is an entry in the audit trail,
+/// which a hostile server must not be able to flood.
+pub const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The one message that a server sends on an enrolment link. Its name is in its certificate.
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,14 +11,13 @@ use inforce_link::{
 use rand::seq::SliceRandom;
 use rcgen::{KeyPair, PublicKeyData};
 
-use crate::{Reply, Request, Token};
+use crate::{MIN_INTERVAL, Reply, Request, Token};
 
 /// Longer than a node waits for an entry to be in force.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Outlasts an election, and a node's start.
 const PATIENCE: Duration = Duration::from_secs(30);
-const PAUSE: Duration = Duration::from_millis(500);
 
 /// Why a server has no new certificate.
 #[derive(Debug, thiserror::Error)]
@@ -107,7 +106,8 @@ impl Server {
             if !may_pass || started.elapsed() > PATIENCE {
                 return Err(Error::Unanswered(failures));
             }
-            tokio::time::sleep(PAUSE).await;
+            // Any sooner, a node would say only that it has just been asked, and hide its reason.
+            tokio::time::sleep(MIN_INTERVAL).await;
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_api::{Administration, Name};
-use inforce_enrol::{Reply, Request};
+use inforce_enrol::{MIN_INTERVAL, Reply, Request};
 use inforce_link::{BACKDATED, Certificate, Identity, Issuer};
 use inforce_log::WallClock;
 use inforce_protocol::{CacheName, Position};
@@ -15,9 +15,6 @@ use rcgen::SubjectPublicKeyInfo;
 
 use crate::read::StateReader;
 use crate::write::{Proposal, Writer};
-
-/// Each request is an entry in the audit trail, which a hostile server must not be able to flood.
-const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Registrar {
     reader: StateReader,
