@@ -11,3 +11,5 @@ State: mended.
 **Test.** That same test, which is unchanged. Without the fix it fails only if the last try is a throttled one, which depends on timing.
 
 **Cost.** An enrolment or a renewal that no node could serve is tried again after 1 s, and not 500 ms.
+
+**Review.** By reading, a node starts its second before it replies, and the server pauses only after the reply, so a lone server is no longer throttled unless its clock runs faster than the node's by more than the time of a reply and a new handshake.

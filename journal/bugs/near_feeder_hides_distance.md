@@ -12,3 +12,6 @@ A cache whose network has recovered is near again within about 1 s, and its long
 **Test.** In `inforce-protocol`, `distance::a_cache_that_is_near_only_its_feeder_refuses_nothing_when_that_freezes` holds the fix, and `distance::a_cache_that_is_near_only_its_feeder_asks_each_far_node_at_most_once_a_second` holds its bound.
 
 **Cost.** A cache that really is in that position sends each far node a direct request every second, instead of every 10 s. A cache whose quickest direct round trips are under 100 ms sends no more than before, even in an overload.
+
+**Review.** By reading, the extra request needs a link with none outstanding and a second since the last, so it cannot pile up, and it does not pass for a rescue while the feed brings the leases. It is sent only while an answer beats a distance of 100 ms or more, and one quick direct reply ends it.
+So 9,600 caches that all started during an overload would send each node at most 9,600 more requests a second. That was not measured.

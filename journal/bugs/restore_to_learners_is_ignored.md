@@ -27,3 +27,7 @@ A learner that starts on a rehearsal's or a trial's disk makes every server that
 A reply does not say whether its history is held, so a held one causes the refusal too. It must, since it can acknowledge lock-outs.
 
 **Review.** The cases of [a disk from a trial or a rehearsal](disk_from_before_init.md) still pass on real processes. By reading, a learner that is believed can do no more than a voter could. A cache that applies a node's removal and its return in one range still believes that node, so a rehearsal's disk on it would make the cache leave its history.
+
+A second reader of the refusal looked for one in ordinary operation, on real processes, with a worker that checked throughout. Empty nodes were added to a new cluster, and after 2 restores and after 2 forced excuses. A removed node was added again with its disk from before 1 and 2 restores.
+An excuse was forced beside a stopped and a running learner. An agent started from a checkpoint in which a voter was still a learner, with and without a restore in between. No learner caused a refusal, and no answer was wrong. A skip was not tried.
+By reading, a node that is catching up is not believed, since it says that it is starting until it has applied its read index. The trials showed [another bug](learner_blames_the_voters.md), which this fix did not bring.

@@ -76,3 +76,9 @@ The cache caught up and answered under those leases, they ran out, and the next 
 A cache that far behind is usually given no lease at all. This one got some because it had advanced less than a second before, and because nodes that have waited 2 s for their first caches take the fleet for slow, and find nobody late for 4 s.
 The protocol's `thaws::` tests play both cases in virtual time. That of the short lease fails if leases are not shortened.
 **No promise is broken.** The cache refuses from before its leases end until it has the write, which is promise 4, and that is well within promise 18's 5 s. A third reader therefore agrees that the old demand was wrong, and that the new test is as strict about every promise.
+
+This changed with [the fix for near feeders](../near_feeder_hides_distance.md):
+
+| test | change | verdict |
+| --- | --- | --- |
+| `known_issue_a_cache_that_is_near_only_its_feeder_refuses_when_that_freezes` | It is a plain test, at 3 distances and 12 phases. `Line` counts requests. | It was needed, and is stricter: the old case and its limit are among the 36. It runs in virtual time, so load cannot fail it. |
