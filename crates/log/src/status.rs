@@ -79,7 +79,8 @@ pub enum Phase {
     WaitingFor(BTreeSet<NodeName>),
     /// D4: these voters, which are a majority, cannot tell what they have promised.
     TooFewWitnesses(BTreeSet<NodeName>),
-    /// D8: this peer holds another history in which the node votes, and the node keeps to its own.
+    /// D8: this peer holds another history, in which the node votes or which most of its voters
+    /// hold, and the node keeps to its own.
     OtherHistory(NodeName),
     /// D6: the node will go on without these members, once the others have heard no leader for 3 s.
     RulingOutLeader(BTreeSet<NodeName>),

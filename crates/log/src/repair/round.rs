@@ -93,6 +93,16 @@ impl Round<'_> {
         self.heard.iter().filter(move |(_, it)| self.is_rival(it, history))
     }
 
+    /// The leader of another history that most voters of `history` hold, whether or not it names this node.
+    pub(super) fn leader_of_most(&self, history: HistoryId) -> Option<NodeName> {
+        let is_held_by_most = |other: HistoryId| {
+            let holds = |name: &NodeName| self.kin(other).any(|(it, _)| it == name);
+            other != history && self.electorate(history).has_majority(holds)
+        };
+        let mut leaders = self.heard.iter().filter(|(_, it)| it.leads);
+        leaders.find(|(_, it)| it.history.is_some_and(is_held_by_most)).map(|(name, _)| *name)
+    }
+
     fn is_rival(&self, peer: &Report, history: HistoryId) -> bool {
         peer.history != Some(history) && peer.electorate.voters.contains_key(&self.name)
     }

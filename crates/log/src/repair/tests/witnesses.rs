@@ -138,14 +138,17 @@ fn a_node_leaves_its_history_only_for_a_later_leader_that_has_taken_its_majority
 }
 
 #[test]
-#[should_panic(expected = "it does not blame its own disk")]
-fn known_issue_a_learner_with_a_disk_from_before_a_restore_blames_the_voters() {
+fn a_learner_with_a_disk_from_before_a_restore_blames_its_own_disk() {
     let voters = &[1, 2, 3];
     let restored = foreign(LATER, voters);
     let peers = [leading(restored.clone()), restored.clone(), restored];
     let verdict = judge(voters, &disk(voters, Intact), &peers, &[]);
     let expected = Verdict::Wait(Phase::OtherHistory(name(1)));
     assert_eq!(verdict, expected, "it does not blame its own disk");
+
+    let peers = [leading(foreign(LATER, &[1])), empty(), empty()];
+    let verdict = judge(voters, &disk(voters, Intact), &peers, &[]);
+    assert_ne!(verdict, expected, "one stray node is no working cluster");
 }
 
 #[test]
