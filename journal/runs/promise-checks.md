@@ -525,7 +525,24 @@ On c3176e68, only 9 cases of known bugs ran, to try the script that starts them.
 
 ## The last builds
 
-Somebody who wrote none of the code, and none of the checks, made these runs on release builds, once each and with new seeds. **No acknowledged write was lost, and no answer was stale.**
+Somebody who wrote none of the code, and none of the checks, made these runs on release builds, once each and with new seeds. **No acknowledged write was lost, and no answer came from before one.**
+Some rules about time broke. Under slow links or a slow clock, a grant that had only just expired when it was written also allowed for up to 0.5 s after its expiry.
+
+There were three builds, f4f455ac, 2a74e9a9 and 61e2365a, in that order. No later commit is covered, such as 284cb9bb, which changes the advice that a waiting node gives.
+
+### The 19 scenarios
+
+Each run had 8 cores of its own. The full CI, the simulation or the other runs here had the other 24, and the machine's load was between 32 and 95 when it was read.
+
+| commit | nodes | seed | scenarios | decisions | acknowledged writes | faults | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2a74e9a9 | 3 | 581501 | 19 | 3,606,570 | 112,082 | 266 | passed |
+| 61e2365a | 3 | 445264 | 11 | 2,595,985 | 58,934 | 251 | passed |
+| 61e2365a | 3 | 445264 | 1 | 65,907 | 2,274 | 0 | passed |
+| 61e2365a | 5 | 488111 | 15 | 2,754,233 | 121,785 | 291 | **failed** `Expiry` in `large` |
+
+The second run began too late to finish, so the third ran its last scenarios beside it, on other cores. With 3 nodes on 61e2365a, `replay`, `burst`, `offboard`, `pauses`, `power-cut`, `no-leader` and `overdue` did **not finish** in the time. With 5 nodes on 61e2365a, `pauses`, `power-cut`, `no-leader` and `overdue` did **not finish** in the time.
+With 5 nodes, expiries were up to 1.06 s late, where 1 s is promised. That is [the bug of one large request](../bugs/one_request_holds_the_log.md).
 
 ### The changed judge
 
@@ -545,50 +562,63 @@ It no longer sees a server go back among the positions past an archive's end, wh
 
 ### The variants
 
-With 5 nodes, the variants ran on f4f455ac with the seed 678463, 4 at a time on 8 cores. The full CI and the cases of known bugs had the other 24, and the machine's load was between 48 and 84 when it was read.
-Each cell gives the decisions and the writes, and then any verdict but a pass.
+All ran 4 at a time. On f4f455ac they had 8 cores, beside the full CI and the cases of known bugs on the other 24. On 61e2365a they **shared their cores**, 16 with 3 nodes and 8 with 5, with the simulation at idle priority, and in part with the full CI, `old-feed` and those cases.
+Each cell gives the decisions and the writes, and then any verdict but a pass. The four beside a stale founder run only with 3 nodes. With 5 nodes on 61e2365a, `full-in-repair`, `clock-and-power`, `hung-leaders` and `restore-failing-syncs` did **not finish** in the time.
 
-| variant | 5 nodes |
-| --- | --- |
-| `failed-syncs` | 107,503 and 2,999 |
-| `deaths-at-syncs` | 136,189 and 3,753 |
-| `real-power` | 122,005 and 4,535 |
-| `power-in-repair` | 198,874 and 9,653 |
-| `skip-interrupted` | 54,484 and 3,332 |
-| `excuse-interrupted` | 127,123 and 6,238, with an operator's steps |
-| `hung-then-power` | 186,945 and 6,506 |
-| `clocks` | 121,623 and 7,150 |
-| `clocks-no-leader` | 82,417 and 3,764 |
-| `clocks-far` | 104,592 and 511: **failed** `Expiry` and `Wait` |
-| `far` | 105,730 and 721: **failed** `Receipt`, `Early`, `Expiry`, `Wait` and `Lease` |
-| `restore-interrupted` | 130,705 and 6,083, with an operator's steps |
-| `clock-behind` | 99,056 and 3,937 |
-| `one-wrong-at-a-time` | 70,999 and 4,002 |
-| `clock-drifts` | 95,023 and 5,437: **failed** `Receipt`, `Prefix` and `Expiry` |
-| `frozen-readings` | 138,542 and 10,645 |
-| `clock-at-start` | 109,003 and 5,047 |
-| `roster-interrupted` | 79,927 and 2,746 |
-| `full-disks` | 122,363 and 4,022 |
-| `thawed-leader` | 144,956 and 6,920 |
-| `torn-roster` | 89,784 and 2,703 |
-| `torn-tails` | 146,829 and 5,015 |
-| `torn-pages` | 138,735 and 5,206 |
-| `full-roster` | 96,705 and 2,959 |
-| `full-in-repair` | 202,862 and 9,665 |
-| `clock-and-power` | 81,625 and 4,876 |
-| `hung-leaders` | 252,891 and 11,556 |
-| `restore-failing-syncs` | 149,000 and 5,963, with an operator's steps |
-| the control, whose syncs do nothing | 499 lost writes, as it must have |
+| variant | f4f455ac, 5 nodes (seed 678463) | 61e2365a, 3 nodes (849984) | 61e2365a, 5 nodes (114287) |
+| --- | --- | --- | --- |
+| `failed-syncs` | 107,503 and 2,999 | 147,751 and 2,784 | 58,875 and 2,197 |
+| `deaths-at-syncs` | 136,189 and 3,753 | 162,724 and 3,147 | 73,962 and 2,520 |
+| `real-power` | 122,005 and 4,535 | 162,585 and 3,913 | 73,604 and 3,075 |
+| `power-in-repair` | 198,874 and 9,653 | 183,809 and 5,341 | 126,123 and 6,333 |
+| `skip-interrupted` | 54,484 and 3,332 | 63,326 and 2,421 | 36,467 and 2,290 |
+| `excuse-interrupted` | 127,123 and 6,238, with an operator's steps | 86,712 and 3,067, with an operator's steps | 56,838 and 3,175 |
+| `hung-then-power` | 186,945 and 6,506 | 191,184 and 4,056 | 134,501 and 4,259 |
+| `clocks` | 121,623 and 7,150 | 125,959 and 4,325 | 92,869 and 4,952 |
+| `clocks-no-leader` | 82,417 and 3,764 | 89,648 and 2,533 | 65,968 and 2,790 |
+| `restore-interrupted` | 130,705 and 6,083, with an operator's steps | 153,044 and 4,729 | 99,503 and 4,819 |
+| `clocks-far` | 104,592 and 511: **failed** `Expiry` and `Wait` | 99,936 and 589 | 101,046 and 422: **failed** `Receipt`, `Prefix`, `Together`, `Export`, `Early`, `Expiry`, `Available` and `Wait` |
+| `far` | 105,730 and 721: **failed** `Receipt`, `Early`, `Expiry`, `Wait` and `Lease` | 101,608 and 561 | 94,702 and 337: **failed** `Receipt`, `Early`, `Expiry`, `Available` and `Wait` |
+| `one-wrong-at-a-time` | 70,999 and 4,002 | 61,771 and 2,218 | 46,568 and 2,386 |
+| `clock-behind` | 99,056 and 3,937 | 99,075 and 2,487: **failed** `Expiry` | 77,678 and 2,894: **failed** `Expiry` |
+| `frozen-readings` | 138,542 and 10,645 | 145,994 and 6,373 | 117,807 and 8,411 |
+| `clock-drifts` | 95,023 and 5,437: **failed** `Receipt`, `Prefix` and `Expiry` | 94,538 and 3,397: **failed** `Expiry` | 78,265 and 4,087: **failed** `Prefix`, `Together`, `Receipt`, `Expiry` and `Available` |
+| `clock-at-start` | 109,003 and 5,047 | 111,969 and 3,112 | 89,398 and 3,912 |
+| `roster-interrupted` | 79,927 and 2,746 | 93,506 and 2,068 | 73,188 and 2,387 |
+| `full-disks` | 122,363 and 4,022 | 135,063 and 3,063 | 133,208 and 4,365 |
+| `thawed-leader` | 144,956 and 6,920 | 156,134 and 4,451 | 121,805 and 5,572 |
+| `torn-tails` | 146,829 and 5,015 | 152,530 and 4,006 | 108,275 and 4,072 |
+| `torn-roster` | 89,784 and 2,703 | 90,595 and 1,931 | 70,190 and 2,399 |
+| `full-roster` | 96,705 and 2,959 | 92,149 and 1,927 | 77,690 and 2,602 |
+| `torn-pages` | 138,735 and 5,206 | 144,594 and 3,656 | 106,721 and 4,086 |
+| `founder-empty` | | 47,140 and 1,673, with an operator's steps | |
+| `founder-power` | | 48,699 and 1,641, with an operator's steps | |
+| `founder-excused` | | 49,800 and 1,779, with an operator's steps | |
+| `founder-parked` | | 87,523 and 2,472, with an operator's steps | |
+| `clock-and-power` | 81,625 and 4,876 | 98,533 and 3,432 | |
+| `full-in-repair` | 202,862 and 9,665 | 156,325 and 4,740 | |
+| `hung-leaders` | 252,891 and 11,556 | 206,067 and 6,468 | |
+| `restore-failing-syncs` | 149,000 and 5,963, with an operator's steps | 153,537 and 4,311, with an operator's steps | |
+| the control, whose syncs do nothing | 499 lost writes, as it must have | 284 lost writes, as it must have | 298 lost writes, as it must have |
 
-**`far` and `clock-drifts` failed rules about answers, for one reason.** In each, one request carried a grant whose expiry had just passed by the entry's date, 119 and 35 ms before. The model takes that for a revocation, as the documents of 9aaba77 did.
+**Five runs with 5 nodes failed rules about answers, all for one reason.** In each, exactly one request carried a grant or tuple whose expiry had just passed by the entry's date. The model takes that for a revocation, as the documents of 9aaba77 did.
 Since [a fix for wrong clocks](../bugs/skew_of_two_ends_grants_early.md), the nodes go by the time that a majority's clocks are known to have reached, which slow links or a slow clock hold back. So they made the grant, and said so in the receipt.
-In `far`, an expiry removed it 0.2 s later, and no check saw it. In `clock-drifts`, **2 checks allowed by it, 0.25 and 0.27 s after its expiry**, and a later receipt also differed from the model's. That is within the 1 s of promise 15, but it is not what the older sentence said.
-With that one entry of each record dated just before the expiry, only the rules about time still fail. The judge was not changed, and both runs count as failed.
 
-**Wrong clocks still delay expiries**, by 8.02 s in `clock-drifts` with 5 nodes, as under c3176e68.
+| run | the expiry was before the entry's date by | checks that allowed by it | the last of them, after the expiry |
+| --- | --- | --- | --- |
+| `far`, f4f455ac | 119 ms | 0 | |
+| `clock-drifts`, f4f455ac | 35 ms | 2 | 0.27 s |
+| `far`, 61e2365a | 83 ms | 0 | |
+| `clocks-far`, 61e2365a | 57 ms | 4 | 0.50 s |
+| `clock-drifts`, 61e2365a | 142 ms | 8 | 0.21 s |
 
-**Writes were slow in `far` and `clocks-far` with 5 nodes, and the cause is not proven.** They waited for up to 4.33 and 4.08 s, and expiries were up to 3.57 and 1.66 s late. The leader stayed, but followers kept dialling other nodes, and got no connection within 2 s.
-One Python process relays all the nodes' links in these scenes. To find out whether the code had become slower, both ran again with the same seed, on c3176e68 and on 2a74e9a9, side by side on those 8 cores, with a relay that reports its own delays.
+That is within the 1 s of promise 15, but it is not what the older sentence said. With that one entry of each record dated just before the expiry, only `Expiry`, `Wait` and `Lease` still fail, all for lateness. The judge was not changed, and the five runs count as failed.
+
+**Wrong clocks still delay expiries**, as under c3176e68. They were 8.02 to 8.05 s late in all three runs of `clock-drifts`. In `clock-behind` on 61e2365a, they were 1.45 s late with 3 nodes, and 2.15 s with 5.
+
+**Writes were slow in `far` and `clocks-far` with 5 nodes, and the cause is not proven.** On f4f455ac they waited for up to 4.33 and 4.08 s, and expiries were up to 3.57 and 1.66 s late. On 61e2365a they waited for up to 3.65 and 2.17 s, and in `far` an expiry was 1.52 s late.
+In 3 of those 4 runs, nodes kept dialling others, and got no connection within 2 s.
+One Python process relays all the nodes' links in these scenes. To find out whether the code had become slower, both ran again with the seed 678463, on c3176e68 and on 2a74e9a9, side by side on 8 cores, with a relay that reports its own delays.
 None of those 4 runs broke a rule, or had such a dial. The relay was itself up to 1.8 s late with c3176e68, and 3.6 s with 2a74e9a9, to which the reporting adds. So the relay is the likely cause, but these passes do not cancel the failures.
 
 | variant, with 5 nodes | c3176e68 | 2a74e9a9 |
@@ -596,8 +626,35 @@ None of those 4 runs broke a rule, or had such a dial. The relay was itself up t
 | `far` | 107,945 and 577 | 111,738 and 390 |
 | `clocks-far` | 107,612 and 540 | 110,264 and 434 |
 
+### Restores, and old nodes that feed servers
+
+A restore now listens for 4 s longer before it founds, so the scene of `restore-interrupted` mostly kills the command too early. Its passes above therefore prove less than they did.
+A copy of the two restore variants kills it 4 s later, and allows a whole restore 14 s more. The copy was made before either variant had run on these builds, and has the same rules and limits. Nobody else has checked it.
+It ran on 2a74e9a9, on the cores of the full CI, and passed. The steps are the runbook's emptying of the new nodes after a restore that failed, which 6 of these 12 restores needed.
+
+| copy | 3 nodes (seed 117866) | 5 nodes (137197) |
+| --- | --- | --- |
+| `restore-interrupted` | 171,036 and 5,242, with an operator's steps | 166,197 and 7,918, with an operator's steps |
+| `restore-failing-syncs` | 165,315 and 3,950, with an operator's steps | 173,728 and 7,255 |
+
+**All 18 cases of `old-feed` passed on 61e2365a, with 3 nodes and with 5** (seeds 544718 and 592761), in 335,733 and 269,710 decisions. They shared their cores with the variants, and in part with the full CI.
+The last answer from the old state came at least 9.7 s before the new cluster's first acknowledgement. A forced `init` took 14.3 s or more, and a restore 16.4 s or more.
+
 ### The cases of known bugs
 
 The 146 cases that are not about time ran on f4f455ac, 4 at a time, on the 24 cores that the full CI was using. The native libraries were of the same build. **Of those, 143 passed, none failed, and 3 could not set their scene.**
 The 3 are `provider_is_stopped_in_silence`, `console_says_offboarded` and `echoed_header_fills_memory`, as before. Their adapted copies passed, the last at 147 and 769 MB. So did `excuse_after_wrong_clock` and `restore_after_wrong_clock`.
 No case lost its scene to the longer `init`. As before, the passes of `abandoned_attempt_grants_again` and `long_timeout_grants_again` prove little.
+
+All 164 then ran on 61e2365a, with its own libraries. The 18 about time ran one after another, and the others beside them, 6 at a time. They shared 16 cores, and later 8, with the variants, `old-feed` and the simulation.
+**Of the 164, 158 passed, 3 failed, and 3 could not set their scene.** Two of those are `provider_is_stopped_in_silence` and `console_says_offboarded`. All 3 adapted copies passed, and so did the two cases of wrong clocks.
+The cases about time pin their nodes to 4 cores, which the other runs were using too. So the other 4 cases ran once more, one after another, on 8 cores of their own, while the machine's load was about 70.
+
+| case | on shared cores | on cores of its own |
+| --- | --- | --- |
+| `large_requests_starve_servers` | **Failed.** Healthy servers refused 230 of 13,281 checks, for up to 2.1 s on end, and lock-outs waited 3.7 s. | It passed, with none of 7,510 refused, and waits of 1.3 s. |
+| `offboarding_many_holds_the_log` | **Failed.** A revocation waited 1.9 s, against a limit of 1.2 s. | It passed, at 0.8 s. |
+| `one_request_holds_the_log` | **Failed.** A revocation waited 1.6 s, against the same limit. | It passed, at 1.1 s. |
+| `interrupted_starts_slow_replay` | It was stopped after its 120 s, with no verdict. | It passed, in 47 s. |
+
+The failures show what [one large request](../bugs/one_request_holds_the_log.md) costs on a busy machine, and the second runs do not cancel them. `large_requests_queue_up` passed on the shared cores, although lock-outs waited 3.1 s behind one large request.
