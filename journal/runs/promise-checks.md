@@ -525,7 +525,7 @@ On c3176e68, only 9 cases of known bugs ran, to try the script that starts them.
 
 ## The last builds
 
-Somebody who wrote none of the code, and none of the checks, made these runs on release builds, once each and with new seeds. **No acknowledged write was lost, and no answer came from before one.**
+Somebody who wrote none of the code, and none of the checks, made these runs on release builds. Each ran once, with a new seed, except where this says otherwise. **No acknowledged write was lost, and no answer came from before one.**
 Some rules about time broke. Under slow links or a slow clock, a grant that had only just expired when it was written also allowed for up to 0.5 s after its expiry.
 
 There were three builds, f4f455ac, 2a74e9a9 and 61e2365a, in that order. No later commit is covered, such as 284cb9bb, which changes the advice that a waiting node gives.
@@ -537,11 +537,11 @@ Each run had 8 cores of its own. The full CI, the simulation or the other runs h
 | commit | nodes | seed | scenarios | decisions | acknowledged writes | faults | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2a74e9a9 | 3 | 581501 | 19 | 3,606,570 | 112,082 | 266 | passed |
-| 61e2365a | 3 | 445264 | 11 | 2,595,985 | 58,934 | 251 | passed |
-| 61e2365a | 3 | 445264 | 1 | 65,907 | 2,274 | 0 | passed |
-| 61e2365a | 5 | 488111 | 15 | 2,754,233 | 121,785 | 291 | **failed** `Expiry` in `large` |
+| 61e2365a | 3 | 445264 | 15 | 2,953,726 | 89,648 | 253 | passed |
+| 61e2365a | 3 | 445264 | 5 | 540,618 | 18,837 | 14 | passed |
+| 61e2365a | 5 | 488111 | 19 | 3,213,569 | 147,209 | 305 | **failed** `Expiry` in `large` |
 
-The second run began too late to finish, so the third ran its last scenarios beside it, on other cores. With 3 nodes on 61e2365a, `replay`, `burst`, `offboard`, `pauses`, `power-cut`, `no-leader` and `overdue` did **not finish** in the time. With 5 nodes on 61e2365a, `pauses`, `power-cut`, `no-leader` and `overdue` did **not finish** in the time.
+The second run began too late to finish, so the third ran its last 5 scenarios beside it, on other cores. The second was stopped during `pauses`, which has no verdict there. Together they cover all 19.
 With 5 nodes, expiries were up to 1.06 s late, where 1 s is promised. That is [the bug of one large request](../bugs/one_request_holds_the_log.md).
 
 ### The changed judge
@@ -563,7 +563,7 @@ It no longer sees a server go back among the positions past an archive's end, wh
 ### The variants
 
 All ran 4 at a time. On f4f455ac they had 8 cores, beside the full CI and the cases of known bugs on the other 24. On 61e2365a they **shared their cores**, 16 with 3 nodes and 8 with 5, with the simulation at idle priority, and in part with the full CI, `old-feed` and those cases.
-Each cell gives the decisions and the writes, and then any verdict but a pass. The four beside a stale founder run only with 3 nodes. With 5 nodes on 61e2365a, `full-in-repair`, `clock-and-power`, `hung-leaders` and `restore-failing-syncs` did **not finish** in the time.
+Each cell gives the decisions and the writes, and then any verdict but a pass. The four beside a stale founder run only with 3 nodes.
 
 | variant | f4f455ac, 5 nodes (seed 678463) | 61e2365a, 3 nodes (849984) | 61e2365a, 5 nodes (114287) |
 | --- | --- | --- | --- |
@@ -591,14 +591,14 @@ Each cell gives the decisions and the writes, and then any verdict but a pass. T
 | `torn-roster` | 89,784 and 2,703 | 90,595 and 1,931 | 70,190 and 2,399 |
 | `full-roster` | 96,705 and 2,959 | 92,149 and 1,927 | 77,690 and 2,602 |
 | `torn-pages` | 138,735 and 5,206 | 144,594 and 3,656 | 106,721 and 4,086 |
+| `full-in-repair` | 202,862 and 9,665 | 156,325 and 4,740 | 142,017 and 7,036 |
+| `hung-leaders` | 252,891 and 11,556 | 206,067 and 6,468 | 133,248 and 7,398 |
+| `clock-and-power` | 81,625 and 4,876 | 98,533 and 3,432 | 65,354 and 4,235 |
+| `restore-failing-syncs` | 149,000 and 5,963, with an operator's steps | 153,537 and 4,311, with an operator's steps | 101,787 and 4,865, with an operator's steps |
 | `founder-empty` | | 47,140 and 1,673, with an operator's steps | |
 | `founder-power` | | 48,699 and 1,641, with an operator's steps | |
 | `founder-excused` | | 49,800 and 1,779, with an operator's steps | |
 | `founder-parked` | | 87,523 and 2,472, with an operator's steps | |
-| `clock-and-power` | 81,625 and 4,876 | 98,533 and 3,432 | |
-| `full-in-repair` | 202,862 and 9,665 | 156,325 and 4,740 | |
-| `hung-leaders` | 252,891 and 11,556 | 206,067 and 6,468 | |
-| `restore-failing-syncs` | 149,000 and 5,963, with an operator's steps | 153,537 and 4,311, with an operator's steps | |
 | the control, whose syncs do nothing | 499 lost writes, as it must have | 284 lost writes, as it must have | 298 lost writes, as it must have |
 
 **Five runs with 5 nodes failed rules about answers, all for one reason.** In each, exactly one request carried a grant or tuple whose expiry had just passed by the entry's date. The model takes that for a revocation, as the documents of 9aaba77 did.
@@ -629,7 +629,7 @@ None of those 4 runs broke a rule, or had such a dial. The relay was itself up t
 ### Restores, and old nodes that feed servers
 
 A restore now listens for 4 s longer before it founds, so the scene of `restore-interrupted` mostly kills the command too early. Its passes above therefore prove less than they did.
-A copy of the two restore variants kills it 4 s later, and allows a whole restore 14 s more. The copy was made before either variant had run on these builds, and has the same rules and limits. Nobody else has checked it.
+A copy of the two restore variants kills it 4 s later, and allows a whole restore 14 s more. The copy was made before either variant had a verdict on these builds, and has the same rules and limits. Nobody else has checked it.
 It ran on 2a74e9a9, on the cores of the full CI, and passed. The steps are the runbook's emptying of the new nodes after a restore that failed, which 6 of these 12 restores needed.
 
 | copy | 3 nodes (seed 117866) | 5 nodes (137197) |
