@@ -149,6 +149,25 @@ The simulation ran 963,700 seeds of the first million at `870c533d` before its t
 The same command and seed ran once on a release build of c3176e68, on 32 cores that ran nothing else heavy. **It failed `Wait`, with 1 write of the 42,390 that were timed.** It broke no other rule, with 352 million answers, 71,913 acknowledged writes and 115 faults.
 That write took 1.92 s, where 1.75 s were allowed. The cause is not that of the earlier failure, since no node had been down: [the leader paced the write](../bugs/paced_write_waits_twice.md), which is an open bug. The run was not repeated.
 
+### Overloaded runs of `verify`
+
+In one full test run of d047c3e9, three of the six stages of `verify` failed. Other fault tests and a compiler shared their 24 cores, at a load of 65 to 94, and all three clusters broke a rule in the same minute.
+None gave a stale or wrong answer, or lost a change. To tell overload from a bug, each was then run once more, with the same build and seed, on 8 quiet cores.
+
+| stage | seed | overloaded | on quiet cores |
+| --- | --- | --- | --- |
+| `verify-long` | 3033715929 | **`Wait` 76 times** | passed |
+| `verify-private-fixed` | 3086731304 | **`Wait` 857 times, `Available` 46,554 times** | passed |
+| `verify-absences` | 1399766420 | **`Wait` 25 times, `Available` 5 times** | passed |
+
+### The simulation, after the fixes
+
+| protocol | seeds | result |
+| --- | --- | --- |
+| 1607db24 | 26 batches of 20,000, each of which ends at its first failure | **12 failed**, through [a slow start that passed for distance](../bugs/slow_start_passes_for_distance.md) and [a restore to learners](../bugs/restore_to_learners_is_ignored.md). None gave a stale answer. |
+| f4f455ac | 0 to 389,999 | All passed. |
+| b8aedee9, the last change to the protocol | SEEDS | All passed. **A whole million has not been run on it.** |
+
 ### By a second, independent checker
 
 Somebody who wrote none of the product recorded its clients with a driver and a checker of their own, which are not in this repository. Each run had a cluster of 5 and one of 3, with 4 agents, release builds and default
