@@ -26,6 +26,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A restore and an `init` take 10 s longer, counted from when the slowest running voter serves. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one. | [new nodes](new_node_is_asked_late.md) |
 | A restart that overlaps its predecessor vouches up to 2 s later. | [early starts](early_start_forgets_leases.md) |
 | After its `--node` list or a seed's address has changed, an agent needs one of those nodes to be up. | [moved agents](moved_agent_serves_old_cluster.md), [moved names](repointed_host_keeps_old_cluster.md) |
+| A grant that is written just after its expiry is no revocation unless a majority's clocks have passed that time. It has allowed for up to 0.5 s after it. | [small errors](skew_of_two_ends_grants_early.md) |
 | With a bare majority running, one clock that is under 5 s off makes expiries late, or makes servers refuse before them, by as much. So does a clock that has been far off since the nodes started. | [small errors](skew_of_two_ends_grants_early.md), [large ones](two_wrong_clocks_outvote_the_third.md) |
 | If only 3 nodes of 5 have started, one clock that is behind shortens an emergency access by as much, and stops trims. Both are refused while the leader hears too few clocks. | [emergency access](wrong_clocks_prolong_emergency_access.md), [trims](wrong_clocks_trim_the_trail_early.md) |
 | If only a bare majority runs, one clock that is ahead can get tokens refused that much early. A node that has just started takes only the root token until it has heard a majority's clocks. | [tokens](slow_clocks_prolong_tokens.md) |

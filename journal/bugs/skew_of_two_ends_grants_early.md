@@ -14,6 +14,8 @@ A stamp is never earlier than it. A lease carries the time that a majority of th
 
 **Cost.** With a bare majority running, a follower's clock that is behind now delays expiries, and one that is ahead makes servers refuse before them. [No rule can avoid that](../../docs/limits.md#failures).
 With right clocks, an expiry is then later by one way of the slowest link among those nodes. Each entry is 1 byte longer, so the formats of the log and the archive changed.
+A grant that is written just after its expiry, by the leader's clock but not yet by a majority's, is no longer a revocation. It is applied, and then expires. [Checks from outside](../runs/promise-checks.md#the-last-builds) saw such grants allow for up to 0.5 s after their time, which promise 15 permits.
+The leader cannot tell that from its own clock being ahead, where the same write would end a grant or a block early.
 
 **Review.** A second reader added `while_all_nodes_run_no_minority_of_clocks_moves_an_expiry`, for 1, 3 and 5 nodes whose wrong clocks drift or jump, together or apart. It passed. By reading, right clocks with 1 node of 3 dead give no refusal either.
 The cost is new where the leader's clock is right and the only follower's is not, which used to do no harm. The nodes cannot tell that from the cases above, so it stays.

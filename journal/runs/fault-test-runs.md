@@ -166,7 +166,7 @@ None gave a stale or wrong answer, or lost a change. To tell overload from a bug
 | --- | --- | --- |
 | 1607db24 | 26 batches of 20,000, each of which ends at its first failure | **12 failed**, through [a slow start that passed for distance](../bugs/slow_start_passes_for_distance.md) and [a restore to learners](../bugs/restore_to_learners_is_ignored.md). None gave a stale answer. |
 | f4f455ac | 0 to 389,999 | All passed. |
-| b8aedee9, the last change to the protocol | SEEDS | All passed. **A whole million has not been run on it.** |
+| b8aedee9, the last change to the protocol | 0 to 189,999 | All passed. **A whole million has not been run on it.** |
 
 ### By a second, independent checker
 
