@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 10 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 229 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 230 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -177,6 +177,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A costly SCIM request was refused although its deactivation had applied](refused_after_its_deactivation.md) | mended |
 | [An enrolment that failed could give the wrong reason](enrolment_hides_its_reason.md) | mended |
 | [A learner with a disk from before a restore blamed the voters' disks](learner_blames_the_voters.md) | mended |
+| [A condition with a macro over a number was accepted, where OpenFGA refuses it](macro_through_a_scalar.md) | mended |
 
 ## Crashes and hangs
 

@@ -37,6 +37,9 @@ impl Types<'_> {
             Expr::Comprehension(it) if self.may_be_any(&it.iter_range) => {
                 Some("a macro cannot go through an `any`; declare a list or a map, or use `dyn`")
             }
+            Expr::Comprehension(it) if !self.may_have_items(&it.iter_range) => {
+                Some("a macro must go through a list or a map")
+            }
             Expr::Unary { expr, .. } if matches!(&expr.node, Expr::Unary { expr, .. } if self.is_dyn(expr)) => {
                 Some("an `any` may not be negated twice")
             }
@@ -76,6 +79,10 @@ impl Types<'_> {
             Expr::Member { expr, .. } | Expr::Index { expr, .. } if self.is_dyn(expr) => false,
             _ => self.is_dyn(node),
         }
+    }
+
+    fn may_have_items(&self, node: &SpannedExpr) -> bool {
+        matches!(self.of(node), CelType::List(_) | CelType::Map(..) | CelType::Dyn)
     }
 
     fn is_key(&self, node: &SpannedExpr) -> bool {

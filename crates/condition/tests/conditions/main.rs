@@ -181,6 +181,7 @@ fn an_invalid_expression_is_refused_with_a_reason() {
         ("x.in_cidr('10.0.0.0/8')", "in_cidr"),
         ("[x].map(a, {a: a}) == []", "literals"),
         ("[].all(a, a == x)", "`[]`"),
+        ("x == 1 || x.all(a, true)", "a list or a map"),
         ("x == 1.5", "one type"),
         ("size(bytes(string(x))) == 1", "`bytes` is not supported"),
         ("string(double(x)) == '1'", "`string` takes no"),
