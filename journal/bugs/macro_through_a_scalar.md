@@ -12,3 +12,6 @@ The expression applied `map` to an `int`, on the right of an `||` whose left was
 **Test.** `an_invalid_expression_is_refused_with_a_reason` in `inforce-condition` has the case, and failed without the fix.
 
 **Cost.** A model with such a condition is refused when it is written. The check runs before the log, so stored models and formats are unchanged.
+
+**Review.** A second reader found that the library gives a mix of `dyn` and a scalar the scalar's type. So a valid range such as `(b ? x.a : '')` is now refused too, with the advice to wrap it in `dyn`, which `dyn_lets_a_macro_go_through_what_may_be_a_list` holds.
+We kept that cost, since a refusal when the model is written is safer than an answer that OpenFGA would not give.

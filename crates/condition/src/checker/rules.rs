@@ -38,7 +38,7 @@ impl Types<'_> {
                 Some("a macro cannot go through an `any`; declare a list or a map, or use `dyn`")
             }
             Expr::Comprehension(it) if !self.may_have_items(&it.iter_range) => {
-                Some("a macro must go through a list or a map")
+                Some("a macro must go through a list or a map; if this may be one, use `dyn`")
             }
             Expr::Unary { expr, .. } if matches!(&expr.node, Expr::Unary { expr, .. } if self.is_dyn(expr)) => {
                 Some("an `any` may not be negated twice")

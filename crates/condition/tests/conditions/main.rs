@@ -197,6 +197,14 @@ fn an_invalid_expression_is_refused_with_a_reason() {
     }
 }
 
+/// The checker's library takes the type of the other branch for that of the whole.
+#[test]
+fn dyn_lets_a_macro_go_through_what_may_be_a_list() {
+    let range = "(b ? x.a : '')";
+    assert!(checked("b:bool x:any", &format!("{range}.all(i, true)")).unwrap_err().contains("dyn"));
+    assert_eq!(checked("b:bool x:any", &format!("dyn{range}.all(i, true)")), Ok(()));
+}
+
 /// Each way to nest, up to the longest expression. A fault here is a crash, or a test that never ends.
 #[test]
 fn no_nesting_overflows_a_small_stack_or_stalls_the_checker() {
