@@ -73,18 +73,22 @@ pub(crate) const GROUPS: &[Group] = &[
         ],
     },
     // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
-    // held to its length, and an adaptive one to what was granted. Each run draws a seed of its own.
+    // held to its length, and an adaptive one to what was granted.
     Group {
         cores_each: ONE_CLUSTER,
         stages: &[
-            Stage::new("verify-long", || verify("--duration 390s")),
-            Stage::new("verify-fixed", || verify("--lease 500ms --duration 390s")),
-            Stage::new("verify-adaptive", || verify("--duration 220s")),
-            Stage::new("verify-private", || verify("--duration 160s --nodes 5 --layout private")),
-            Stage::new("verify-private-fixed", || {
-                verify("--lease 500ms --duration 160s --nodes 5 --layout private")
+            Stage::new("verify-long", || verify("--seed 1 --duration 390s")),
+            Stage::new("verify-fixed", || verify("--seed 2 --lease 500ms --duration 390s")),
+            Stage::new("verify-adaptive", || verify("--seed 3 --duration 220s")),
+            Stage::new("verify-private", || {
+                verify("--seed 4 --duration 160s --nodes 5 --layout private")
             }),
-            Stage::new("verify-absences", || verify("--duration 35s --absences --nodes 5")),
+            Stage::new("verify-private-fixed", || {
+                verify("--seed 5 --lease 500ms --duration 160s --nodes 5 --layout private")
+            }),
+            Stage::new("verify-absences", || {
+                verify("--seed 6 --duration 35s --absences --nodes 5")
+            }),
         ],
     },
 ];

@@ -4,6 +4,7 @@
 
 mod bench;
 mod binaries;
+mod chance;
 mod models;
 mod verify;
 

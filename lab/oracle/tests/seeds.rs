@@ -1,4 +1,4 @@
-//! Runs the oracle on seeds that it has never had, or on the range in `SEEDS`.
+//! Runs the oracle on its first 1,000 seeds, or on the range in `SEEDS`.
 
 use std::env;
 use std::ops::Range;
@@ -25,10 +25,7 @@ fn every_tool_agrees_with_brute_force() {
 }
 
 fn seeds() -> Range<u64> {
-    let Ok(seeds) = env::var("SEEDS") else {
-        let first = rand::random_range(0..1 << 40);
-        return first..first + HISTORIES;
-    };
+    let Ok(seeds) = env::var("SEEDS") else { return 0..HISTORIES };
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");
     first.parse().expect("a number")..end.parse().expect("a number")
 }

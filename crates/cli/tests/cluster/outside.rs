@@ -41,11 +41,13 @@ async fn schemathesis_finds_no_server_error() {
     cluster.provider().create("Users", json!({"userName": "bo"})).await;
     let node = &cluster.nodes()[0].url;
     let agent = cluster.server(0).url.clone().unwrap();
+    let seed = std::env::var("INFORCE_SEED").unwrap_or_else(|_| "1".into());
     // A process each, since its `--workers` are threads that now and then break Python 3.11's parser.
     let fuzz = async |url: &str| {
         let mut run = Command::new("schemathesis");
         run.args(["run", &format!("{url}/v1/openapi.json"), "--header"]);
         run.arg(format!("Authorization: Bearer {}", cluster.token()));
+        run.args(["--seed", &seed]);
         // A watch never ends. Every other endpoint is tried, and with every right.
         run.args("--exclude-path /v1/watch --max-examples 25 --checks".split(' '));
         run.arg("not_a_server_error,content_type_conformance,response_schema_conformance");

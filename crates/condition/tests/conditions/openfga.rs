@@ -83,7 +83,7 @@ fn their_verdicts(cases: &[Case]) -> String {
 #[test]
 #[ignore = "needs OpenFGA's code: run `cargo xtask test openfga`"]
 fn we_give_its_answer_or_none() {
-    let seed = env::var("INFORCE_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    let seed = env::var("INFORCE_SEED").map_or(1, |it| it.parse().unwrap());
     let mut random = StdRng::seed_from_u64(seed);
     let cases = Vec::from_iter((0..EXPRESSIONS).map(|_| Case::random(&mut random)));
     let theirs = their_verdicts(&cases);

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use inforce_index::{Delta, Edge, Id, Relation, Space, Writer, close_abandoned};
 use inforce_protocol::{Incarnation, Origin, Position};
 use inforce_worker::{Cache, CheckError, Demand, Question, Reason, Refusal};
-use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{FOREVER, role, temp_path, this_test};
@@ -119,9 +120,8 @@ fn write_until_killed(path: &Path) {
 
 /// Asks a page of questions, many times over so that a freeze is likely to land in a check, and
 /// judges the answers. Gives the number that were allowed.
-fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
+fn ask_and_judge(cache: &Cache, board: &Board, random: &mut StdRng) -> Result<usize, CheckError> {
     let acknowledged = board.get(Entry::Acknowledged);
-    let mut random = rand::rng();
     let page = [(); 40].map(|()| {
         let seat = random.random_range(0..SUBJECTS);
         let came = arrival(seat, acknowledged.max(COHORTS) + random.random_range(0..3));
@@ -145,13 +145,20 @@ fn ask_and_judge(cache: &Cache, board: &Board) -> Result<usize, CheckError> {
     Ok(allowed.into_iter().filter(|&allowed| allowed).count())
 }
 
-fn read_until_stopped(path: &Path) {
+/// Each reader asks other questions.
+fn generator(reader: usize) -> StdRng {
+    let seed: u64 = std::env::var("INFORCE_SEED").map_or(1, |it| it.parse().unwrap());
+    StdRng::seed_from_u64(seed ^ (reader as u64) << 48)
+}
+
+fn read_until_stopped(path: &Path, reader: usize) {
+    let mut random = generator(reader);
     let cache = Cache::open(path);
     let board = Board::beside(path);
     let start = Instant::now();
     let mut allowed = 0;
     while board.get(Entry::Stop) == 0 && start.elapsed() < TIMEOUT {
-        match ask_and_judge(&cache, &board) {
+        match ask_and_judge(&cache, &board, &mut random) {
             Ok(count) => allowed += count,
             Err(CheckError::NotCurrent(
                 Refusal::NoCache | Refusal::Lapsed(Reason::Closed) | Refusal::Overtaken,
@@ -186,13 +193,14 @@ impl Drop for Process {
 fn every_answer_is_right_while_writers_die_and_readers_freeze() {
     match role() {
         Some((role, path)) if role == "writer" => return write_until_killed(&path),
-        Some((_, path)) => return read_until_stopped(&path),
+        Some((reader, path)) => return read_until_stopped(&path, reader.parse().unwrap()),
         None => {}
     }
     let (path, _directory) = temp_path();
     let board = Board::beside(&path);
     let cache = Cache::open(&path);
-    let readers = [(); READERS].map(|()| Process::start("reader", &path));
+    let readers = Vec::from_iter((0..READERS).map(|it| Process::start(&it.to_string(), &path)));
+    let mut random = generator(READERS);
     let mut kills_in_mid_batch = 0;
     let start = Instant::now();
     while kills_in_mid_batch < KILLS_IN_MID_BATCH {
@@ -207,7 +215,7 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         }
         drop(writer);
 
-        ask_and_judge(&cache, &board).expect("a dead writer's lease still runs");
+        ask_and_judge(&cache, &board, &mut random).expect("a dead writer's lease still runs");
         kills_in_mid_batch +=
             usize::from(cache.status().unwrap().position.0 < board.get(Entry::Begun));
         assert_eq!(close_abandoned(&path).unwrap(), Some(Incarnation([1; 16])));

@@ -45,7 +45,7 @@ pub(crate) struct Names {
 /// The grants that a run begins with.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Data {
-    seed: u64,
+    pub(crate) seed: u64,
     subjects: u64,
     popularity: Zipf<f64>,
 }

@@ -14,7 +14,6 @@ use anyhow::Result;
 use clap::ValueEnum;
 use inforce_api::Change;
 use inforce_worker::Cache;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::runtime::Runtime;
 
@@ -23,6 +22,7 @@ use self::datasets::{Case, Kind};
 use crate::bench::Machine;
 use crate::bench::data::world::FULL_TUPLES;
 use crate::bench::rows::{Figure, Report, Row, Times};
+use crate::chance;
 
 const BURSTS_A_ROUND: usize = 5;
 const SINGLES_A_ROUND: usize = 50;
@@ -77,7 +77,7 @@ struct Contender {
 
 /// Runs the benchmark, and hands each row to `show`. It fails at the first wrong answer.
 pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
-    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = chance::seed(args.seed);
     let runtime = crate::bench::runtime()?;
     let mut report = Report::new(show);
     let began = Instant::now();
@@ -145,8 +145,7 @@ impl Contender {
         let mut times = Times::default();
         let mut changes = Default::default();
         for _ in 0..BURSTS_A_ROUND {
-            let (victims, afterwards) =
-                cluster.data.burst(&mut SmallRng::from_rng(&mut rand::rng()));
+            let (victims, afterwards) = cluster.data.burst(&mut chance::generator());
             changes =
                 [false, true].map(|present| cluster.changes(victims.iter().cloned(), present));
             thread::sleep(SETTLING);
@@ -166,7 +165,7 @@ impl Contender {
     /// Deletes tuples one request at a time, and writes them again.
     async fn singles(&self, report: &mut Report<'_>) -> Result<()> {
         let Self { name, cluster, .. } = self;
-        let (mut victims, _) = cluster.data.burst(&mut SmallRng::from_rng(&mut rand::rng()));
+        let (mut victims, _) = cluster.data.burst(&mut chance::generator());
         victims.truncate(SINGLES_A_ROUND);
         let deletions = cluster.changes(victims.iter().cloned(), false);
         let writes = cluster.changes(victims.into_iter(), true);
@@ -182,12 +181,12 @@ impl Contender {
 
     fn cases(&self, count: usize) -> Vec<Case> {
         let data = &self.cluster.data;
-        let some = || {
-            let mut random = SmallRng::from_rng(&mut rand::rng());
+        let some = |mut random: SmallRng| {
             (0..count.div_ceil(THREADS)).map(|_| data.case(&mut random)).collect::<Vec<_>>()
         };
         thread::scope(|scope| {
-            let threads = [(); THREADS].map(|()| scope.spawn(some));
+            let generators = [(); THREADS].map(|()| chance::generator());
+            let threads = generators.map(|random| scope.spawn(move || some(random)));
             threads.into_iter().flat_map(|it| it.join().expect("a generator panicked")).collect()
         })
     }

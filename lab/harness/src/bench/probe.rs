@@ -41,7 +41,7 @@ impl<'a> Probe<'a> {
             history: &board.history,
             tally: board.tallies.of(worker),
             worker,
-            rng: SmallRng::seed_from_u64(clock::now().0 ^ (worker as u64) << 48),
+            rng: SmallRng::seed_from_u64(data.seed ^ (worker as u64) << 48),
             names: Names::default(),
             highest: Position::ZERO,
             waiting: board.ring(worker),

@@ -20,6 +20,7 @@ use self::phases::Phases;
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
 use crate::binaries::{Build, cluster_config};
+use crate::chance;
 
 /// Measure a cluster that holds 60 million grants: import, memory, restarts and snapshots
 ///
@@ -45,6 +46,9 @@ struct Load {
     /// Single requests to send. The default fills an hour's retry ids at 500 a second
     #[arg(long, default_value_t = 1_800_000)]
     requests: u64,
+    /// Repeat an earlier run's data [default: a fresh seed]
+    #[arg(long)]
+    seed: Option<u64>,
 }
 
 /// One phase.
@@ -75,7 +79,7 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     let config = Config { servers: 2, ..cluster_config(inforce, disk.path()) };
     let fleet = Fleet::start(config).await?;
     fleet.write_cluster_file()?;
-    let phases = Phases::new(&fleet, Data::new(rand::random::<u32>().into(), args.load.grants));
+    let phases = Phases::new(&fleet, Data::new(chance::seed(args.load.seed), args.load.grants));
     phases.write_file(args.load.shuffled)?;
 
     let run = Run { fleet: &fleet, canary: Canary::new(&fleet), format };

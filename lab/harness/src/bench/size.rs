@@ -9,6 +9,7 @@ use procfs::{Current, Meminfo};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::data::Data;
+use crate::chance;
 
 const FULL_CORES: usize = 32;
 pub(crate) const FULL_SERVERS: usize = 1_200;
@@ -98,7 +99,7 @@ impl SizeFlags {
         ensure!(!self.share || self.shape != Shape::Private, "--share needs agents");
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
-        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let seed = chance::seed(self.seed);
         Ok(Size {
             shape: self.shape,
             servers,

@@ -17,6 +17,7 @@ use inforce_local::{Node, Router};
 use crate::bench::clock::sleep_until;
 use crate::bench::scenario::{Fault, FaultKind};
 use crate::bench::starvation;
+use crate::chance::random_range;
 
 const DELAYS: RangeInclusive<Duration> = Duration::from_millis(30)..=Duration::from_millis(70);
 const BETWEEN_DRAWS: Duration = Duration::from_millis(100);
@@ -87,7 +88,7 @@ impl SlowNode {
     fn delay_until(&self, end: Instant) {
         let network = self.network.as_ref().expect("a run that delays a node has proxies");
         while Instant::now() < end {
-            network.set_from(&self.node.name, Flow::Delayed(rand::random_range(DELAYS)));
+            network.set_from(&self.node.name, Flow::Delayed(random_range(DELAYS)));
             thread::sleep(BETWEEN_DRAWS);
         }
         network.heal();

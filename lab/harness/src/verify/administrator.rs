@@ -24,13 +24,14 @@ use inforce_checker::{
     ward::{Op, TRIPLES, Triple, Ward},
 };
 use parking_lot::Mutex;
-use rand::{random_range, random_ratio, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 use tokio::{
     sync::oneshot,
     task::JoinSet,
     time::{sleep, timeout},
 };
 
+use crate::chance::{self, random_range, random_ratio};
 use crate::verify::{clock::Clock, event_log::EventLog, names, notice::Publisher};
 
 /// How many decided requests are kept to be sent again.
@@ -173,7 +174,7 @@ impl Administrator {
                 break;
             }
             in_doubt |= outcomes.iter().any(|outcome| *outcome != Outcome::NotApplied);
-            if !in_doubt && rand::random() {
+            if !in_doubt && random_ratio(1, 2) {
                 return false;
             }
             sleep(RETRY_BACKOFF).await;
@@ -194,7 +195,7 @@ impl Administrator {
 
     /// Sends an old request again, as it was or with one more change.
     async fn repeat(self: Arc<Self>) {
-        let old = self.decided.lock().choose(&mut rand::rng()).cloned();
+        let old = self.decided.lock().choose(&mut chance::generator()).cloned();
         if let Some(submission) =
             old.filter(|submission| submission.written.elapsed() < OLDEST_REPEAT)
         {
@@ -231,7 +232,7 @@ impl Administrator {
     }
 
     fn any_node(&self) -> Client {
-        self.client.lock().only(rand::random::<u16>().into()).with_timeout(ATTEMPT_TIMEOUT)
+        self.client.lock().only(random_range(0..=u16::MAX).into()).with_timeout(ATTEMPT_TIMEOUT)
     }
 }
 

@@ -7,6 +7,7 @@ use inforce_checker::{RECOVERY_TIME, history::Event};
 use tokio::time::sleep;
 
 use crate::binaries::Build;
+use crate::chance;
 use crate::verify::{flags::Args, nemesis, testbed::Testbed};
 
 pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
@@ -21,7 +22,7 @@ pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
         None => tempfile::Builder::new().prefix("inforce-verify-").tempdir()?.keep(),
     };
     ensure!(!fs::read_dir(&dir).is_ok_and(|mut it| it.next().is_some()), "{dir:?} is not empty");
-    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = chance::seed(args.seed);
     println!("seed {seed}, logs and records in {}", dir.display());
 
     crate::verify::runtime()?.block_on(perform(&args, seed, &dir))?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use inforce_api::client::Client;
 use tokio::{net::TcpListener, time::sleep};
 
+use crate::chance;
 use crate::verify::{
     administrator::{Administrator, Load},
     clock::Clock,
@@ -45,6 +46,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn administer(args: Args) -> Result<()> {
+    chance::seed(Some(args.seed));
     let token = fs::read_to_string(&args.token_file).context("cannot read the token")?;
     let authority = args.ca_file.map(fs::read).transpose().context("cannot read the authority")?;
     let client = Client::with_authority(&args.url, &token, authority.as_deref())?;

@@ -25,6 +25,7 @@ use tokio::{
 };
 
 use crate::binaries::{Build, cluster_config};
+use crate::chance;
 use crate::verify::{
     administrator::Administrator,
     clock::Clock,
@@ -286,6 +287,9 @@ impl ProbeFlags<'_> {
     fn argv(&self, index: usize, server: &Server, on_wire: bool) -> Vec<String> {
         let Args { checks, servers, workers, .. } = *self.args;
         let mut argv = vec![
+            // Not a flag, which the probe of another `--binary` might refuse.
+            "/usr/bin/env".into(),
+            format!("INFORCE_PROBE_SEED={}", chance::random_range(0..u64::MAX)),
             self.worker.display().to_string(),
             "verify".into(),
             "probe".into(),

@@ -197,7 +197,7 @@ async fn a_machine_whose_agent_crashes_fails_the_run_without_ending_it() {
 #[tokio::test]
 async fn it_takes_a_cluster_through_every_heavy_moment() {
     let lab = Lab::new().await;
-    let bench = lab.run("bench scale --grants 300000 --requests 200 --json --scratch .");
+    let bench = lab.run("bench scale --grants 300000 --requests 200 --seed 1 --json --scratch .");
     let rows = bench.await.succeeded();
     let last: Value = serde_json::from_str(rows.lines().last().unwrap()).unwrap();
     assert_eq!(last["phase"], "a node with an empty disk serves again");
@@ -207,7 +207,7 @@ async fn it_takes_a_cluster_through_every_heavy_moment() {
 #[tokio::test]
 async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
     let lab = Lab::new().await;
-    let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --scratch .";
+    let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --seed 1 --scratch .";
     let line = format!("bench models grants direct uuids hospital github gdrive {size} --json");
     let rows = lab.run(&line).await.json();
     let figures = rows.as_array().unwrap().iter().flat_map(|it| it["figures"].as_array().unwrap());

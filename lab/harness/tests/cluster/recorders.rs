@@ -17,7 +17,7 @@ async fn records_that_were_made_apart_are_judged_together() {
     );
     let probe = |server: usize| {
         format!(
-            "verify probe --administrator {wire} --cache {} --server {server} --records all/{server}",
+            "verify probe --administrator {wire} --cache {} --server {server} --seed {server} --records all/{server}",
             cluster.server(server - 1).cache.display()
         )
     };

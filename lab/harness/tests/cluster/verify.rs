@@ -7,7 +7,7 @@ use crate::harness::Lab;
 async fn no_answer_is_stale_or_wrong_while_servers_are_cut_off() {
     let lab = Lab::new().await;
     let flags = "--servers 3 --checks 8000 --lease 500ms --duration 20s --only deafen --dir run";
-    let verdict = lab.run(&format!("verify {flags}")).await.stdout;
+    let verdict = lab.run(&format!("verify --seed 1 {flags}")).await.stdout;
     assert!(verdict.contains("checks under a model that were answered"), "{verdict}");
     // A busy machine can break the rules about time, and would seem to catch every mutant.
     for rule in ["Fresh", "Prefix", "Precondition"] {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::bench::board::Toggle;
 use crate::bench::data::Data;
 use crate::bench::news::{Audience, News};
+use crate::chance::random_range;
 
 /// A change that takes longer than this, retries included, ends the run.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -79,7 +80,7 @@ impl Admin {
         let began = Instant::now();
         let mut turned_away = 0;
         while began.elapsed() < TIMEOUT {
-            match self.client.write_once(rand::random::<u16>().into(), &draft.request).await {
+            match self.client.write_once(random_range(0..=u16::MAX).into(), &draft.request).await {
                 Ok(reply) => {
                     return self.announce(flight, draft, reply.position).map(|()| turned_away);
                 }

@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use crate::bench::board::Toggle;
 use crate::bench::data::{Data, Key};
+use crate::chance::random_range;
 
 /// A single revocation is undone after this many more, which keeps the number of grants level.
 const OUTSTANDING: u64 = 1_000;
@@ -27,7 +28,7 @@ impl Picker {
             return Toggle { key, granted: true };
         }
         loop {
-            let key = Key(rand::random_range(0..self.data.grants()));
+            let key = Key(random_range(0..self.data.grants()));
             if self.revoked.insert(key) {
                 self.to_grant_again.push_back(key);
                 return Toggle { key, granted: false };

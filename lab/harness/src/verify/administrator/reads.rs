@@ -9,6 +9,7 @@ use inforce_checker::{
 use tokio::task::spawn_blocking;
 
 use super::Administrator;
+use crate::chance::random_range;
 use crate::verify::names;
 
 impl Administrator {
@@ -42,7 +43,7 @@ impl Administrator {
         let sharing = |part: fn(Triple) -> u8| {
             (0..TRIPLES).map(Triple).filter(|&it| part(it) == part(aim)).collect()
         };
-        let (asked, position, rows) = match rand::random_range(0..3) {
+        let (asked, position, rows) = match random_range(0..3) {
             0 => {
                 let query = PermissionsQuery {
                     subject: check.subject,

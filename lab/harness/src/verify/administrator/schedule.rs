@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use inforce_checker::history::{Event, Offer, PUNCTUAL};
-use rand::random_ratio;
 use tokio::{
     sync::oneshot,
     task::JoinSet,
@@ -12,6 +11,7 @@ use tokio::{
 };
 
 use super::{Administrator, Load};
+use crate::chance::random_ratio;
 use crate::verify::workload::Workload;
 
 /// With this many seconds' worth of requests waiting, the next wait their turn. It is twice what

@@ -13,13 +13,13 @@ use inforce_checker::{
     history::Request,
     ward::{Op, Ward},
 };
-use rand::random_ratio;
 use tokio::{
     task::JoinSet,
     time::{interval, sleep},
 };
 
 use super::{Administrator, Load, schedule::most_in_flight};
+use crate::chance::random_ratio;
 use crate::verify::workload::stores::{Lifecycle, Tuples};
 
 /// One request with tuples is sent for this many with grants.
