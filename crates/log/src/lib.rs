@@ -9,13 +9,11 @@
 //! heartbeat. One runs Raft and the links, one writes to the disk, and one runs the machine.
 
 mod backup;
-mod ballot;
 mod clock;
 mod config;
 mod disk;
 mod engine;
 mod error;
-mod excuse;
 #[cfg(test)]
 mod golden;
 mod health;
@@ -27,21 +25,24 @@ mod machine;
 mod net;
 mod operate;
 mod poison;
+mod recovery;
 mod repair;
 mod run;
 mod status;
 mod types;
 mod watchdog;
 
-pub use backup::{Backup, restore};
+pub use backup::Backup;
 pub use clock::WallClock;
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
-pub use excuse::{Excused, excuse};
 pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES, VERY_LONG_BYTES};
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
-pub use operate::{REDIAL_TIME, await_founding_wait, init};
+pub use operate::REDIAL_TIME;
 pub use poison::{Skip, Skipped, skip};
+pub use recovery::excuse::{Excused, excuse};
+pub use recovery::init::{await_founding_wait, init};
+pub use recovery::restore::restore;
 pub use status::{CachesSeen, Members, Phase, Status};

@@ -1,13 +1,13 @@
 //! Recovery from a poison entry: one that crashes every process that applies it (S1).
 //!
 //! A node finds the entry by a [`marker`] that outlives the process, and then is [parked](parking)
-//! instead of crashing again. An operator's [`skip`] has one node [`refound`] the
-//! cluster from its log without that entry.
+//! instead of crashing again. An operator's [`skip`] has one node found the
+//! cluster anew from its log without that entry.
 
 mod command;
 pub(crate) mod marker;
 mod parking;
-mod refound;
+mod plan;
 #[cfg(test)]
 mod tests;
 

@@ -58,7 +58,7 @@ type Outcome<T> = Result<T, Fatal<Types>>;
 pub(super) async fn watch(run: &Run, raft: &Raft) -> Outcome<Infallible> {
     let mut silence_timeout = MIN_TIMEOUT;
     loop {
-        let hung_up = timeout(TICK, run.leader_hung_up.notified()).await.is_ok();
+        let hung_up = timeout(TICK, run.running.leader_hung_up.notified()).await.is_ok();
         silence_timeout = (silence_timeout - silence_timeout / DECAY).max(MIN_TIMEOUT);
         if !hung_up && silence(raft) < LATE {
             continue;

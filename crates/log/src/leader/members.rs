@@ -44,7 +44,7 @@ impl Run {
         if !raft.is_leader() {
             return Err(NotApplied.into());
         }
-        let turn = Arc::clone(&self.changing).try_lock_owned().ok();
+        let turn = Arc::clone(&self.running.changing).try_lock_owned().ok();
         let turn = turn.filter(|_| position(last_membership_log_id) == basis);
         let turn = turn.ok_or(ChangeError::Overtaken)?;
         let change = match change {
@@ -72,7 +72,7 @@ impl Run {
         let members = raft.metrics().borrow_watched().membership_config.clone();
         if let [_, goal] = members.get_joint_config().as_slice()
             && raft.is_leader()
-            && let Ok(turn) = Arc::clone(&self.changing).try_lock_owned()
+            && let Ok(turn) = Arc::clone(&self.running.changing).try_lock_owned()
         {
             let raft = raft.clone();
             let goal = ChangeMembers::ReplaceAllVoters(goal.clone());
@@ -102,7 +102,7 @@ impl Run {
         let status = Some(self.status()).filter(Status::holds_term).ok_or(NotApplied)?;
         let successor = timeout(SUCCESSOR_SILENCE, self.successor(raft)).await.ok().flatten();
         let outcome = self.transfer(raft, successor).await;
-        outcome.inspect_err(|_| _ = self.resigned_term.fetch_max(status.term, Relaxed))
+        outcome.inspect_err(|_| _ = self.running.resigned_term.fetch_max(status.term, Relaxed))
     }
 
     async fn transfer(&self, raft: &Raft, successor: Option<NodeName>) -> Result<(), ChangeError> {

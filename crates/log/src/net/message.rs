@@ -10,11 +10,11 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::wire::Message;
-use crate::ballot::Ballot;
 use crate::disk::Header;
 use crate::health::Health;
 use crate::history::HistoryId;
 use crate::leader::{Done, LeaderRequest};
+use crate::recovery::ballot::Ballot;
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
 use crate::{ChangeError, OperateError, Skip, Skipped};

@@ -94,7 +94,7 @@ pub(super) async fn install(
     vote: Vote,
     leader: NodeAddress,
 ) -> Option<Reply> {
-    let _only_one = run.installing.try_lock().ok()?;
+    let _only_one = run.running.installing.try_lock().ok()?;
     let disk = run.disk()?;
     let fetched = fetch_snapshot(run.client(leader), disk.clone()).await;
     let fetched = fetched.map_err(|cause| disk.fail(cause)).ok()??;

@@ -5,9 +5,9 @@ use inforce_link::{Dialer, NodeAddress};
 
 use super::{Skip, Skipped};
 use crate::OperateError;
-use crate::excuse::check_histories;
 use crate::net::{Reply, Request};
 use crate::operate::{client, command, unreachable};
+use crate::recovery::excuse::check_histories;
 
 /// Parks `nodes`, and has the voter with the latest log found the cluster anew without some
 /// entries. An entry that this node's snapshot already includes is kept, and so is not returned.

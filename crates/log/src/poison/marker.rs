@@ -191,7 +191,7 @@ impl Marker {
     }
 
     /// Has `machine` apply one entry while the node serves nobody. Blocks.
-    pub(super) fn replay(&self, machine: &mut dyn Machine, entry: Committed) -> io::Result<()> {
+    pub(crate) fn replay(&self, machine: &mut dyn Machine, entry: Committed) -> io::Result<()> {
         let has_command = matches!(entry.body, Body::Proposed { command: Some(_), .. });
         self.attempt(machine, &[entry], has_command, &|| ())?;
         self.update(|note| note.applying = None);

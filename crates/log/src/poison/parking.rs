@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::refound::Plan;
+use super::plan::Plan;
 use super::{Marker, Skip, Skipped};
 use crate::disk::{DataDir, Disk, off_thread};
 use crate::net::RpcClient;

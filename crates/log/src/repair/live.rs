@@ -178,11 +178,11 @@ impl World for Live<'_> {
     }
 
     fn introduced(&self) -> Addresses {
-        self.run.introduced.lock().clone()
+        self.run.repairing.introduced.lock().clone()
     }
 
     fn joins(&self) -> Option<HistoryId> {
-        *self.run.joins.lock()
+        *self.run.repairing.joins.lock()
     }
 
     async fn answer_ballots(&mut self) -> io::Result<()> {
@@ -190,19 +190,19 @@ impl World for Live<'_> {
     }
 
     fn to_found(&self) -> Option<HistoryId> {
-        self.run.to_found.lock().take()
+        self.run.repairing.to_found.lock().take()
     }
 
     fn excused_at_ms(&self) -> u64 {
-        *self.run.excused_at_ms.lock()
+        *self.run.repairing.excused_at_ms.lock()
     }
 
     fn foresee(&mut self, outlook: Outlook) {
-        *self.run.outlook.lock() = outlook;
+        *self.run.repairing.outlook.lock() = outlook;
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {
-        self.run.excused.lock().clone()
+        self.run.repairing.excused.lock().clone()
     }
 
     fn announce(&mut self, phase: Phase) {

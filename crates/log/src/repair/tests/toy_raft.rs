@@ -12,10 +12,10 @@ use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::Stamp;
-use crate::ballot::Ballot;
 use crate::disk::{Contents, Edit, Watermark};
 use crate::engine::check_quorum::{CheckQuorum, Sent};
 use crate::history::HistoryId;
+use crate::recovery::ballot::Ballot;
 use crate::types::{Entry, LogId, Membership, Proposal, Vote, log_id};
 
 pub(super) const HISTORY: HistoryId = HistoryId { generation: 100, random: 0, parent: None };

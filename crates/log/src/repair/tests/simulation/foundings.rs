@@ -2,8 +2,8 @@
 //! and disks that go back. The operator's clock is any, so it orders nothing.
 
 use super::*;
-use crate::ballot::Ballot;
-use crate::excuse::{VoterLog, check_logs};
+use crate::recovery::ballot::Ballot;
+use crate::recovery::excuse::{VoterLog, check_logs};
 use crate::repair::tests::toy_raft::Role;
 use crate::types::Vote;
 

@@ -71,12 +71,12 @@ impl Run {
     /// Leaves the vote to whoever owns the disk, so that no copy replaces it and Raft never misses it.
     pub(crate) async fn await_vote(&self, ballot: Ballot) -> Result<(), OperateError> {
         let (reply, vote) = oneshot::channel();
-        self.ballots.lock().push((ballot, reply));
+        self.repairing.ballots.lock().push((ballot, reply));
         let repaired = async {
             while self.history.get().is_none() {
                 sleep(FORMATION_POLL).await;
             }
-            self.ballots.lock().clear();
+            self.repairing.ballots.lock().clear();
         };
         let is_granted = tokio::select! {
             biased;
@@ -94,7 +94,7 @@ impl Run {
     }
 
     pub(crate) async fn answer_ballots(&self, disk: &Disk) -> io::Result<()> {
-        let ballots = std::mem::take(&mut *self.ballots.lock());
+        let ballots = std::mem::take(&mut *self.repairing.ballots.lock());
         for (ballot, reply) in ballots {
             _ = reply.send(self.vote(disk, ballot).await?);
         }
@@ -111,7 +111,7 @@ impl Run {
         disk.sync().await?;
         let memory = self.memory.clone();
         off_thread(move || memory.note_vote(ballot.history.generation)).await?;
-        *self.voted_for.lock() = Some(ballot.history);
+        *self.repairing.voted_for.lock() = Some(ballot.history);
         Ok(true)
     }
 }

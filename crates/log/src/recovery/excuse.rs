@@ -9,13 +9,13 @@ use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::NodeName;
 use tokio::time::{Instant, sleep};
 
-use crate::ballot::Ballot;
 use crate::clock::median_ms;
 use crate::disk::off_thread;
 use crate::health::Health;
 use crate::history::HistoryId;
 use crate::net::{Reply, Request, RpcClient};
 use crate::operate::{FORMATION_POLL, REDIAL_TIME, call, client, command, starting, unreachable};
+use crate::recovery::ballot::Ballot;
 use crate::repair::Outlook;
 use crate::run::Run;
 use crate::types::{LogId, position};
@@ -327,10 +327,10 @@ impl Run {
     /// The members whose word the repair lacks.
     pub(crate) fn awaited(&self) -> BTreeSet<NodeName> {
         match self.phase() {
-            Phase::WaitingFor(missing) if !self.outlook.lock().has_majority => missing,
+            Phase::WaitingFor(missing) if !self.repairing.outlook.lock().has_majority => missing,
             // The phase shows an excuse only after the next round, and the next may come sooner.
             Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing) => {
-                &missing - &self.excused.lock()
+                &missing - &self.repairing.excused.lock()
             }
             Phase::TooFewWitnesses(missing) => missing,
             _ => BTreeSet::new(),
@@ -346,14 +346,14 @@ impl Run {
     ) -> Result<(), OperateError> {
         // D10: a founding takes long, and a node that has restarted may have taken changes meanwhile.
         let has_gone_on = self.history.get().is_some_and(|own| Some(*own) != joins);
-        if joins.is_some() && (has_gone_on || *self.voted_for.lock() != joins) {
+        if joins.is_some() && (has_gone_on || *self.repairing.voted_for.lock() != joins) {
             return Err(self.no_vote());
         }
         tracing::warn!("an operator has excused {member} from the repair of {}", self.name);
         // First, or the repair might end in the old history.
         joins.into_iter().for_each(|history| self.join(history));
-        *self.excused_at_ms.lock() = unix_ms;
-        self.excused.lock().insert(member);
+        *self.repairing.excused_at_ms.lock() = unix_ms;
+        self.repairing.excused.lock().insert(member);
         Ok(())
     }
 
@@ -362,7 +362,7 @@ impl Run {
         if own.is_none_or(|own| own >= history) || self.awaited().is_empty() {
             return Err(unreachable(self.name, "it waits for nobody, or has no log to go on from"));
         }
-        *self.to_found.lock() = Some(history);
+        *self.repairing.to_found.lock() = Some(history);
         Ok(())
     }
 

@@ -1,0 +1,7 @@
+//! The operator's commands that found a history, or let a repair go on without a member.
+
+pub(crate) mod ballot;
+pub(crate) mod excuse;
+pub(crate) mod init;
+mod refound;
+pub(crate) mod restore;

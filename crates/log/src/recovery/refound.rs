@@ -1,0 +1,92 @@
+//! Founds the cluster anew from one node's log, for a skip (S1) or a forced excuse (D4).
+//!
+//! As after a restore, the state is made once and has a new history. So every other node copies it
+//! (D8), and every cache loads again (H1).
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+
+use crate::disk::{DataDir, Disk, Edit, Header, off_thread};
+use crate::history::HistoryId;
+use crate::poison::Marker;
+use crate::repair::Report;
+use crate::run::Run;
+use crate::types::{Addresses, Vote, committed};
+use crate::{Body, Machine, Skipped};
+
+impl Run {
+    /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
+    pub(crate) async fn refound(
+        &self,
+        dir: &DataDir,
+        old: &Disk,
+        marker: &Arc<Marker>,
+        mut machine: Box<dyn Machine>,
+        history: HistoryId,
+        skipped: Vec<Skipped>,
+    ) -> io::Result<Box<dyn Machine>> {
+        tracing::warn!(?skipped, "an operator has asked to found the cluster anew from this log");
+        let place = dir.clone();
+        let disk = old.clone();
+        let marker = marker.clone();
+        // The others copy only a voter's log, so a founder that was leaving the roster stays in it.
+        let founder =
+            Report::new(self.id, &old.contents()).electorate.voters.remove_entry(&self.name);
+        let written = off_thread(move || {
+            let header = replay(&disk, &marker, &mut *machine, &skipped)?;
+            let members = header.members.membership();
+            let voters = members.get_joint_config().last().into_iter().flatten();
+            let voters = voters.filter_map(|name| Some((*name, members.get_node(name)?.clone())));
+            let header =
+                header.refounded(founder.into_iter().chain(voters).collect::<Addresses>(), history);
+            let copy = place.begin_copy()?;
+            let snapshot = copy.draft()?.fill(header, machine.snapshot())?;
+            io::Result::Ok((machine, copy, snapshot))
+        });
+        let (machine, copy, snapshot) = written.await?;
+        let term = snapshot.header.last.map_or(0, |id| id.leader_id.term);
+        copy.write(Edit::Join(history));
+        copy.write(Edit::Vote(Vote::new(term, self.name)));
+        copy.start_from(snapshot).await?;
+        let dir = dir.clone();
+        let old = old.clone();
+        let swapped = off_thread(move || {
+            old.close();
+            dir.swap_in(&copy)
+        });
+        let new = swapped.await?;
+        self.join(history);
+        *self.disk.lock() = Some(new);
+        Ok(machine)
+    }
+}
+
+/// Applies the whole log. Its end may not be committed, but then nobody was told that it failed.
+fn replay(
+    disk: &Disk,
+    marker: &Marker,
+    machine: &mut dyn Machine,
+    skipped: &[Skipped],
+) -> io::Result<Header> {
+    let mut header = Header::default();
+    if let Some(snapshot) = disk.snapshot()? {
+        machine.restore(&mut snapshot.body(), snapshot.header.founding())?;
+        header = snapshot.header;
+    }
+    let entries: Vec<_> =
+        disk.contents().entries(header.last.next_index()..u64::MAX).cloned().collect();
+    for entry in entries {
+        header.advance(&entry);
+        let mut entry = committed(entry);
+        if let Some(skipped) = skipped.iter().find(|it| it.position == entry.position)
+            && let Body::Proposed { stamp, command: Some(command) } = &entry.body
+        {
+            inforce_files::write(&skipped.file, command)?;
+            entry.body = Body::Skipped { stamp: *stamp, skipped: skipped.clone() };
+        }
+        marker.replay(machine, entry)?;
+    }
+    Ok(header)
+}

@@ -1,0 +1,37 @@
+//! What a run keeps until its repair ends.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use inforce_protocol::NodeName;
+use parking_lot::Mutex;
+
+use crate::history::HistoryId;
+use crate::recovery::ballot::Ballots;
+use crate::repair::Outlook;
+use crate::types::Addresses;
+
+/// Where an operator's commands meet the repair. A command leaves its order here, and the repair
+/// picks it up between two rounds. None of it outlives the process.
+#[derive(Default)]
+pub(crate) struct Repairing {
+    /// A history that was founded during the repair, with this node as a voter (D8).
+    pub(crate) joins: Mutex<Option<HistoryId>>,
+    /// When the node was asked to join it, as a time since boot.
+    pub(super) joined_at: Mutex<Duration>,
+    /// The history that an operator wants this node to found from its log (D4).
+    pub(crate) to_found: Mutex<Option<HistoryId>>,
+    pub(crate) ballots: Ballots,
+    /// The last history that the node has voted for in this run (D10).
+    pub(crate) voted_for: Mutex<Option<HistoryId>>,
+    /// What an excuse would mean to the repair (D4).
+    pub(crate) outlook: Mutex<Outlook>,
+    /// The members that an operator has excused from this run's repair (D4).
+    pub(crate) excused: Mutex<BTreeSet<NodeName>>,
+    /// When the last of them was.
+    pub(crate) excused_at_ms: Mutex<u64>,
+    /// Held from seeing that every log is empty until this one no longer is (D3).
+    pub(crate) founding: tokio::sync::Mutex<()>,
+    /// The members that `init` or `restore` has named, to be asked like the seeds (D3).
+    pub(crate) introduced: Mutex<Addresses>,
+}
