@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use inforce_link::Credentials;
-use inforce_protocol::Version;
+use inforce_protocol::{ClockSetting, Version};
 
-/// A member's name and versions.
+/// A member's name, versions and clock.
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub(crate) struct Member {
@@ -16,6 +16,10 @@ pub(crate) struct Member {
     /// Speak no newer version than this. On any node, it keeps the way back from an upgrade open.
     #[arg(long, value_name = "N", default_value_t = Version::NEWEST)]
     max_version: Version,
+    /// Whether to trust this machine's clock, which stops if a hypervisor pauses it: `auto` finds
+    /// out, `steady` is your word that it is never paused, and `none` trusts no clock.
+    #[arg(long, value_name = "auto|steady|none", default_value_t)]
+    pub(crate) clock: ClockSetting,
 }
 
 impl Member {

@@ -17,6 +17,7 @@
 //! | `write` | allocation, and rewriting records |
 //! | `deadline` | how any number of edges end at one position, before they are removed |
 //! | `departures` | how all the tuples of one user do |
+//! | [`machine`] | whether the machine can be paused, and its host's clock |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 //! | [`relate`] | what tuples mean under a model |
@@ -33,6 +34,7 @@ mod gate;
 #[cfg(test)]
 mod interleavings;
 mod layout;
+pub mod machine;
 mod reader;
 mod region;
 pub mod relate;

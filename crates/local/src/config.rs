@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_link::NodeAddress;
-use inforce_protocol::{LeaseLength, NodeName};
+use inforce_protocol::{ClockSetting, LeaseLength, NodeName};
 
 /// Lets a fault test put a proxy into a link.
 pub trait Router: std::fmt::Debug + Send + Sync {
@@ -31,6 +31,8 @@ pub struct Config {
     pub init_args: Vec<String>,
     /// Whether the nodes take requests at once after a restore or an `init`.
     pub skips_founding_wait: bool,
+    /// The `--clock` of every member. Without it, they take that of any [`Process`](crate::Process).
+    pub clock: Option<ClockSetting>,
     /// Required if any member is proxied.
     pub router: Option<Arc<dyn Router>>,
     /// Whether the links between nodes run through the [`Router`].
@@ -54,6 +56,7 @@ impl Config {
             node_args: Vec::new(),
             init_args: Vec::new(),
             skips_founding_wait: false,
+            clock: None,
             router: None,
             proxied_nodes: false,
             servers: 0,

@@ -82,6 +82,7 @@ impl Fleet {
         let argv = self
             .command("agent", &tls)
             .flag("--data", [data.display()])
+            .flag("--clock", self.config.clock)
             .flag("--cache", [cache.display()])
             .flag("--http", http)
             .flag("--node", &nodes)
@@ -181,6 +182,7 @@ impl Fleet {
         let argv = self
             .command("node", &tls)
             .flag("--data", [data.display()])
+            .flag("--clock", self.config.clock)
             .flag("--listen", [&address.address])
             .flag("--http", [http])
             .flag("--token-file", [directory.token_file().display()])

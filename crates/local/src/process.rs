@@ -6,6 +6,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use inforce_protocol::ClockSetting;
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 
@@ -66,6 +67,10 @@ impl Process {
         let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
         let mut command = Command::new(program);
         command.args(args).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // Processes on one machine are paused together, so they can all trust its clock.
+        if std::env::var_os(ClockSetting::VARIABLE).is_none() {
+            command.env(ClockSetting::VARIABLE, ClockSetting::Steady.to_string());
+        }
         let started = tether(&mut command)?.spawn();
         *child = Some(started.with_context(|| format!("cannot start {program}"))?);
         Ok(())

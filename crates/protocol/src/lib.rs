@@ -15,6 +15,7 @@ pub mod policy;
 
 mod address;
 mod backoff;
+mod clock;
 mod head;
 mod history;
 mod message;
@@ -30,6 +31,7 @@ mod version;
 
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
+pub use clock::{BadClockSetting, ClockSetting, ClockTrust};
 pub use head::{Head, Membership, Range};
 pub use history::{Author, Generation, History, Mark, Misfit, Span};
 pub use message::{

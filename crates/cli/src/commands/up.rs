@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
 use inforce_local::{ClusterFile, Config, Fleet, Process, ServerConfig};
-use inforce_protocol::LeaseLength;
+use inforce_protocol::{ClockSetting, LeaseLength};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -49,6 +49,9 @@ pub(crate) struct Args {
     /// Fix the length of leases [default: it adapts, from 100ms up; or as before]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
+    /// The --clock of every member. They are only ever paused together, so they can trust theirs.
+    #[arg(long, value_name = "auto|steady|none", default_value_t = ClockSetting::Steady)]
+    clock: ClockSetting,
     /// A grants file to start with. Resuming does not import the same file again.
     #[arg(long, value_name = "FILE")]
     import: Option<PathBuf>,
@@ -93,6 +96,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     let mut shape = Shape::read(args).context(BadInput)?;
     let fleet = Fleet::start(Config {
         nodes: shape.nodes.into(),
+        clock: Some(args.clock),
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
         // The authority is this directory's own, so no server holds a history to listen for.
         init_args: vec!["--force".to_owned()],

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
-pub(crate) use self::leases::{LEASE, lease_flag, lease_if_fixed, leases_are_fixed};
+pub(crate) use self::leases::{LEASE, clock, lease_flag, lease_if_fixed, leases_are_fixed};
 pub(crate) use self::shell::Shell;
 pub(crate) use self::transcript::{Page, Transcript};
 pub(crate) use self::worker::{Answer, Worker};

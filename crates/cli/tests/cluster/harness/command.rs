@@ -5,6 +5,7 @@ use std::fs::File;
 use std::path::Path;
 use std::process::Stdio;
 
+use inforce_protocol::ClockSetting;
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
@@ -26,6 +27,7 @@ pub(crate) struct Ran {
 pub(crate) fn inforce(line: &str) -> Inforce {
     let mut command = Command::new(BINARY);
     command.args(line.split_whitespace()).env_clear().env("PATH", "/usr/bin:/bin");
+    command.env(ClockSetting::VARIABLE, super::clock().to_string());
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
     inforce_local::tether(command.as_std_mut()).unwrap();
     Inforce(command)

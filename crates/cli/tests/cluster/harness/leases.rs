@@ -5,7 +5,7 @@
 use std::env;
 use std::time::Duration;
 
-use inforce_protocol::LeaseLength;
+use inforce_protocol::{ClockSetting, LeaseLength};
 
 /// The length of a fixed lease: long enough that a busy machine does not make a healthy server
 /// refuse. Adaptive leases are usually far shorter.
@@ -27,4 +27,9 @@ pub(crate) fn lease_if_fixed(length: Duration) -> Option<LeaseLength> {
 /// The flag that gives a command's caches this run's leases.
 pub(crate) fn lease_flag() -> String {
     if leases_are_fixed() { format!("--lease {}ms", LEASE.as_millis()) } else { String::new() }
+}
+
+/// This run's `--clock`, which is steady unless the environment has another `INFORCE_CLOCK`.
+pub(crate) fn clock() -> ClockSetting {
+    env::var(ClockSetting::VARIABLE).map_or(ClockSetting::Steady, |it| it.parse().unwrap())
 }
