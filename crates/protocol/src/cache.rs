@@ -2,8 +2,11 @@
 
 mod effect;
 mod histories;
+mod history_judge;
+mod holder;
 mod leases;
 mod relayed;
+mod renewer;
 mod replica;
 
 pub use effect::{Effect, Reload};

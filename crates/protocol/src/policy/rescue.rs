@@ -17,7 +17,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(250);
 #[derive(Debug, Default)]
 pub(crate) struct Rescues {
     /// Until then the feed is trusted to bring the next renewal.
-    pub(crate) riding_until: Moment,
+    pub(crate) feed_trusted_until: Moment,
     /// The earliest time for another rescue.
     pub(crate) not_before: Moment,
     /// The position that the last rescue reported.
@@ -28,8 +28,8 @@ pub(crate) struct Rescues {
 
 impl Rescues {
     /// The feed has brought a majority's leases.
-    pub(crate) fn ride(&mut self, now: Moment, length: &LeaseBackoff) {
-        self.riding_until = now + QUIET_FEED.at(length.scale());
+    pub(crate) fn trust_feed(&mut self, now: Moment, length: &LeaseBackoff) {
+        self.feed_trusted_until = now + QUIET_FEED.at(length.scale());
     }
 
     /// A majority has answered a request that was `sent` then.
@@ -57,8 +57,8 @@ impl Rescues {
     pub(crate) fn begin(&mut self, now: Moment, length: &LeaseBackoff, applied: Position) -> bool {
         self.not_before = now + length.ask(now).get() / 2;
         self.reported = applied;
-        let was_riding = now < std::mem::take(&mut self.riding_until);
-        self.unanswered = was_riding.then_some(now);
-        was_riding
+        let was_trusted = now < std::mem::take(&mut self.feed_trusted_until);
+        self.unanswered = was_trusted.then_some(now);
+        was_trusted
     }
 }
