@@ -4,7 +4,7 @@ use std::io;
 
 use inforce_link::Signature;
 use inforce_log::Committed;
-use inforce_protocol::{History, Mark, Origin};
+use inforce_protocol::{LogPrefix, Mark, Origin};
 use serde::{Deserialize, Serialize};
 
 /// A place in one history (H1).
@@ -32,7 +32,7 @@ pub struct Batch {
 impl Batch {
     /// Places the first era of `entries` in `history`, unless there are none or it is forgotten.
     /// The batch has yet to be signed.
-    pub fn new(history: &History, mut entries: Vec<Committed>) -> Option<Self> {
+    pub fn new(history: &LogPrefix, mut entries: Vec<Committed>) -> Option<Self> {
         let era = history.mark_from(entries.first()?.position).hash;
         entries.truncate(entries.partition_point(|it| history.mark_from(it.position).hash == era));
         let point = |position| {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use inforce_link::{BadSignature, Signature};
 use inforce_log::Committed;
-use inforce_protocol::{History, Position};
+use inforce_protocol::{LogPrefix, Position};
 
 use crate::file::{Name, Records};
 use crate::{Batch, Point};
@@ -39,7 +39,7 @@ pub struct Reader {
     dir: PathBuf,
     files: VecDeque<Name>,
     open: Option<(PathBuf, Records)>,
-    backup: History,
+    backup: LogPrefix,
     /// The end of the last batch that went beyond the backup.
     reached: Option<Point>,
     entries: VecDeque<Committed>,
@@ -52,7 +52,7 @@ impl Reader {
     /// signature passes `verify`.
     pub fn open(
         dir: &Path,
-        backup: History,
+        backup: LogPrefix,
         verify: impl FnMut(&[u8; 32], &Signature) -> Result<(), BadSignature> + 'static,
     ) -> io::Result<Self> {
         let mut files = Name::list(dir)?;

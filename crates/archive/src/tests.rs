@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use inforce_link::{BadSignature, Signature};
 use inforce_log::{Body, Committed, Stamp};
-use inforce_protocol::{Author, History, Position};
+use inforce_protocol::{Author, LogPrefix, Position};
 use tempfile::TempDir;
 
 use crate::file::{self, Name};
@@ -15,8 +15,8 @@ use crate::{Batch, End, Reader, Writer};
 struct Log(Vec<u64>);
 
 impl Log {
-    fn at(&self, position: usize) -> History {
-        let mut history = History::default();
+    fn at(&self, position: usize) -> LogPrefix {
+        let mut history = LogPrefix::default();
         self.0[..position]
             .iter()
             .for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
@@ -50,7 +50,7 @@ fn signed(batch: Batch) -> Batch {
 }
 
 /// The position that a replay reaches, and why it stops.
-fn replay(dir: &TempDir, backup: History) -> std::io::Result<(u64, End)> {
+fn replay(dir: &TempDir, backup: LogPrefix) -> std::io::Result<(u64, End)> {
     let mut position = backup.position();
     let mut reader = Reader::open(dir.path(), backup, |hash, found| {
         (*found == signature(hash)).then_some(()).ok_or(BadSignature::Altered)

@@ -1,38 +1,31 @@
 //! The checkpoint: a copy of the state on local disk, so that a restart fetches only newer log.
 //!
-//! One checksum covers the head and the state together, so an old or damaged disk costs at most a
-//! download. With a checksum for each, a new head over an old state would pass, and the revocations
-//! between the two would never be fetched. The file is synced all the same, since a power cut hits
-//! every server at once.
-//!
-//! The head comes with the seeds from which the state was reached (C9).
+//! An old or damaged disk costs at most a download. The file is synced all the same, since a power
+//! cut hits every server at once.
 
 mod conveyor;
+mod format;
 mod histories;
 mod impatient;
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_files::AtomicFile;
-use inforce_index::{Pinned, Writer};
+use inforce_index::Writer;
 use inforce_protocol::cache::Histories;
 use inforce_protocol::{Head, NodeAddress};
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
-use xxhash_rust::xxh3::Xxh3;
 
-use self::conveyor::{Conveyor, Loader};
+use self::conveyor::Conveyor;
+use self::format::{decode, encode};
 use self::impatient::{ImpatientFile, unless_hung};
+use crate::seeds::may_lead_elsewhere;
 use crate::state::State;
-
-/// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"infckpt5";
-
-const MAX_HEAD_BYTES: u64 = 1 << 20;
 
 /// A checkpoint is due once about this much log would have to be replayed after a restart. Each
 /// cache adds up to 100% of jitter, so that a fleet does not write all at once.
@@ -176,18 +169,6 @@ async fn on_disk(
     spawn_blocking(work).await?
 }
 
-fn encode(out: Loader, head: &Head, seeds: &[NodeAddress], state: Pinned) -> io::Result<()> {
-    let mut out = Checksummed(out, Xxh3::new());
-    let head = postcard::to_stdvec(&(head, seeds)).map_err(io::Error::other)?;
-    for field in [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &head] {
-        out.write_all(field)?;
-    }
-    state.write_snapshot(&mut out).map_err(io::Error::other)?;
-    let Checksummed(mut out, checksum) = out;
-    out.write_all(&checksum.digest().to_le_bytes())?;
-    out.finish()
-}
-
 fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
     let mut out = AtomicFile::create(file)?;
     conveyor.unload(&mut out)?;
@@ -196,61 +177,22 @@ fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
     Ok(())
 }
 
+/// Loads a checkpoint for a cache that has been given `seeds`.
 fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
-    let mut from = Checksummed(file, Xxh3::new());
-    if read_word(&mut from)? != MAGIC {
-        return Err(io::Error::other("it is not a checkpoint, or one in another release's format"));
-    }
-    let length = u64::from_le_bytes(read_word(&mut from)?);
-    let mut head = Vec::new();
-    Read::take(&mut from, length.min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
-    let (head, old_seeds): (Head, Vec<NodeAddress>) =
-        postcard::from_bytes(&head).map_err(io::Error::other)?;
-    let state = State::load(path, head, &mut from).map_err(io::Error::other)?;
-    if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
-        return Err(io::Error::other("its head is damaged, or is not that of its state"));
-    }
+    let (state, old_seeds) = decode(file, path)?;
     Ok(State { is_doubtful: may_lead_elsewhere(seeds, &old_seeds), ..state })
-}
-
-fn may_lead_elsewhere(seeds: &[NodeAddress], old_seeds: &[NodeAddress]) -> bool {
-    seeds.is_empty() || seeds.iter().any(|seed| !old_seeds.contains(seed))
-}
-
-fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {
-    let mut word = [0; 8];
-    from.read_exact(&mut word).map(|()| word)
-}
-
-/// A stream, and the checksum of all that has passed through it.
-struct Checksummed<T>(T, Xxh3);
-
-impl<T: Read> Read for Checksummed<T> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|&count| self.1.update(&buffer[..count]))
-    }
-}
-
-impl<T: Write> Write for Checksummed<T> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes).inspect(|&count| self.1.update(&bytes[..count]))
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use inforce_index::{Delta, Id, Space};
-    use inforce_protocol::{Author, History, Incarnation, Origin};
+    use inforce_protocol::{Author, Incarnation, LogPrefix, Origin};
 
     use super::*;
 
     /// A checkpoint of a state with one `name` in it, cut between its head and its state.
     fn halves(file: &Path, entries: usize, name: &str) -> (Vec<u8>, Vec<u8>) {
-        let mut history = History::default();
+        let mut history = LogPrefix::default();
         (0..entries).for_each(|_| history.append(Author::Leader { term: 1, run_id: 1 }));
         let mut writer = Writer::create(None, history.origin(), Incarnation([0; 16])).unwrap();
         let mut delta = Delta::default();
@@ -321,7 +263,7 @@ mod tests {
         let file = directory.path().join("checkpoint");
         let lost = NodeAddress { name: 1.into(), address: "lost".into() };
         let found = NodeAddress { name: 2.into(), address: "127.0.0.1:1".into() };
-        let writer = Writer::create(None, History::default().origin(), Incarnation([0; 16]));
+        let writer = Writer::create(None, LogPrefix::default().origin(), Incarnation([0; 16]));
         let writer = writer.unwrap();
         let pinned = writer.pin();
         let (loader, conveyor) = conveyor::new(pinned.footprint());

@@ -5,7 +5,7 @@ use std::future::pending;
 
 use bytes::{Bytes, BytesMut};
 use inforce_link::{Link, LinkError, Receiver, Sender};
-use inforce_protocol::{FromFeeder, Grant, LeaseRequest, NodeName, Range, RequestId, ToFeeder};
+use inforce_protocol::{FromFeeder, LeaseRequest, NodeName, NodeReply, Range, RequestId, ToFeeder};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -23,7 +23,7 @@ const LIKELY_DELTA_BYTES: usize = 4 << 20;
 
 /// What comes from the feeder.
 pub(crate) enum Event {
-    Grants(Vec<Grant>),
+    Grants(Vec<NodeReply>),
     Range(Range),
     /// A long range is on its way.
     Part,
@@ -36,7 +36,7 @@ pub(crate) enum Event {
 pub(crate) struct FeedLink {
     events: mpsc::Receiver<Event>,
     /// Apart from the ranges, so that leases are renewed while a long one is being applied.
-    grants: mpsc::Receiver<Vec<Grant>>,
+    grants: mpsc::Receiver<Vec<NodeReply>>,
     outbox: watch::Sender<Outbox>,
     _task: AbortOnDropHandle<()>,
 }
@@ -144,7 +144,7 @@ struct Ranges {
     link: Receiver,
     node: NodeName,
     arrived: mpsc::Sender<Event>,
-    granted: mpsc::Sender<Vec<Grant>>,
+    granted: mpsc::Sender<Vec<NodeReply>>,
 }
 
 impl Ranges {
@@ -216,7 +216,7 @@ impl Ranges {
     }
 
     /// Grants pile up only while the cache is paused, and then the later ones are empty anyway.
-    fn pass_on_grants(&self, grants: Vec<Grant>) {
+    fn pass_on_grants(&self, grants: Vec<NodeReply>) {
         self.granted.try_send(grants).ok();
     }
 

@@ -21,7 +21,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use self::relay::Relay;
 use self::stream::SnapshotStream;
 use crate::backoff::HedgedDials;
-use crate::known::Known;
+use crate::handover::Handover;
 use crate::state::State;
 use crate::{CacheError, Config, lease_links};
 
@@ -62,15 +62,15 @@ enum Failure {
 /// It returns none if it hears of another history first, so that the caller can keep that in mind.
 pub(crate) async fn download(
     config: &Config,
-    known: &mut Known,
+    handover: &mut Handover,
     may_share: bool,
 ) -> Result<Option<State>, CacheError> {
-    let heard = known.histories().heard().to_vec();
-    let _telling = lease_links::keep_telling(&config.dialer, &known.nodes, &heard);
+    let heard = handover.histories().heard().to_vec();
+    let _telling = lease_links::keep_telling(&config.dialer, &handover.nodes, &heard);
     let mut relay = if may_share { open_relay(config) } else { None };
     let mut dials = HedgedDials::default();
     let mut contested = BTreeSet::new();
-    let mut nodes = known.nodes.clone();
+    let mut nodes = handover.nodes.clone();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
         let attempt = async {
@@ -78,7 +78,7 @@ pub(crate) async fn download(
             let link = dials.dial(&config.dialer, node, purpose, failures).await;
             let frames = ask(link.ok_or(Failure::Silent)??, &config.dialer, relay.as_ref()).await?;
             dials = HedgedDials::default();
-            let loaded = load(frames, config, node.name, known).await;
+            let loaded = load(frames, config, node.name, handover).await;
             // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
             loaded
@@ -86,7 +86,7 @@ pub(crate) async fn download(
         match attempt.await {
             Ok(state) => return Ok(Some(state)),
             Err(Failure::Cache(error)) => return Err(error),
-            Err(error) if known.histories().heard() != heard => {
+            Err(error) if handover.histories().heard() != heard => {
                 tracing::warn!(%node, %error, "no snapshot yet");
                 return Ok(None);
             }
@@ -126,15 +126,15 @@ async fn load(
     mut frames: SnapshotStream,
     config: &Config,
     node: NodeName,
-    known: &mut Known,
+    handover: &mut Handover,
 ) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
-    if !known.admits(node, &head) {
-        return Err(if known.histories().is_replaced(head.history.origin()) {
+    if !handover.admits(node, &head) {
+        return Err(if handover.histories().is_replaced(head.history.origin()) {
             Failure::Stray
-        } else if known.is_lone_outsider(node) {
+        } else if handover.is_lone_outsider(node) {
             Failure::Outsider
         } else {
             Failure::Contested

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
 use crate::driver::Driver;
-use crate::known::Known;
+use crate::handover::Handover;
 use crate::lapses::Lapses;
 use crate::region_dir::RegionDir;
 use crate::state::State;
@@ -51,8 +51,8 @@ impl Supervisor {
         }
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds).await?;
-        let mut known = Known::new(self.config.nodes.clone());
-        known.follow(&checkpoints.histories().await);
+        let mut handover = Handover::new(self.config.nodes.clone());
+        handover.follow(&checkpoints.histories().await);
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
@@ -63,14 +63,14 @@ impl Supervisor {
             }
             let began = Instant::now();
             let ended =
-                self.run_incarnation(started, &mut checkpoints, &mut known, &mut lapses).await;
+                self.run_incarnation(started, &mut checkpoints, &mut handover, &mut lapses).await;
             if let Err(CacheError::Region(error @ WriteError::NoRoom { needed_mb })) = ended {
                 if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
                     pause = FIRST_PAUSE_FOR_ROOM;
                 }
                 tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
                 // The log since the checkpoint leads through the state that did not fit.
-                checkpoints.discard(known.histories());
+                checkpoints.discard(handover.histories());
                 self.wait_for_room(pause, needed_mb * 1_000_000).await?;
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
@@ -80,7 +80,7 @@ impl Supervisor {
                     tracing::warn!("loading the state again: {reload}");
                     let is_foreign = u64::from(reload == Reload::Foreign);
                     self.progress.send_modify(|progress| progress.foreign_histories += is_foreign);
-                    checkpoints.discard(known.histories());
+                    checkpoints.discard(handover.histories());
                 }
                 (None, Some(path)) if !self.stop.is_cancelled() => {
                     tracing::warn!(?path, "the region was deleted or replaced: making a new one");
@@ -97,15 +97,15 @@ impl Supervisor {
         &self,
         started: Moment,
         checkpoints: &mut Checkpoints,
-        known: &mut Known,
+        handover: &mut Handover,
         lapses: &mut Lapses,
     ) -> Result<Option<Reload>, CacheError> {
-        let loading = self.stop.run_until_cancelled(self.load(checkpoints, known));
+        let loading = self.stop.run_until_cancelled(self.load(checkpoints, handover));
         let Some(state) = loading.await.transpose()? else { return Ok(None) };
         let end = self.stop.child_token();
         let _watch = self.publish(&state, &end)?;
         Driver::new(&self.config, &end, &self.progress, started, state, checkpoints, lapses)
-            .run(known)
+            .run(handover)
             .await
     }
 
@@ -168,13 +168,13 @@ impl Supervisor {
     async fn load(
         &self,
         checkpoints: &mut Checkpoints,
-        known: &mut Known,
+        handover: &mut Handover,
     ) -> Result<State, CacheError> {
         let path = self.config.layout.path();
         let mut checkpoint = checkpoints.load(path).await;
         // A crash may have undone the removal of a checkpoint whose history the cache had left (H1).
-        if checkpoint.take_if(|it| !known.histories().admit(&it.head)).is_some() {
-            checkpoints.discard(known.histories());
+        if checkpoint.take_if(|it| !handover.histories().admit(&it.head)).is_some() {
+            checkpoints.discard(handover.histories());
         }
         if let Some(state) = checkpoint {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
@@ -188,9 +188,9 @@ impl Supervisor {
         // A peer may have spoilt an attempt, so only the first is shared.
         let mut may_share = true;
         let state = loop {
-            match load::download(&self.config, known, std::mem::take(&mut may_share)).await? {
+            match load::download(&self.config, handover, std::mem::take(&mut may_share)).await? {
                 Some(state) => break state,
-                None => checkpoints.discard(known.histories()),
+                None => checkpoints.discard(handover.histories()),
             }
         };
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");

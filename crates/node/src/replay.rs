@@ -9,7 +9,7 @@ use std::path::Path;
 use inforce_api::{Administration, AuditEntry};
 use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
-use inforce_protocol::{History, Position};
+use inforce_protocol::{LogPrefix, Position};
 use inforce_rights::{Act, Actor};
 
 use crate::state::command::Command;
@@ -35,7 +35,7 @@ impl Replay {
     }
 
     /// How far it has got, and in which log.
-    pub fn history(&self) -> &History {
+    pub fn history(&self) -> &LogPrefix {
         &self.state.head.history
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{CertificateId, History, Misfit, NodeAddress, NodeName, Origin, Roster, Span};
+use crate::{CertificateId, LogPrefix, Misfit, NodeAddress, NodeName, Origin, Roster, Span};
 
 /// A history that is forgotten can only make a cache refuse, until it is replaced again.
 const MAX_REPLACED: usize = 256;
@@ -47,7 +47,7 @@ impl Membership {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     /// The position, and the log that it is in.
-    pub history: History,
+    pub history: LogPrefix,
     /// The nodes at that position.
     pub membership: Arc<Membership>,
 }

@@ -17,7 +17,7 @@ mod address;
 mod backoff;
 mod clock;
 mod head;
-mod history;
+mod log_prefix;
 mod message;
 mod name;
 mod position;
@@ -33,10 +33,10 @@ pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
 pub use clock::{BadClockSetting, ClockSetting, ClockTrust};
 pub use head::{Head, Membership, Range};
-pub use history::{Author, Generation, History, Mark, Misfit, Span};
+pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{
-    Census, FromFeeder, Gossip, Grant, Health, LeaseReply, LeaseRequest, Pause, Renewal, Report,
-    RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
+    Census, FromFeeder, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause, Renewal,
+    Report, RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;

@@ -5,7 +5,7 @@ mod direct_link;
 mod grantor;
 mod record;
 mod relay;
-mod succession;
+mod replaced_agents;
 mod view;
 mod window;
 

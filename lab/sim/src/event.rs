@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    Gossip, Grant, Incarnation, LeaseReply, Position, Range, ToFeeder, ToGrantor,
+    Gossip, Incarnation, LeaseReply, NodeReply, Position, Range, ToFeeder, ToGrantor,
 };
 
 use crate::log::{Entry, Snapshot};
@@ -61,7 +61,7 @@ pub(crate) enum ToServer {
     Timer(RunId, CacheTimer),
     Reply(NodeId, LeaseReply),
     LeaseLinkClosed(NodeId),
-    Grants(NodeId, Vec<Grant>),
+    Grants(NodeId, Vec<NodeReply>),
     Range(NodeId, TrueRange),
     Snapshot(Snapshot),
     Compacted(NodeId),

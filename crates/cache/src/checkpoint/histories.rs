@@ -8,7 +8,8 @@ use inforce_protocol::NodeAddress;
 use inforce_protocol::cache::Histories;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{MAGIC, may_lead_elsewhere};
+use super::format::MAGIC;
+use crate::seeds::may_lead_elsewhere;
 
 fn beside(checkpoint: &Path) -> PathBuf {
     checkpoint.with_file_name("histories")

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use inforce_index::Delta;
 use inforce_protocol::node::Window;
 use inforce_protocol::policy::LONGEST_ROUND;
-use inforce_protocol::{Head, History, Position};
+use inforce_protocol::{Head, LogPrefix, Position};
 
 use super::{BURST_BYTES, EncodedRange, Feed, SavedRanges};
 
@@ -78,7 +78,7 @@ impl Batcher {
     }
 
     /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
-    pub(crate) fn pin(&self, history: History) -> impl FnOnce() + Send + use<> {
+    pub(crate) fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
         let (done, cut) = sync_channel(0);
         self.send(Step::Pinned(done));
         let feed = Arc::clone(&self.feed);

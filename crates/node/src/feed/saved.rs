@@ -13,7 +13,7 @@ use std::time::Instant;
 use inforce_files::AtomicFile;
 use inforce_link::Frame;
 use inforce_protocol::node::Window;
-use inforce_protocol::{FromFeeder, History, Position, Version};
+use inforce_protocol::{FromFeeder, LogPrefix, Position, Version};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -46,7 +46,7 @@ impl SavedRanges {
     pub(super) fn save(
         &self,
         window: &watch::Sender<Window<EncodedRange>>,
-        history: &History,
+        history: &LogPrefix,
     ) -> io::Result<()> {
         let end = history.position();
         let mut copied = window.borrow().start_of_last(SAVED_BYTES, end);
@@ -71,14 +71,14 @@ impl SavedRanges {
     }
 
     /// A window that ends where `history` does, with the ranges that were saved for it. Blocks.
-    pub(super) fn load(&self, history: &History) -> Window<EncodedRange> {
+    pub(super) fn load(&self, history: &LogPrefix) -> Window<EncodedRange> {
         self.read(history).unwrap_or_else(|| Window::new(history.position(), WINDOW_BYTES))
     }
 
-    fn read(&self, history: &History) -> Option<Window<EncodedRange>> {
+    fn read(&self, history: &LogPrefix) -> Option<Window<EncodedRange>> {
         let file = fs::read(self.directory.join(FILE)).ok()?;
         let (hash, body) = file.split_first_chunk()?;
-        let ((version, saved_for, start), mut rest): ((Version, History, Position), _) =
+        let ((version, saved_for, start), mut rest): ((Version, LogPrefix, Position), _) =
             postcard::take_from_bytes(body).ok()?;
         let is_spoken = Version::NEWEST.and_older().any(|it| it == version);
         if blake3::hash(body) != *hash || !is_spoken || saved_for != *history {
@@ -111,7 +111,7 @@ mod tests {
     use crate::feed::PART_BYTES;
 
     /// The window after 3 entries of this term, each a range in several parts, and each history.
-    fn feed(term: u64) -> (watch::Sender<Window<EncodedRange>>, Vec<History>) {
+    fn feed(term: u64) -> (watch::Sender<Window<EncodedRange>>, Vec<LogPrefix>) {
         let mut window = Window::new(Position::ZERO, WINDOW_BYTES);
         let mut head = Head::default();
         let histories = (0..3).map(|entry| {

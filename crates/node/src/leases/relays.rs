@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use inforce_protocol::node::Relay;
 use inforce_protocol::policy::FeedLoad;
-use inforce_protocol::{CacheName, Grant, Incarnation, LeaseReply, LeaseRequest, Moment, NodeName};
+use inforce_protocol::{
+    CacheName, Incarnation, LeaseReply, LeaseRequest, Moment, NodeName, NodeReply,
+};
 use parking_lot::Mutex;
 
 use super::{Leases, qualify};
@@ -82,7 +84,7 @@ impl<'a> RelayHandle<'a> {
     }
 
     /// See [`Relay::deliver`].
-    pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
+    pub(crate) fn deliver(&self, load: FeedLoad, with_range: bool) -> Option<Vec<NodeReply>> {
         let now = clock::now();
         let mut next_delivery = self.next_delivery.lock();
         if now < *next_delivery {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use inforce_protocol::node::{Collector, InForce};
-use inforce_protocol::{Census, History, NodeName, Origin, Position, Rosters, Vouch};
+use inforce_protocol::{Census, LogPrefix, NodeName, Origin, Position, Rosters, Vouch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
@@ -25,7 +25,7 @@ pub(super) struct Finding {
 #[derive(Default)]
 pub(super) struct Tally {
     collector: Collector,
-    history: History,
+    history: LogPrefix,
     rosters: Rosters,
     in_force: InForce,
     waiting: BTreeMap<Position, Vec<oneshot::Sender<InForce>>>,
@@ -36,7 +36,7 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub(super) fn advance(&mut self, history: History, rosters: &Rosters) {
+    pub(super) fn advance(&mut self, history: LogPrefix, rosters: &Rosters) {
         if history.position() > self.history.position() {
             self.waits.begin(clock::now(), self.history.position().next());
         }
@@ -128,8 +128,8 @@ mod tests {
 
     #[test]
     fn what_is_in_force_in_another_history_counts_for_nothing() {
-        let histories = [1, 2].map(|id| History::default().restored(id << 32 | id, 0));
-        let finding = |history: &History, position| Finding {
+        let histories = [1, 2].map(|id| LogPrefix::default().restored(id << 32 | id, 0));
+        let finding = |history: &LogPrefix, position| Finding {
             origin: history.origin(),
             position: Position(position),
             census: Census::default(),

@@ -8,7 +8,7 @@ use inforce_audit::Trail;
 use inforce_ledger::Ledger;
 use inforce_log::{Founding, WriteSnapshot};
 use inforce_protocol::{
-    CertificateId, Head, History, NodeAddress, NodeName, Origin, Roster, Rosters, Version,
+    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Roster, Rosters, Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -24,7 +24,7 @@ use super::mode::Mode;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     version: Version,
-    history: History,
+    history: LogPrefix,
     replaced: Vec<Origin>,
     nodes: Vec<NodeAddress>,
     roster: Roster,

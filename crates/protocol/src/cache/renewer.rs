@@ -15,8 +15,8 @@ use crate::policy::rescue::Rescues;
 use crate::policy::rota::Rota;
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Grant, Head, Health, Incarnation, LeaseLength, LeaseRequest, Moment, NodeName, Origin, Renewal,
-    RequestId, ToFeeder, ToGrantor, Withheld,
+    Head, Health, Incarnation, LeaseLength, LeaseRequest, Moment, NodeName, NodeReply, Origin,
+    Renewal, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// What the renewer may read and use of the rest of its cache.
@@ -92,7 +92,7 @@ impl Renewer {
     pub(super) fn after_delivery(
         &mut self,
         now: Moment,
-        grants: &[Grant],
+        grants: &[NodeReply],
         cache: &mut CacheParts<'_>,
     ) {
         self.adapt(now, cache);
@@ -154,7 +154,7 @@ impl Renewer {
     }
 
     /// Answers a delivery with a request. If a majority's `grants` came, the feed is trusted for more.
-    fn answer_delivery(&mut self, now: Moment, grants: &[Grant], cache: &mut CacheParts<'_>) {
+    fn answer_delivery(&mut self, now: Moment, grants: &[NodeReply], cache: &mut CacheParts<'_>) {
         let Length::Adaptive(length, rescues) = &mut self.length else { return };
         let granted = |node: &_| grants.iter().any(|it| it.node == *node && it.reply.floor.is_ok());
         if cache.head.membership.roster.reached_by_majority(granted) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Census, History, NodeName, Position, Rosters, Vouch};
+use crate::{Census, LogPrefix, NodeName, Position, Rosters, Vouch};
 
 /// The highest position that may be acknowledged, and how it came to be in force.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl Collector {
     }
 
     /// What is in force, given the node's applied `history` and the `rosters` at its end.
-    pub fn in_force(&mut self, history: &History, rosters: &Rosters) -> InForce {
+    pub fn in_force(&mut self, history: &LogPrefix, rosters: &Rosters) -> InForce {
         for heard in self.vouches.values_mut() {
             heard.matched = heard.matched.max(history.shared_with(heard.vouch.mark));
         }

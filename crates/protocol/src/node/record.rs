@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::direct_link::DirectLink;
-use super::succession::Succession;
-use crate::{CacheName, Health, History, MAX_LEASE, Mark, Moment, Position};
+use super::replaced_agents::AgentStatus;
+use crate::{CacheName, Health, LogPrefix, MAX_LEASE, Mark, Moment, Position};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
 const MAX_LEASES: usize = 32;
@@ -37,7 +37,7 @@ pub struct Record {
     /// Known from its first request until it leaves. Boxed, since a vouch scans all records.
     server: Option<Box<CacheName>>,
     pub(super) direct_link: DirectLink,
-    pub(super) succession: Succession,
+    pub(super) agent_status: AgentStatus,
 }
 
 impl Record {
@@ -91,7 +91,7 @@ impl Record {
 
     /// Whether replies and `status` count it. No rule and no policy asks.
     pub(super) fn is_counted(&self) -> bool {
-        self.is_enrolled() && self.succession != Succession::Replaced
+        self.is_enrolled() && self.agent_status != AgentStatus::Replaced
     }
 
     /// For how long its requests have said that it cannot answer. The time since the latest does not
@@ -108,7 +108,7 @@ impl Record {
         self.unexpired(now).count() >= MAX_LEASES
     }
 
-    pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &History) {
+    pub(super) fn report(&mut self, now: Moment, mark: Mark, history: &LogPrefix) {
         if mark.position > self.reported.position {
             self.advanced_at = (self.reported != Mark::default()).then_some(now);
             self.reported = mark;
@@ -118,7 +118,7 @@ impl Record {
     }
 
     /// Credits the part of an earlier report that this node has since caught up with.
-    pub(super) fn match_report(&mut self, history: &History) {
+    pub(super) fn match_report(&mut self, history: &LogPrefix) {
         self.is_of_later_era = false;
         if self.reported.position > self.applied {
             let shared = history.shared_with(self.reported);
@@ -142,7 +142,7 @@ impl Record {
         let first = self.refusing.map_or(now, |(first, _)| first);
         self.refusing = (health.refusing && self.holds_lease(now)).then_some((first, now));
         self.server.get_or_insert_with(|| Box::new(server));
-        self.succession.hear(now, health);
+        self.agent_status.hear(now, health);
     }
 
     /// N1: a renewal is recorded beside the unexpired leases, which may have lower floors.

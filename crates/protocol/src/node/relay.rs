@@ -1,4 +1,4 @@
-//! A feeder's part in leases that ride on the feed (N5).
+//! A feeder's part in leases that come with the feed (N5).
 //!
 //! The cache answers each delivery of grants with a new request. The feeder puts that request to
 //! every node, and keeps their answers for the next delivery, which goes with a range if it can.
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::policy::FeedLoad;
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
-use crate::{Grant, LeaseReply, LeaseRequest, Moment, NodeName};
+use crate::{LeaseReply, LeaseRequest, Moment, NodeName, NodeReply};
 
 /// Deliveries that a cache may have yet to answer. Beyond these, its requests are only reports, so
 /// that no cache can flood the nodes through its feeder.
@@ -30,7 +30,7 @@ const LEAST_SPACING: Duration = Duration::from_millis(10);
 #[derive(Debug, Default)]
 pub struct Relay {
     /// Each node's latest answer since the last delivery.
-    grants: Vec<Grant>,
+    grants: Vec<NodeReply>,
     /// The cache's last request, and when it came.
     last: Option<(Moment, LeaseRequest)>,
     delivered_at: Moment,
@@ -67,7 +67,7 @@ impl Relay {
     /// The node that proved to be `node` has answered. The cache takes the feeder's word for that.
     pub fn answer(&mut self, node: NodeName, reply: LeaseReply) {
         self.grants.retain(|earlier| earlier.node != node);
-        self.grants.push(Grant { node, reply });
+        self.grants.push(NodeReply { node, reply });
     }
 
     /// When to [`deliver`](Self::deliver) if no range goes out before.
@@ -77,7 +77,12 @@ impl Relay {
 
     /// The answers to send, if they are due: ahead of a range that is going out, or as a heartbeat.
     /// Send them even if there are none, since they prompt the next request.
-    pub fn deliver(&mut self, now: Moment, load: FeedLoad, with_range: bool) -> Option<Vec<Grant>> {
+    pub fn deliver(
+        &mut self,
+        now: Moment,
+        load: FeedLoad,
+        with_range: bool,
+    ) -> Option<Vec<NodeReply>> {
         let spaced = now.since(self.delivered_at) >= self.least_spacing();
         if !(with_range && (spaced || load.burst)) && now < self.next_heartbeat() {
             return None;

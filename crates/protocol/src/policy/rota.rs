@@ -1,4 +1,4 @@
-//! Which nodes to ask for a lease directly, and when, while no leases ride on the feed.
+//! Which nodes to ask for a lease directly, and when, while no leases come with the feed.
 //!
 //! The deadline rests on the oldest lease of the freshest majority, and a write that meets a silent
 //! cache waits for that same lease. Renewing with all nodes at once swings its age between nothing

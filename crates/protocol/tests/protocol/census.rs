@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Author, History, LeaseLength, MAX_LEASE, Moment, Position};
+use inforce_protocol::{Author, LeaseLength, LogPrefix, MAX_LEASE, Moment, Position};
 
 use crate::stage::{request, server};
 
@@ -29,7 +29,7 @@ fn fenced_after(phases: &[&[Cache]]) -> u32 {
     let mut node = Grantor::new(Moment::ZERO);
     node.confirm_read_index(Position(1));
     let mut now = Moment::ZERO + MAX_LEASE;
-    let mut history = History::default();
+    let mut history = LogPrefix::default();
     let mut vouch = None;
     for caches in phases.iter().flat_map(|caches| [caches; 50]) {
         now = now + STEP;

@@ -5,11 +5,11 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
-    Grant, Head, Incarnation, LeaseLength, MAX_LEASE, Membership, Moment, NodeAddress, NodeName,
-    ToFeeder, ToGrantor,
+    Head, Incarnation, LeaseLength, MAX_LEASE, Membership, Moment, NodeAddress, NodeName,
+    NodeReply, ToFeeder, ToGrantor,
 };
 
-use crate::riding::{Ride, ms};
+use crate::relayed::{RelayedStage, ms};
 use crate::stage::{Stage, log_of, node, roster, server};
 
 /// Runs for `span` with a silent feed, while each node takes its `delay` over a direct request.
@@ -40,7 +40,7 @@ fn asked_during(
 
 #[test]
 fn a_cache_asks_slow_nodes_no_more_than_it_must_and_keeps_its_feeder() {
-    for Ride { mut stage, .. } in Ride::at_every_phase() {
+    for RelayedStage { mut stage, .. } in RelayedStage::at_every_phase() {
         let feeder = stage.cache.feeder().unwrap();
         let asked = asked_during(&mut stage, ms(600), |_| ms(240));
         assert!(asked.len() == 2 && !asked.contains(&feeder), "{asked:?}");
@@ -51,7 +51,7 @@ fn a_cache_asks_slow_nodes_no_more_than_it_must_and_keeps_its_feeder() {
 
 #[test]
 fn a_feeder_that_alone_is_silent_is_left_a_round_after_the_rescue() {
-    for Ride { mut stage, .. } in Ride::at_every_phase() {
+    for RelayedStage { mut stage, .. } in RelayedStage::at_every_phase() {
         let feeder = stage.cache.feeder().unwrap();
         asked_during(&mut stage, ms(50 + 125), |node| ms(if node == feeder { 3_000 } else { 0 }));
         assert_ne!(stage.cache.feeder(), Some(feeder));
@@ -85,7 +85,7 @@ fn a_rescue_finds_a_majority_of_five_although_another_node_fails_with_the_feeder
                 }
                 Effect::Report(ToFeeder::Renew(request)) => {
                     let reply = grant(request);
-                    grants = (0..5).map(|number| Grant { node: node(number), reply }).collect();
+                    grants = (0..5).map(|number| NodeReply { node: node(number), reply }).collect();
                 }
                 _ => {}
             }

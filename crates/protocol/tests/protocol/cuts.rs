@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::{GRACE_PERIOD, LeaseLength};
 
 use crate::line::{Line, STEP};
-use crate::riding::ms;
+use crate::relayed::ms;
 
 /// An adaptive cache that holds 100 ms asks for 200 ms when its feed is late. A write that the nodes
 /// apply after the cut waits no longer for a cache without peers than for one with them.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::{GRACE_PERIOD, LeaseLength};
 
 use crate::line::Line;
-use crate::riding::ms;
+use crate::relayed::ms;
 
 /// The longest lapse that the loss of its feeder causes, at several phases and with several pauses.
 fn worst_lapse_of<const NODES: usize>(

@@ -7,7 +7,7 @@ use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::policy::{DelayMeter, Probe};
 use inforce_protocol::{GRACE_PERIOD, Incarnation, LeaseLength, Mark, Moment, NodeName};
 
-use crate::riding::ms;
+use crate::relayed::ms;
 use crate::stage::{ROUND, Stage, node};
 
 /// The stage, with a cache that ranks the nodes by this `seed` and has just asked them for leases.

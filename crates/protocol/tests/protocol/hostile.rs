@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::Suppression;
 use inforce_protocol::{
-    Author, Health, History, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
+    Author, Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, LogPrefix, MAX_LEASE, Mark,
     Moment, Pause, Position, Renewal, Withheld,
 };
 
@@ -19,7 +19,7 @@ const fn ms(count: u64) -> Duration {
 
 struct Scene {
     now: Moment,
-    history: History,
+    history: LogPrefix,
     node: Grantor,
     /// For how long the last write has waited, and the same for each one before it.
     waiting: Duration,
@@ -31,7 +31,7 @@ impl Scene {
         let mut node = Grantor::with_policy(Moment::ZERO, policy);
         node.confirm_read_index(Position(1));
         let now = Moment::ZERO + MAX_LEASE;
-        let history = History::default();
+        let history = LogPrefix::default();
         let mut scene = Self { now, history, node, waiting: Duration::ZERO, waits: Vec::new() };
         scene.run(ms(1_000), |_| {});
         scene

@@ -6,11 +6,11 @@ use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::{Grantor, Relay};
 use inforce_protocol::policy::{FeedLoad, Suppression};
 use inforce_protocol::{
-    Grant, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Moment, Position, Renewal, Report,
-    ToFeeder, ToGrantor,
+    Incarnation, LeaseLength, LeaseReply, LeaseRequest, Moment, NodeReply, Position, Renewal,
+    Report, ToFeeder, ToGrantor,
 };
 
-use crate::riding::ms;
+use crate::relayed::ms;
 use crate::stage::{Stage, log_on, node, request, server};
 
 pub(crate) const STEP: Duration = ms(5);
@@ -25,7 +25,7 @@ enum Message {
     /// The feed link is open, and replaces the last.
     Opened(ToFeeder),
     ToFeeder(ToFeeder),
-    Grants(Vec<Grant>),
+    Grants(Vec<NodeReply>),
     Range(usize, usize),
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct Subscription {
     relay: Option<Relay>,
 }
 
-/// The stage's nodes and cache, with leases that ride on the feed, and a delay on every link.
+/// The stage's nodes and cache, with leases that come with the feed, and a delay on every link.
 pub(crate) struct Line<const NODES: usize = 3> {
     pub(crate) stage: Stage<NODES>,
     pub(crate) round_trip: Duration,

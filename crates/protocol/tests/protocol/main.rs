@@ -17,7 +17,7 @@ mod pauses;
 mod races;
 mod recoveries;
 mod reference_models;
-mod riding;
+mod relayed;
 mod stage;
 mod stragglers;
 mod suppression;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use inforce_protocol::policy::{Backlog, Flow, LONGEST_ROUND, Pacer, Step};
 use inforce_protocol::{LeaseLength, Moment, Position, Renewal};
 
-use crate::riding::ms;
+use crate::relayed::ms;
 use crate::stage::{Stage, request, server};
 
 const TICK: Duration = Duration::from_micros(250);

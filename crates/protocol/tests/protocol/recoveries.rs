@@ -6,7 +6,7 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
-    ASKS_WITHIN, Author, Grant, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment,
+    ASKS_WITHIN, Author, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment, NodeReply,
     Position, Report, ToFeeder, Withheld,
 };
 
@@ -160,13 +160,13 @@ fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
 }
 
 /// Nodes 0 and 1 answer the cache's last request through the feed.
-fn ride_once(stage: &mut Stage) {
+fn relay_once(stage: &mut Stage) {
     let request = stage.effects.iter().rev().find_map(|effect| match effect {
         Effect::Report(ToFeeder::Renew(request)) => Some(*request),
         _ => None,
     });
     let grants = Vec::from_iter(request.into_iter().flat_map(|request| {
-        [0, 1].map(|number| Grant {
+        [0, 1].map(|number| NodeReply {
             node: node(number),
             reply: stage.nodes[number].request(stage.now, server("ward"), request),
         })
@@ -175,10 +175,10 @@ fn ride_once(stage: &mut Stage) {
 }
 
 /// For `span`, nodes 0 and 1 grant through the feed, and every node answers what it is asked directly.
-fn ride_on_two_nodes(stage: &mut Stage, span: Duration) {
+fn relay_from_two_nodes(stage: &mut Stage, span: Duration) {
     let end = stage.now + span;
     while stage.now < end {
-        ride_once(stage);
+        relay_once(stage);
         stage.renew();
         stage.wait(Duration::from_millis(10));
     }
@@ -193,7 +193,7 @@ fn beside_a_starting_node() -> Stage {
     stage.cache = Replica::new(stage.now, Moment::ZERO, Incarnation([1; 16]), None, head);
     stage.nodes[2] = Grantor::new(stage.now);
     reconnect(&mut stage);
-    ride_on_two_nodes(&mut stage, MAX_LEASE);
+    relay_from_two_nodes(&mut stage, MAX_LEASE);
     assert_eq!(stage.check(), Some(Position(1)));
     stage
 }
@@ -209,9 +209,9 @@ fn beside_a_new_node() -> Stage {
 #[test]
 fn a_cache_that_old_nodes_feed_soon_asks_a_new_node() {
     let mut stage = beside_a_new_node();
-    ride_on_two_nodes(&mut stage, MAX_LEASE);
+    relay_from_two_nodes(&mut stage, MAX_LEASE);
     let answer = stage.check();
-    ride_on_two_nodes(&mut stage, Duration::from_secs(10));
+    relay_from_two_nodes(&mut stage, Duration::from_secs(10));
     assert!(has_reloaded(&stage), "the new node is never asked");
     assert_eq!(answer, None, "the cache answers from the old history");
 }
@@ -229,7 +229,7 @@ fn a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_
     let end = stage.now + ASKS_WITHIN;
     while !stage.effects.contains(&Effect::Redial(node(2))) {
         assert!(stage.now < end, "the cache answers from the old history");
-        ride_once(&mut stage);
+        relay_once(&mut stage);
         stage.wait(Duration::from_millis(10));
         let replies = stage.grant().into_iter().filter(|(number, _)| *number != 2);
         stage.deliver(replies.collect());
@@ -298,7 +298,7 @@ fn one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own() {
 #[test]
 fn another_clusters_feeder_takes_no_cache() {
     let (mut stage, replies) = beside_another_cluster();
-    let relayed = [0, 1, 2].map(|number| Grant { node: node(number), reply: replies[0].1 });
+    let relayed = [0, 1, 2].map(|number| NodeReply { node: node(number), reply: replies[0].1 });
     stage.tell_cache(|cache, now| cache.grants(now, &relayed));
     assert!(!has_reloaded(&stage) && stage.check().is_some());
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use inforce_protocol::node::{Collector, Grantor};
 use inforce_protocol::policy::{Cache, Decision, Policy, Suppression};
 use inforce_protocol::{
-    Author, CacheName, Census, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Moment,
-    Position, Report, Rosters, Vouch,
+    Author, CacheName, Census, Incarnation, LeaseLength, LeaseRequest, LogPrefix, MAX_LEASE,
+    Moment, Position, Report, Rosters, Vouch,
 };
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
@@ -198,8 +198,8 @@ fn compare_in_force(all_news: Vec<News>) {
     }
 }
 
-fn history_of(run_ids: &[u64]) -> History {
-    let mut history = History::default();
+fn history_of(run_ids: &[u64]) -> LogPrefix {
+    let mut history = LogPrefix::default();
     run_ids.iter().for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
     history
 }

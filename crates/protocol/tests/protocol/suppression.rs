@@ -6,7 +6,7 @@ use std::time::Duration;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::PauseDetector;
 use inforce_protocol::{
-    Author, History, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Mark, Moment, Position,
+    Author, Incarnation, LeaseLength, LeaseRequest, LogPrefix, MAX_LEASE, Mark, Moment, Position,
     Report,
 };
 
@@ -22,7 +22,7 @@ const ELSEWHERE: u8 = 200;
 /// The running caches apply each write at once, and renew every tenth step.
 struct Ward {
     now: Moment,
-    history: History,
+    history: LogPrefix,
     node: Grantor,
     /// Whether the last write is still waiting, and with it the administrator.
     held_up: bool,
@@ -38,7 +38,7 @@ impl Ward {
         node.confirm_read_index(Position(1));
         let running = (ELSEWHERE..ELSEWHERE + 40).chain(caches).map(|it| (it, false)).collect();
         let now = Moment::ZERO + MAX_LEASE;
-        let history = History::default();
+        let history = LogPrefix::default();
         let pauses = [].into();
         let mut ward = Self { now, history, node, held_up: false, running, pauses };
         ward.run(ms(5_000));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::cache::Replica;
 use inforce_protocol::{Incarnation, LeaseLength, Position, Report, Withheld};
 
-use crate::riding::ms;
+use crate::relayed::ms;
 use crate::stage::{Stage, log_of, node, request, server};
 
 const LEASE: Duration = ms(1_000);

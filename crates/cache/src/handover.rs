@@ -1,4 +1,4 @@
-//! Where the next incarnation may load from, as far as the last one knew (H1, C9).
+//! What one incarnation hands to the next: which nodes to load from, and which histories (H1, C9).
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use inforce_protocol::cache::Histories;
 use inforce_protocol::{Head, Moment, NodeAddress, NodeName, Roster};
 
-pub(crate) struct Known {
+pub(crate) struct Handover {
     pub(crate) nodes: Vec<NodeAddress>,
     /// The last incarnation's roster.
     pub(crate) roster: Roster,
@@ -17,7 +17,7 @@ pub(crate) struct Known {
     outsiders: BTreeSet<NodeName>,
 }
 
-impl Known {
+impl Handover {
     pub(crate) fn new(nodes: Vec<NodeAddress>) -> Self {
         Self {
             nodes,
@@ -79,56 +79,56 @@ mod tests {
         head
     }
 
-    fn three_nodes() -> (Known, [NodeName; 3]) {
+    fn three_nodes() -> (Handover, [NodeName; 3]) {
         let nodes: [NodeAddress; 3] = ["a=a:1", "b=b:1", "c=c:1"].map(|it| it.parse().unwrap());
         let names = nodes.each_ref().map(|node| node.name);
-        (Known::new(nodes.into()), names)
+        (Handover::new(nodes.into()), names)
     }
 
     #[test]
     fn a_reload_takes_no_snapshot_of_another_cluster_until_most_nodes_offer_one() {
-        let (mut known, [a, b, _]) = three_nodes();
+        let (mut handover, [a, b, _]) = three_nodes();
         let trial = founded(3, 0, &[]);
         let own = founded(1, 0, &[&trial]);
         let restored = founded(1, 1, &[&own]);
         let other = founded(2, 0, &[&own, &restored]);
-        assert!(known.admits(a, &other));
+        assert!(handover.admits(a, &other));
 
-        known.follow(&Histories::following(&own));
-        assert!(known.admits(a, &own) && known.admits(a, &restored));
-        assert!(!known.admits(b, &trial));
-        assert!(!known.admits(a, &other) && !known.admits(a, &other));
-        assert!(known.admits(b, &other));
+        handover.follow(&Histories::following(&own));
+        assert!(handover.admits(a, &own) && handover.admits(a, &restored));
+        assert!(!handover.admits(b, &trial));
+        assert!(!handover.admits(a, &other) && !handover.admits(a, &other));
+        assert!(handover.admits(b, &other));
     }
 
     #[test]
     fn one_node_of_another_cluster_keeps_a_reload_from_its_own_until_that_has_replaced_it() {
-        let (mut known, [a, b, _]) = three_nodes();
+        let (mut handover, [a, b, _]) = three_nodes();
         let own = founded(1, 0, &[]);
         let other = founded(2, 0, &[&own]);
-        known.follow(&Histories::following(&own));
-        assert!(!known.admits(a, &other));
-        assert!(!known.admits(b, &own), "the old nodes are followed");
-        assert!(!known.admits(a, &other));
-        assert!(known.admits(b, &founded(1, 0, &[&other])));
+        handover.follow(&Histories::following(&own));
+        assert!(!handover.admits(a, &other));
+        assert!(!handover.admits(b, &own), "the old nodes are followed");
+        assert!(!handover.admits(a, &other));
+        assert!(handover.admits(b, &founded(1, 0, &[&other])));
     }
 
     #[test]
     fn retired_seeds_keep_no_reload_from_a_cluster_that_has_the_place_of_the_roster() {
-        let (mut known, [a, ..]) = three_nodes();
+        let (mut handover, [a, ..]) = three_nodes();
         let own = founded(1, 0, &[]);
-        known.follow(&Histories::following(&own));
-        known.roster = Roster([a].into());
-        assert!(known.admits(a, &founded(2, 0, &[&own])));
+        handover.follow(&Histories::following(&own));
+        handover.roster = Roster([a].into());
+        assert!(handover.admits(a, &founded(2, 0, &[&own])));
     }
 
     #[test]
     fn of_two_histories_a_reload_takes_neither_until_one_has_replaced_the_other() {
-        let (mut known, [a, b, _]) = three_nodes();
+        let (mut handover, [a, b, _]) = three_nodes();
         let old = founded(1, 1, &[]);
-        known.follow(&Histories::following(&old));
-        assert!(!known.admits(a, &founded(1, 2, &[])));
-        assert!(!known.admits(b, &old));
-        assert!(known.admits(a, &founded(1, 2, &[&old])));
+        handover.follow(&Histories::following(&old));
+        assert!(!handover.admits(a, &founded(1, 2, &[])));
+        assert!(!handover.admits(b, &old));
+        assert!(handover.admits(a, &founded(1, 2, &[&old])));
     }
 }

@@ -11,7 +11,7 @@ use crate::{Health, Moment};
 
 /// Where an incarnation stands among its server's agents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Succession {
+pub(super) enum AgentStatus {
     /// It is a private cache, or has yet to say.
     #[default]
     NoAgent,
@@ -23,7 +23,7 @@ pub(super) enum Succession {
     Replaced,
 }
 
-impl Succession {
+impl AgentStatus {
     /// The incarnation has asked for a lease.
     pub(super) fn hear(&mut self, now: Moment, health: &Health) {
         match self {
@@ -37,15 +37,15 @@ impl Succession {
 /// Pairs each silent agent with the first of its name that arrived after it was last heard.
 pub(super) fn mark_replaced(now: Moment, records: &mut [&mut Record]) {
     let is_missing = |record: &Record| {
-        matches!(record.succession, Succession::Arrived(_) | Succession::Settled)
+        matches!(record.agent_status, AgentStatus::Arrived(_) | AgentStatus::Settled)
             && record.is_silent(now)
     };
     let mut missing = Vec::from_iter((0..records.len()).filter(|&it| is_missing(records[it])));
     // Oldest first, so that an agent which is itself replaced has already replaced its predecessor.
     missing.sort_unstable_by_key(|&it| records[it].heard_at());
     let Some(earliest) = missing.first().map(|&it| records[it].heard_at()) else { return };
-    let arrivals = records.iter().enumerate().filter_map(|(index, it)| match it.succession {
-        Succession::Arrived(at) if at > earliest => Some(((it.server()?, at), index)),
+    let arrivals = records.iter().enumerate().filter_map(|(index, it)| match it.agent_status {
+        AgentStatus::Arrived(at) if at > earliest => Some(((it.server()?, at), index)),
         _ => None,
     });
     let mut arrivals = BTreeMap::from_iter(arrivals);
@@ -54,8 +54,8 @@ pub(super) fn mark_replaced(now: Moment, records: &mut [&mut Record]) {
         let mut later = arrivals.range((Excluded((server, records[old].heard_at())), Unbounded));
         if let Some((&arrival, &new)) = later.next().filter(|((name, _), _)| *name == server) {
             arrivals.remove(&arrival);
-            records[new].succession = Succession::Settled;
-            records[old].succession = Succession::Replaced;
+            records[new].agent_status = AgentStatus::Settled;
+            records[old].agent_status = AgentStatus::Replaced;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Leases that ride on the feed: what they spare a write, and what they must not cost a check.
+//! Leases that come with the feed: what they spare a write, and what they must not cost a check.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ pub(crate) const fn ms(count: u64) -> Duration {
 }
 
 /// The stage, with an adaptive cache and a feeder that relays for it.
-pub(crate) struct Ride {
+pub(crate) struct RelayedStage {
     pub(crate) stage: Stage,
     relay: Relay,
     load: FeedLoad,
@@ -29,7 +29,7 @@ pub(crate) struct Ride {
     rescues: usize,
 }
 
-impl Ride {
+impl RelayedStage {
     /// A cache that has been running for long enough to have settled.
     fn settled() -> Self {
         let mut stage = Stage::new();
@@ -38,7 +38,7 @@ impl Ride {
         stage.grant();
         stage.cache = Replica::new(now, Moment::ZERO, Incarnation([0; 16]), None, head);
         (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.connected(now, node(it))));
-        let mut ride = Self {
+        let mut relayed = Self {
             stage,
             relay: Default::default(),
             load: Default::default(),
@@ -47,18 +47,18 @@ impl Ride {
             direct_requests: 0,
             rescues: 0,
         };
-        ride.run(ms(4_000));
-        ride.direct_requests = 0;
-        ride.rescues = 0;
-        ride
+        relayed.run(ms(4_000));
+        relayed.direct_requests = 0;
+        relayed.rescues = 0;
+        relayed
     }
 
     /// One for each millisecond between two heartbeats.
     pub(crate) fn at_every_phase() -> impl Iterator<Item = Self> {
         (0..20).map(|phase| {
-            let mut ride = Self::settled();
-            ride.run(ms(phase));
-            ride
+            let mut relayed = Self::settled();
+            relayed.run(ms(phase));
+            relayed
         })
     }
 
@@ -108,14 +108,14 @@ impl Ride {
 
 #[test]
 fn a_healthy_cache_uses_the_direct_links_only_to_keep_them_open() {
-    let mut ride = Ride::settled();
-    ride.run(ms(30_000));
-    assert_eq!((ride.length, ride.direct_requests), (ms(100), 9));
+    let mut relayed = RelayedStage::settled();
+    relayed.run(ms(30_000));
+    assert_eq!((relayed.length, relayed.direct_requests), (ms(100), 9));
 }
 
 #[test]
 fn a_cache_that_falls_silent_delays_a_write_by_100_ms() {
-    for Ride { mut stage, .. } in Ride::at_every_phase() {
+    for RelayedStage { mut stage, .. } in RelayedStage::at_every_phase() {
         let write = stage.commit();
         assert!(stage.in_force() < write);
         stage.wait(ms(100));
@@ -125,105 +125,105 @@ fn a_cache_that_falls_silent_delays_a_write_by_100_ms() {
 
 #[test]
 fn a_feed_that_falls_silent_never_brings_the_deadline_within_19_ms() {
-    for mut ride in Ride::at_every_phase() {
-        ride.flowing = false;
+    for mut relayed in RelayedStage::at_every_phase() {
+        relayed.flowing = false;
         for _ in 0..3_000 {
-            ride.step();
-            assert!(ride.stage.check_after(ms(19)).is_some());
+            relayed.step();
+            assert!(relayed.stage.check_after(ms(19)).is_some());
         }
-        assert!(ride.direct_requests <= 3 * 24, "{} requests in 3 s", ride.direct_requests);
+        assert!(relayed.direct_requests <= 3 * 24, "{} requests in 3 s", relayed.direct_requests);
     }
 }
 
 #[test]
 fn a_long_lease_from_a_busy_feeder_does_not_outlast_the_feed() {
-    let mut ride = Ride::settled();
-    ride.load = FeedLoad { round: ms(250), burst: true };
-    ride.run(ms(3_000));
-    assert!(ride.stage.check_after(ms(500)).is_some());
-    ride.flowing = false;
-    ride.run(ms(10_000));
-    assert_eq!(ride.stage.check_after(ms(500)), None);
+    let mut relayed = RelayedStage::settled();
+    relayed.load = FeedLoad { round: ms(250), burst: true };
+    relayed.run(ms(3_000));
+    assert!(relayed.stage.check_after(ms(500)).is_some());
+    relayed.flowing = false;
+    relayed.run(ms(10_000));
+    assert_eq!(relayed.stage.check_after(ms(500)), None);
 }
 
 #[test]
 fn a_cache_never_turns_to_a_node_that_it_hears_only_through_its_feeder() {
-    let mut ride = Ride::settled();
-    let favourite = ride.stage.cache.feeder().unwrap();
-    ride.stage.cache.disconnected(favourite);
-    ride.stage.tell_cache(Replica::feed_lost);
+    let mut relayed = RelayedStage::settled();
+    let favourite = relayed.stage.cache.feeder().unwrap();
+    relayed.stage.cache.disconnected(favourite);
+    relayed.stage.tell_cache(Replica::feed_lost);
     for _ in 0..15_000 {
-        ride.run(ms(1));
-        assert_ne!(ride.stage.cache.feeder(), Some(favourite), "at {:?}", ride.stage.now);
+        relayed.run(ms(1));
+        assert_ne!(relayed.stage.cache.feeder(), Some(favourite), "at {:?}", relayed.stage.now);
     }
 }
 
 #[test]
 fn one_stall_at_most_doubles_one_lease() {
-    let mut ride = Ride::settled();
-    ride.stage.wait(ms(1_000));
-    ride.step();
-    assert_eq!(ride.stage.check_after(ms(200)), None);
-    ride.run(ms(100));
-    assert_eq!(ride.length, ms(100));
+    let mut relayed = RelayedStage::settled();
+    relayed.stage.wait(ms(1_000));
+    relayed.step();
+    assert_eq!(relayed.stage.check_after(ms(200)), None);
+    relayed.run(ms(100));
+    assert_eq!(relayed.length, ms(100));
 }
 
 #[test]
 fn stalls_that_keep_coming_cost_a_check_one_round_trip_each_and_lengthen_no_lease() {
-    let mut ride = Ride::settled();
+    let mut relayed = RelayedStage::settled();
     for stall in 0..20 {
-        ride.stage.wait(ms(200));
-        ride.step();
-        ride.run(ms(200));
-        assert_eq!(ride.length, ms(100), "stall {stall}");
+        relayed.stage.wait(ms(200));
+        relayed.step();
+        relayed.run(ms(200));
+        assert_eq!(relayed.length, ms(100), "stall {stall}");
     }
 }
 
 #[test]
 fn a_feeder_gives_every_lease_four_of_its_rounds() {
-    let mut ride = Ride::settled();
+    let mut relayed = RelayedStage::settled();
     for round in (30..=250).step_by(10) {
-        ride.load.round = ms(round);
-        ride.run(ms(500));
-        assert_eq!(ride.length, ms(round * 4));
+        relayed.load.round = ms(round);
+        relayed.run(ms(500));
+        assert_eq!(relayed.length, ms(round * 4));
     }
 }
 
 #[test]
 fn a_long_lease_reaches_the_cache_ahead_of_a_burst_without_a_new_request() {
-    for mut ride in Ride::at_every_phase() {
-        ride.load.burst = true;
-        let now = ride.stage.now;
-        ride.put_to_all(ride.relay.repeat(now, ride.load).unwrap());
-        let grants = ride.relay.deliver(now, ride.load, true).unwrap();
-        ride.stage.tell_cache(|cache, now| cache.grants(now, &grants));
-        assert!(ride.stage.check_after(ms(400)).is_some());
+    for mut relayed in RelayedStage::at_every_phase() {
+        relayed.load.burst = true;
+        let now = relayed.stage.now;
+        relayed.put_to_all(relayed.relay.repeat(now, relayed.load).unwrap());
+        let grants = relayed.relay.deliver(now, relayed.load, true).unwrap();
+        relayed.stage.tell_cache(|cache, now| cache.grants(now, &grants));
+        assert!(relayed.stage.check_after(ms(400)).is_some());
     }
 }
 
 #[test]
 fn the_request_of_a_cache_that_has_fallen_silent_is_not_repeated() {
-    let Ride { stage, relay, load, .. } = Ride::settled();
+    let RelayedStage { stage, relay, load, .. } = RelayedStage::settled();
     assert_eq!(relay.repeat(stage.now + ms(61), FeedLoad { burst: true, ..load }), None);
 }
 
 #[test]
 fn a_cache_that_was_paused_during_a_write_answers_as_soon_as_it_has_caught_up() {
-    let mut ride = Ride::settled();
-    let write = ride.stage.commit();
-    ride.stage.wait(ms(700));
-    assert_eq!(ride.stage.in_force(), write);
-    ride.step();
-    assert_eq!(ride.stage.check(), None);
+    let mut relayed = RelayedStage::settled();
+    let write = relayed.stage.commit();
+    relayed.stage.wait(ms(700));
+    assert_eq!(relayed.stage.in_force(), write);
+    relayed.step();
+    assert_eq!(relayed.stage.check(), None);
 
-    ride.stage.feed(ride.stage.range(1, 2));
-    ride.step();
-    assert_eq!(ride.stage.check(), Some(write));
+    relayed.stage.feed(relayed.stage.range(1, 2));
+    relayed.step();
+    assert_eq!(relayed.stage.check(), Some(write));
 }
 
 #[test]
 fn a_cache_cannot_flood_the_nodes_through_its_feeder() {
-    let Ride { stage, mut relay, load, .. } = Ride::settled();
+    let RelayedStage { stage, mut relay, load, .. } = RelayedStage::settled();
     let asked = request(0, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
     (1..100).for_each(|second| drop(relay.deliver(stage.now + ms(1_000) * second, load, true)));
     assert_eq!((0..100).filter_map(|_| relay.request(stage.now, asked, load)).count(), 4);
@@ -254,12 +254,12 @@ fn the_time_that_a_node_takes_over_a_heavy_batch_shortens_no_lease() {
 
 #[test]
 fn a_keepalive_does_not_pass_for_a_rescue() {
-    let mut ride = Ride::settled();
-    ride.run(ms(10_000));
-    assert_eq!((ride.direct_requests, ride.rescues), (3, 0));
-    ride.flowing = false;
-    ride.run(ms(100));
-    assert!(ride.rescues >= 2);
+    let mut relayed = RelayedStage::settled();
+    relayed.run(ms(10_000));
+    assert_eq!((relayed.direct_requests, relayed.rescues), (3, 0));
+    relayed.flowing = false;
+    relayed.run(ms(100));
+    assert!(relayed.rescues >= 2);
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Era {
 
 /// How far a party has applied the log, and which log that is. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct History {
+pub struct LogPrefix {
     origin: Option<Origin>,
     generation: Generation,
     /// The latest eras, oldest first.
@@ -112,7 +112,7 @@ pub enum Misfit {
     Foreign,
 }
 
-impl Default for History {
+impl Default for LogPrefix {
     fn default() -> Self {
         Self {
             origin: None,
@@ -123,7 +123,7 @@ impl Default for History {
     }
 }
 
-impl History {
+impl LogPrefix {
     /// The history that a restore with the random `id` founds on a backup of this one. It keeps only
     /// the position and the cluster, so every cache of this one leaves and loads again. It is of a
     /// later generation than this one, whatever the clock that gave `unix_ms`.
@@ -253,8 +253,8 @@ pub(crate) mod tests {
     use super::*;
 
     /// A history with one entry for each run listed.
-    pub(crate) fn written_by(run_ids: &[u64]) -> History {
-        let mut history = History::default();
+    pub(crate) fn written_by(run_ids: &[u64]) -> LogPrefix {
+        let mut history = LogPrefix::default();
         run_ids.iter().for_each(|&run_id| history.append(Author::Leader { term: 1, run_id }));
         history
     }
