@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A backlog goes in pieces of about 64 KiB. Each waits in line for the allowance, and is charged only when it is sent, so a link that ends leaves no debt. While a piece waits, the cache gets an empty part every 100 ms, and so keeps its feeder however many links share the allowance.
 
-**Test.** `links_that_break_are_charged_only_for_what_they_carried` and `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet`, in `node/src/feed/pieces.rs`.
+**Test.** `links_that_break_are_charged_only_for_what_they_carried` and `links_that_share_a_spent_allowance_keep_to_its_rate_and_none_falls_quiet`, in `feed/src/feed/pieces.rs`.
 
 **Cost.** On a feed link a part may now be empty, and grants may come between the parts of a range. That such a server still took longer than 5 s was [another bug](far_behind_server_answers_late.md).
 

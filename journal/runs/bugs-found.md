@@ -198,9 +198,9 @@ Each test fails without its fix.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| **One server could use up a node's memory**, by asking for a snapshot every 20 s and reading each a frame at a time, for hours. | [A node keeps four at most.](../sharing-snapshots.md#what-a-review-found) | `readers_that_never_finish_keep_only_a_few_snapshots_in_memory` in `crates/node/src/feed/snapshots/tests.rs` |
+| **One server could use up a node's memory**, by asking for a snapshot every 20 s and reading each a frame at a time, for hours. | [A node keeps four at most.](../sharing-snapshots.md#what-a-review-found) | `readers_that_never_finish_keep_only_a_few_snapshots_in_memory` in `crates/feed/src/feed/snapshots/tests.rs` |
 | A wave that was restarted while the node kept its snapshot was all sent to one source, whose ticket was out of date, and so came back to the node. | A server keeps its place in the tree, with its new ticket. | `a_wave_that_starts_again_forms_the_same_tree_with_its_new_tickets` in `crates/protocol/src/sharing.rs` |
-| A node took a cache that did not need its digests yet for stalled, once they filled the link: 227 kB in one trial, or a snapshot of 450 MB. A slow source then cost the whole download. | Only the limit on standing by applies to digests. | `a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled_the_link` in `crates/node/src/feed/snapshots/tests.rs` |
+| A node took a cache that did not need its digests yet for stalled, once they filled the link: 227 kB in one trial, or a snapshot of 450 MB. A slow source then cost the whole download. | Only the limit on standing by applies to digests. | `a_cache_with_a_slow_source_can_fall_back_though_its_digests_have_filled_the_link` in `crates/feed/src/feed/snapshots/tests.rs` |
 
 ## By reading how directories and regions are used
 

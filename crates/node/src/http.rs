@@ -55,6 +55,7 @@ use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
 use crate::node::Node;
+use crate::peers::Peers;
 
 /// The memory that administrators share. One has room for 5 of the largest requests at once.
 const POOL_BYTES: usize = 16 * MAX_REQUEST_BYTES;
@@ -69,6 +70,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 struct Api {
     node: Node,
     leases: Arc<Leases>,
+    peers: Arc<Peers>,
     access: Access,
     bodies: Bodies,
     /// The bodies of AuthZEN, OpenFGA and SCIM.
@@ -112,6 +114,7 @@ struct Document;
 pub async fn serve(listener: Listener, node: Node, access: Access, console: Router) -> Infallible {
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
+        peers: node.reader.peers.clone(),
         arrivals: Arrivals::new(node.reader.rights.clone()).into(),
         node,
         request_log: access.decision_log.as_deref().map(RequestLog::new),

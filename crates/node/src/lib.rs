@@ -1,21 +1,20 @@
 //! A log node: it orders changes, grants leases, vouches, and feeds caches.
 //!
 //! A write comes in through [`http`], and `write` proposes it to the log. Every node's `machine`
-//! applies it to the `state` and records it for the `audit` trail. The `feed` sends the delta to
+//! applies it to the `state` and records it for the `audit` trail. [`inforce_feed`] sends the delta to
 //! the caches, which report back to the `leases`. Those vouch, and the write returns once a
 //! majority of the nodes has vouched.
 
 mod audit;
-mod clock;
-mod feed;
+mod cache_server;
 #[cfg(test)]
 mod golden;
 pub mod http;
-mod incarnations;
 mod leases;
 mod listen;
 mod machine;
 mod node;
+mod peers;
 mod read;
 mod receipts;
 mod registrar;

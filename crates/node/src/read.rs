@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::leases::Leases;
+use crate::peers::Peers;
 use crate::state::{SharedRights, SharedState, State, with_state};
 use crate::write::{WriteError, wait_until_in_force};
 
@@ -31,6 +32,7 @@ const EXPIRY_POLL: Duration = Duration::from_millis(50);
 pub(crate) struct StateReader {
     pub(crate) log: Log,
     pub(crate) leases: Arc<Leases>,
+    pub(crate) peers: Arc<Peers>,
     pub(crate) state: SharedState,
     pub(crate) rights: SharedRights,
     /// The last read index, and when it was asked for.
@@ -93,7 +95,7 @@ impl StateReader {
             self.log.read_index().await?;
             sleep(EXPIRY_POLL).await;
         }
-        let now_ms = self.leases.wall_clock.latest_ms();
+        let now_ms = self.peers.wall_clock.latest_ms();
         let overdue_ms = now_ms.saturating_sub(OVERDUE_AFTER.as_millis() as u64);
         while began.elapsed() < EXPIRY_TIMEOUT {
             let (pin, next) = self.read(|it| (it.ledger.pin(), it.ledger.next_expiry())).await?;

@@ -39,7 +39,7 @@ impl Registrar {
         let (server, generation) = enrolled.ok_or_else(|| refused("this server never enrolled"))?;
         let leases = &self.writer.leases;
         // N4: until the first lease, the node may not even know how many clocks are a majority.
-        check_clock(leases.is_granting().then_some(&leases.wall_clock))?;
+        check_clock(leases.is_granting().then_some(&leases.peers.wall_clock))?;
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::plan::Refusal;
 use self::plan::{Step, View};
-use crate::leases::Service;
+use crate::peers::Service;
 use crate::read::StateReader;
 use crate::state::{AppliedRights, State, with_state};
 use crate::write::{WriteError, Writer};
@@ -106,7 +106,7 @@ impl RosterDriver<'_> {
             self.reader.apply_through(position).await?;
         }
         let applied @ AppliedRights { administrators, .. } = &self.reader.rights.get();
-        let now_ms = self.reader.leases.wall_clock.unix_ms();
+        let now_ms = self.reader.peers.wall_clock.unix_ms();
         let locked_out = &|it: &str| applied.locks_out(it);
         administrators.admit(actor, Need::Operate, Context { now_ms, locked_out })?;
         self.reader.leases.admit_until(administrators.expiry_ms(actor.credential))?;

@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
+use crate::peers::Peers;
 use crate::state::SharedRights;
 use crate::state::command::{self, Command, FirstSent, Write};
 use crate::state::provision::Answer;
@@ -103,7 +104,7 @@ impl Proposal {
         request: &WriteRequest,
         first_sent: FirstSent,
     ) -> Self {
-        let now = inforce_api::time(writer.leases.wall_clock.unix_ms());
+        let now = inforce_api::time(writer.peers.wall_clock.unix_ms());
         let may_restrict = request.changes.iter().any(|it| it.may_restrict(now));
         let command = command::write_sent(actor, request, writer.stamp(), Some(first_sent));
         let demand = Demand::of_write(actor, rights.change, request, command.len());
@@ -262,6 +263,7 @@ pub(crate) struct Writer {
     pub(crate) credentials: Credentials,
     pub(crate) log: Log,
     pub(crate) leases: Arc<Leases>,
+    pub(crate) peers: Arc<Peers>,
     pub(crate) stamper: Arc<Stamper>,
     pub(crate) min_retention: Duration,
     pub(crate) rights: SharedRights,
@@ -436,7 +438,7 @@ impl Writer {
     /// Keeps an entry out of the log if its sender has used their allowance.
     fn check_account(&self, proposal: &Proposal) -> Result<(), WriteError> {
         let Some(sender) = proposal.sender() else { return Ok(()) };
-        let now_ms = self.leases.wall_clock.unix_ms();
+        let now_ms = self.peers.wall_clock.unix_ms();
         let is_protective = proposal.demand.purpose != Purpose::Ordinary;
         let may_log = self.rights.get().may_log(&sender, is_protective, now_ms);
         may_log.then_some(()).ok_or(WriteError::Overdrawn)

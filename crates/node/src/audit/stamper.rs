@@ -38,7 +38,7 @@ impl Stamper {
     /// When this node last saw entries come into force. That covers all that it has acknowledged.
     pub(crate) fn latest(&self, leases: &Leases) -> InForceStamp {
         let in_force = *leases.watch_in_force().borrow();
-        self.stamp(in_force, leases.wall_clock.not_early_ms())
+        self.stamp(in_force, leases.peers.wall_clock.not_early_ms())
     }
 
     /// Takes a stamp whenever a further position comes into force.

@@ -176,7 +176,7 @@ impl Api {
     /// Judges by the administrators as this node has applied them so far.
     pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
         let applied = self.node.reader.rights.get();
-        let rights = applied.admit(actor, need, self.leases.wall_clock.unix_ms())?;
+        let rights = applied.admit(actor, need, self.peers.wall_clock.unix_ms())?;
         self.leases.admit_until(applied.administrators.expiry_ms(actor.credential))?;
         Ok(rights)
     }
@@ -186,7 +186,7 @@ impl Api {
         if applied < token.id {
             return Err(unavailable("the token is newer than this node's log"));
         }
-        let now = inforce_api::time(self.leases.wall_clock.unix_ms());
+        let now = inforce_api::time(self.peers.wall_clock.unix_ms());
         let note_refusal = |_: &_| self.token_expiry.note_unknown(&administrators, token, now);
         let actor = administrators.identify(token).inspect_err(note_refusal)?;
         self.token_expiry.note_use(&administrators, actor.credential, now);

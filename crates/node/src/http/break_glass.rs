@@ -47,7 +47,7 @@ pub(super) async fn break_glass(
     // C8: the right may be overdue to expire. Only then is the emergency kept waiting, or at a node
     // that has just started, which cannot tell yet.
     let is_starting = !api.leases.is_granting();
-    let overdue = api.node.next_expiry.overdue(api.leases.wall_clock.latest_ms());
+    let overdue = api.node.next_expiry.overdue(api.peers.wall_clock.latest_ms());
     if is_starting || overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
         api.pin_unexpired().await?;
     }

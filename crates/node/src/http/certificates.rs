@@ -80,7 +80,7 @@ pub(super) async fn issue_tokens(
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let EnrolmentRequest { servers, expires_at, reason } = api.bodies.json(body).await?;
-    let left_ms = || unix_ms(expires_at).saturating_sub(api.leases.wall_clock.unix_ms());
+    let left_ms = || unix_ms(expires_at).saturating_sub(api.peers.wall_clock.unix_ms());
     if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
         return Err(Refusal::Invalid("a token must expire within 7 days from now".into()).into());
     }

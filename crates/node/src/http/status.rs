@@ -86,13 +86,13 @@ impl Api {
             unidentified_administrators: rights.unidentified(),
             token_warnings: self.token_expiry.warnings(
                 &rights.administrators,
-                inforce_api::time(self.leases.wall_clock.unix_ms()),
+                inforce_api::time(self.peers.wall_clock.unix_ms()),
             ),
         }
     }
 
     fn stopped_providers(&self, rights: &AppliedRights) -> Vec<StoppedProvider> {
-        let now_ms = self.leases.wall_clock.unix_ms();
+        let now_ms = self.peers.wall_clock.unix_ms();
         let context = inforce_rights::Context { now_ms, locked_out: &|it| rights.locks_out(it) };
         let mut stopped = rights.administrators.stopped_providers(context);
         // No `resume` ends this lock-out, so the usual reason would mislead.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use inforce_feed::clock;
 use inforce_log::Log;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Leases;
-use crate::clock;
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -25,9 +25,9 @@ pub(super) async fn probe_peers(leases: Arc<Leases>) -> Infallible {
         let due = leases.meter.lock().next_probe();
         sleep(due.since(clock::now())).await;
         let probe = leases.meter.lock().probe(clock::now());
-        leases.outbox.probe(probe);
+        leases.upstream.outbox.probe(probe);
         let slow = leases.meter.lock().is_slow();
-        leases.grantor.lock().set_slow(slow);
+        leases.granting.set_slow(slow);
         if leases.slow.swap(slow, Ordering::Relaxed) != slow {
             tracing::info!(slow, delay = ?leases.delay(), "compared with the other nodes");
         }

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use inforce_feed::clock;
 use inforce_index::boottime;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
@@ -22,17 +23,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
 use super::tally::Finding;
-use crate::audit::TrailCopy;
-use crate::clock;
+use crate::peers::{PEER_TIMEOUT, Service};
 
 /// After a message, reports gather for this long before the next. A vouch or a probe never waits.
 const GATHER: Duration = Duration::from_millis(2);
 
 /// A node with no news says so this often.
 const HEARTBEAT: Duration = Duration::from_millis(100);
-
-/// A peer that is silent for this long is dialed again, and shown as unreachable.
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 const REDIAL_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -41,21 +38,6 @@ const REDIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_MESSAGES: usize = 256;
 const MAX_REPORTS: usize = 100_000;
 const MAX_REQUESTS: usize = 20_000;
-
-/// What a node is doing for the caches.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Service {
-    pub(crate) granting: bool,
-    pub(crate) vouching: bool,
-    /// One of its disks hangs.
-    pub(crate) stalled: bool,
-    pub(crate) waiting: bool,
-    /// The caches that hold a lease from it or have lately, even if a feeder relayed that.
-    pub(crate) caches: u32,
-    /// Those of them that have a link of their own to it.
-    pub(crate) linked: u32,
-    pub(crate) trail: TrailCopy,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -76,14 +58,13 @@ pub(crate) struct Answer {
     echo: Option<Probe>,
 }
 
-/// What this node has yet to tell the others, and what they last said of themselves.
+/// What this node has yet to tell the others.
 pub(super) struct Outbox {
     unsent: Mutex<Gossip>,
     probe: Mutex<Option<Probe>>,
     reported: Notify,
     urgent: Notify,
     messages: broadcast::Sender<Frame>,
-    peers: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
 
 impl Default for Outbox {
@@ -94,7 +75,6 @@ impl Default for Outbox {
             reported: Notify::new(),
             urgent: Notify::new(),
             messages: broadcast::Sender::new(MAX_MESSAGES),
-            peers: Mutex::default(),
         }
     }
 }
@@ -134,18 +114,6 @@ impl Outbox {
         self.urgent.notify_one();
     }
 
-    /// What a node is doing, unless it has fallen silent.
-    pub(super) fn service_of(&self, node: &NodeName) -> Option<Service> {
-        let (heard, service) = *self.peers.lock().get(node)?;
-        (heard.elapsed() < PEER_TIMEOUT).then_some(service)
-    }
-
-    /// As if `peer` kept saying that this is what it is doing.
-    #[cfg(test)]
-    pub(super) fn keep_hearing(&self, peer: NodeName, service: Service) {
-        self.peers.lock().insert(peer, (Instant::now() + Duration::from_hours(1), service));
-    }
-
     async fn await_news(&self) {
         let reports = async {
             sleep(GATHER).await;
@@ -167,17 +135,17 @@ impl Outbox {
 /// Encodes each message once, for all the peers that are listening.
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
     loop {
-        leases.outbox.await_news().await;
-        let in_force = leases.tally.lock().finding();
+        leases.upstream.outbox.await_news().await;
+        let in_force = leases.upstream.tally.lock().finding();
         let message = Message {
             in_force,
-            gossip: leases.outbox.take(),
+            gossip: leases.upstream.outbox.take(),
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
-            probe: leases.outbox.probe.lock().take(),
-            rivals: leases.rivals.first_hand(boottime()),
+            probe: leases.upstream.outbox.probe.lock().take(),
+            rivals: leases.upstream.rivals.first_hand(boottime()),
         };
-        leases.outbox.messages.send(Frame::encode(&message)).ok();
+        leases.upstream.outbox.messages.send(Frame::encode(&message)).ok();
     }
 }
 
@@ -191,7 +159,7 @@ pub(crate) async fn serve_peer(
     let route_answers = async {
         loop {
             let Answer { replies, echo } = receiver.receive().await?;
-            leases.relays.route(peer, replies);
+            leases.granting.route(peer, replies);
             if let Some(probe) = echo {
                 leases.meter.lock().echo(clock::now(), probe);
             }
@@ -205,9 +173,9 @@ pub(crate) async fn serve_peer(
 
 /// Sends messages to a peer until it is gone or too far behind.
 async fn tell_peer(leases: &Leases, mut link: Sender) -> Result<(), LinkError> {
-    let mut messages = leases.outbox.messages.subscribe();
+    let mut messages = leases.upstream.outbox.messages.subscribe();
     // A peer that has just started grants nothing until it has the time.
-    leases.outbox.urgent.notify_one();
+    leases.upstream.outbox.urgent.notify_one();
     while let Ok(message) = messages.recv().await {
         timeout(PEER_TIMEOUT, link.send_frame(&message))
             .await
@@ -218,7 +186,7 @@ async fn tell_peer(leases: &Leases, mut link: Sender) -> Result<(), LinkError> {
 
 /// Listens to every other node that the log names, as that changes.
 pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
-    let mut membership = leases.membership.subscribe();
+    let mut membership = leases.upstream.membership.subscribe();
     let mut listeners = BTreeMap::new();
     membership.mark_changed();
     while membership.changed().await.is_ok() {
@@ -239,7 +207,7 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
 async fn keep_hearing(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) -> Infallible {
     loop {
         let Err(error) = hear(&leases, &dialer, &peer).await;
-        leases.tally.lock().forget_finding(peer.name);
+        leases.upstream.tally.lock().forget_finding(peer.name);
         tracing::debug!(%peer, %error, "no vouches from this node for now");
         sleep(REDIAL_BACKOFF).await;
     }
@@ -256,18 +224,18 @@ async fn hear(
         let Message { gossip, service, unix_ms, probe, in_force, rivals } =
             link.receive_within(PEER_TIMEOUT).await?;
         leases.hear_clock(peer.name, unix_ms);
-        dialer.credentials().note_time(leases.wall_clock.unix_ms());
-        rivals.into_iter().for_each(|origin| leases.rivals.note(boottime(), None, origin));
+        dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
+        rivals.into_iter().for_each(|origin| leases.upstream.rivals.note(boottime(), None, origin));
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
         }
-        let replies = leases.update(|grantor, now| -> Vec<LeaseReply> {
+        let replies = leases.granting.update(|grantor, now| -> Vec<LeaseReply> {
             gossip.reports.iter().for_each(|&report| grantor.report(now, report));
             gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
         });
-        leases.tally.lock().hear(peer.name, gossip.vouch);
-        leases.tally.lock().hear_finding(peer.name, in_force);
-        leases.outbox.peers.lock().insert(peer.name, (Instant::now(), service));
+        leases.upstream.tally.lock().hear(peer.name, gossip.vouch);
+        leases.upstream.tally.lock().hear_finding(peer.name, in_force);
+        leases.peers.hear(peer.name, service);
         if !replies.is_empty() || probe.is_some() {
             let answer = Answer { replies, echo: probe };
             timeout(PEER_TIMEOUT, link.send(&answer)).await.map_err(|_| LinkError::TimedOut)??;

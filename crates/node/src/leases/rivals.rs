@@ -85,12 +85,12 @@ impl Rivals {
 impl Leases {
     /// No other history's nodes run, so its founder need not listen for the servers beforehand.
     pub(crate) fn take_late_reports(&self) {
-        _ = self.rivals.grace.set(REDIAL_TIME);
+        _ = self.upstream.rivals.grace.set(REDIAL_TIME);
     }
 
     /// The histories for which servers refuse to load this one.
     pub(crate) fn rivals(&self) -> Vec<Origin> {
-        self.unreplaced(self.rivals.older_than(boottime(), NEW_FOR))
+        self.unreplaced(self.upstream.rivals.older_than(boottime(), NEW_FOR))
     }
 
     fn unreplaced(&self, mut origins: Vec<Origin>) -> Vec<Origin> {
@@ -104,7 +104,7 @@ impl Leases {
 /// Whether servers report a history that this one has not replaced, and will not by its founding.
 pub(crate) fn is_contested(log: &Log, leases: &Leases) -> bool {
     let now = boottime();
-    let predecessors = log.founded_ago().map(|age| leases.rivals.predecessors(now, age));
+    let predecessors = log.founded_ago().map(|age| leases.upstream.rivals.predecessors(now, age));
     let predecessors = predecessors.unwrap_or_default();
     leases.is_granting() && leases.rivals().iter().any(|it| !predecessors.contains(it))
 }
@@ -127,7 +127,7 @@ pub(crate) async fn replace_predecessors(log: Log, leases: Arc<Leases>) {
         // Read before the age, so that a pause in between lets no later report in.
         let now = boottime();
         let Some(age) = log.founded_ago() else { return };
-        let earlier = leases.rivals.predecessors(now, age);
+        let earlier = leases.upstream.rivals.predecessors(now, age);
         if replace(&log, leases.unreplaced(earlier)).await.is_ok() && age > REDIAL_TIME {
             return;
         }
@@ -168,7 +168,7 @@ mod tests {
         let held_up = node.hold_up();
         let origin = Origin(1);
         let report = Report { origin, server: None, first: Moment::ZERO, last: boottime() };
-        leases.rivals.reports.lock().push(report);
+        leases.upstream.rivals.reports.lock().push(report);
         assert_eq!(leases.rivals(), [origin]);
         assert!(!is_contested(node.log(), leases));
         drop(held_up);

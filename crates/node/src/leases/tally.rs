@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use inforce_feed::clock;
 use inforce_protocol::node::{Collector, InForce};
 use inforce_protocol::{Census, LogPrefix, NodeName, Origin, Position, Rosters, Vouch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 use super::waits::Waits;
-use crate::clock;
 
 /// Those who gave up are looked for only once this many positions are waited for.
 const SWEEP_AT: usize = 1 << 17;

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::pin::pin;
 
 use inforce_link::{Authority, Credentials, Identity};
+use inforce_log::WallClock;
+use inforce_protocol::node::Grantor;
 use inforce_protocol::{Author, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Roster};
 use tokio::runtime::Builder;
 
@@ -12,7 +14,8 @@ use super::*;
 impl Leases {
     /// As if the node had just started, it grants nothing until it is given a read index again.
     pub(crate) fn start_again(&self) {
-        *self.grantor.lock() = Grantor::with_policy(clock::now(), Suppression::trusting(None));
+        let policy = Suppression::trusting(None);
+        self.granting.update(|grantor, now| *grantor = Grantor::with_policy(now, policy));
     }
 }
 
@@ -29,8 +32,9 @@ fn lease(leases: &Leases) -> Option<u64> {
         applied: Default::default(),
         health: Default::default(),
     };
-    let reply =
-        leases.update(|grantor, now| grantor.request(now, "ward".parse().unwrap(), request));
+    let reply = leases
+        .granting
+        .update(|grantor, now| grantor.request(now, "ward".parse().unwrap(), request));
     reply.floor.is_ok().then_some(reply.unix_ms)
 }
 
@@ -135,10 +139,10 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
     leases.advance(&Head { history: Default::default(), membership }, &Rosters::default());
-    leases.update(|grantor, _| grantor.confirm_read_index(Position::ZERO));
+    leases.granting.update(|grantor, _| grantor.confirm_read_index(Position::ZERO));
     assert!(leases.are_all_granting(), "a dead node is waited for");
     for granting in [false, true] {
-        leases.outbox.keep_hearing(name(2), Service { granting, ..leases.service() });
+        leases.peers.keep_hearing(name(2), Service { granting, ..leases.service() });
         assert_eq!(leases.are_all_granting(), granting);
     }
 }

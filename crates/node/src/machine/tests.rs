@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use inforce_api::{Change, Name, WriteRequest};
 use inforce_audit::{InForceStamp, SharedTrail};
+use inforce_feed::Feed;
 use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
 use inforce_protocol::policy::Suppression;
@@ -14,7 +15,6 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
-use crate::feed::Feed;
 use crate::right_of_way::LONGEST_WAIT;
 use crate::runtimes::Runtimes;
 use crate::state::command;

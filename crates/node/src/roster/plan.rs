@@ -11,7 +11,7 @@ use inforce_log::Change;
 use inforce_protocol::{NodeAddress, NodeName, Roster};
 
 use crate::audit::TrailCopy;
-use crate::leases::Service;
+use crate::peers::Service;
 
 /// A lone voter could not tell that its disk had been rolled back.
 const MIN_VOTERS: usize = 2;

@@ -27,7 +27,7 @@ impl Writer {
         let proposal = proposal.at_full_cost();
         let permit = self.admit(&proposal).await?;
         reader.refresh_rights().await?;
-        let unix_ms = self.leases.wall_clock.unix_ms();
+        let unix_ms = self.peers.wall_clock.unix_ms();
         let (outcome, baseline, position) = with_state(reader.state.clone(), move |state| {
             let _permit = permit;
             let (credential, write) = proposal.decode();

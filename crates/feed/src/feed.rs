@@ -18,9 +18,10 @@ use inforce_protocol::{FromFeeder, Position, Range};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub(crate) use self::batcher::Batcher;
+pub use self::batcher::Batcher;
 use self::saved::SavedRanges;
-pub(crate) use self::snapshots::{Snapshot, Snapshots};
+pub(crate) use self::snapshots::Snapshot;
+pub use self::snapshots::{PinnedState, Snapshots};
 pub(crate) use self::subscriber::Subscriber;
 
 /// How much of the log a cache can miss and still need no snapshot. At 500 changes a second, each
@@ -64,7 +65,7 @@ impl EncodedRange {
 }
 
 /// The recent ranges. Every subscriber watches them.
-pub(crate) struct Feed {
+pub struct Feed {
     window: watch::Sender<Window<EncodedRange>>,
     pacer: Mutex<Pacer>,
     in_force: watch::Receiver<Position>,
@@ -74,7 +75,7 @@ pub(crate) struct Feed {
 
 impl Feed {
     /// An empty feed, and the batcher that fills it.
-    pub(crate) fn start(
+    pub fn start(
         data: &Path,
         in_force: watch::Receiver<Position>,
     ) -> io::Result<(Arc<Self>, Batcher)> {
@@ -111,11 +112,11 @@ impl Feed {
         self.pacer.lock().round()
     }
 
-    /// The end and the bytes of each range so far.
-    #[cfg(test)]
-    pub(crate) fn ranges(&self) -> Vec<(Position, usize)> {
+    /// The end and the bytes of each range so far, unless the first are no longer kept.
+    pub fn ranges(&self) -> Vec<(Position, usize)> {
         let window = self.window.borrow();
-        window.after(Position::ZERO).unwrap().map(|(upto, range)| (upto, range.bytes())).collect()
+        let ranges = window.after(Position::ZERO).into_iter().flatten();
+        ranges.map(|(upto, range)| (upto, range.bytes())).collect()
     }
 
     pub(crate) fn load(&self) -> FeedLoad {

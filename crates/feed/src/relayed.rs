@@ -11,9 +11,10 @@ use inforce_protocol::{
 };
 use parking_lot::Mutex;
 
-use super::{Leases, qualify};
 use crate::clock;
+use crate::granting::Granting;
 use crate::incarnations::Allowance;
+use crate::lease_link::qualify;
 
 /// The relay of each cache that this node feeds, by its qualified incarnation.
 #[derive(Default)]
@@ -37,7 +38,7 @@ impl Relays {
 
 /// One feed link's handle on its relay. Answers are routed to it until it is dropped.
 pub(crate) struct RelayHandle<'a> {
-    leases: &'a Leases,
+    granting: &'a Granting,
     server: CacheName,
     /// The name that the cache chose, and the one that nodes know it by.
     chosen: Incarnation,
@@ -51,16 +52,16 @@ pub(crate) struct RelayHandle<'a> {
 
 impl<'a> RelayHandle<'a> {
     pub(crate) fn open(
-        leases: &'a Leases,
+        granting: &'a Granting,
         server: CacheName,
         chosen: Incarnation,
         allowance: Arc<Allowance>,
     ) -> Self {
         let qualified = qualify(server, chosen);
         let relay = Arc::default();
-        leases.relays.0.lock().insert(qualified, Arc::clone(&relay));
+        granting.relays.0.lock().insert(qualified, Arc::clone(&relay));
         Self {
-            leases,
+            granting,
             server,
             chosen,
             qualified,
@@ -102,16 +103,16 @@ impl<'a> RelayHandle<'a> {
     }
 
     fn put_to_all(&self, request: LeaseRequest) {
-        self.leases.outbox.relay(self.server, request);
-        let reply = self.leases.update(|grantor, now| grantor.request(now, self.server, request));
-        self.relay.lock().answer(self.leases.name, reply);
+        self.granting.upstream.relay(self.server, request);
+        let reply = self.granting.update(|grantor, now| grantor.request(now, self.server, request));
+        self.relay.lock().answer(self.granting.name, reply);
     }
 }
 
 impl Drop for RelayHandle<'_> {
     /// The cache may have opened a newer link, whose relay stays.
     fn drop(&mut self) {
-        let mut relays = self.leases.relays.0.lock();
+        let mut relays = self.granting.relays.0.lock();
         if relays.get(&self.qualified).is_some_and(|relay| Arc::ptr_eq(relay, &self.relay)) {
             relays.remove(&self.qualified);
         }

@@ -10,34 +10,43 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use inforce_link::{Frame, Spooler};
-use inforce_protocol::FromFeeder;
+use inforce_protocol::{FromFeeder, Head};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 pub(crate) use self::snapshot::Snapshot;
 use super::PART_BYTES;
-use crate::state::SharedState;
 
 /// Each is as large as the state, and one slow reader is enough to keep it. A least speed would
 /// not do instead: in a large wave every reader is slow.
 const MOST_KEPT: usize = 4;
 
+/// A state that stays as it is while it is written out.
+pub trait PinnedState {
+    /// Describes it.
+    fn head(&self) -> Head;
+
+    /// Writes it as a cache loads it.
+    fn write(self: Box<Self>, out: &mut dyn Write) -> io::Result<()>;
+}
+
 /// Makes snapshots when they are asked for.
-pub(crate) struct Snapshots {
-    state: SharedState,
+pub struct Snapshots {
+    pin: Arc<dyn Fn() -> Box<dyn PinnedState> + Send + Sync>,
     kept: Mutex<Kept>,
 }
 
 impl Snapshots {
-    pub(crate) fn new(state: SharedState) -> Self {
-        Self { state, kept: Mutex::default() }
+    /// `pin` gives the latest state. It is called on a thread that may block.
+    pub fn new<S: PinnedState + 'static>(pin: impl Fn() -> S + Send + Sync + 'static) -> Self {
+        Self { pin: Arc::new(move || Box::new(pin())), kept: Mutex::default() }
     }
 
     /// A snapshot that others are loading, or else a new one.
     pub(crate) fn recent(&self) -> Arc<Snapshot> {
         self.kept.lock().recent_or(|frames| {
-            let state = self.state.clone();
-            spawn_blocking(move || write(&state, Parts(frames)));
+            let pin = Arc::clone(&self.pin);
+            spawn_blocking(move || write(pin(), Parts(frames)));
         })
     }
 }
@@ -65,11 +74,10 @@ impl Kept {
     }
 }
 
-fn write(state: &SharedState, mut parts: Parts) -> io::Result<()> {
-    let (head, grants) = state.lock().pin();
-    parts.push(&FromFeeder::Snapshot(head))?;
+fn write(state: Box<dyn PinnedState>, mut parts: Parts) -> io::Result<()> {
+    parts.push(&FromFeeder::Snapshot(state.head()))?;
     let mut buffered = BufWriter::with_capacity(PART_BYTES, &mut parts);
-    grants.write_cache_snapshot(&mut buffered)?;
+    state.write(&mut buffered)?;
     buffered.into_inner().map_err(io::IntoInnerError::into_error)?;
     parts.push(&FromFeeder::Part(Bytes::new()))
 }

@@ -34,7 +34,7 @@ const FLEET: Rate = Rate::per_second(1_000, 100_000);
 const SERVERS_KEPT: usize = 16_384;
 
 /// The incarnations that each server has named lately.
-pub(crate) struct Incarnations {
+pub struct Incarnations {
     caches_each: u32,
     admitted: Mutex<Admitted>,
 }
@@ -58,7 +58,8 @@ pub(crate) struct Permit {
 }
 
 impl Incarnations {
-    pub(crate) fn new(caches_each: NonZeroU32) -> Self {
+    /// For servers that may each run this many caches.
+    pub fn new(caches_each: NonZeroU32) -> Self {
         let starts = Bucket::full(Instant::now(), FLEET);
         let admitted = Mutex::new(Admitted { servers: HashMap::new(), starts });
         Self { caches_each: caches_each.get(), admitted }

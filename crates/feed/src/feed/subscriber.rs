@@ -17,8 +17,9 @@ use tokio::time::sleep;
 use super::pieces::{self, Meter};
 use super::{BURST_BYTES, Feed};
 use crate::clock;
+use crate::granting::Granting;
 use crate::incarnations::Allowance;
-use crate::leases::{Leases, RelayHandle};
+use crate::relayed::RelayHandle;
 
 /// A cache that is catching up gets this many ranges in one delivery.
 const RANGES_A_WRITE: usize = 256;
@@ -33,7 +34,7 @@ const MOST_REPORTS_DUE: isize = 1_024;
 /// The cache at the far end of one feed link.
 pub(crate) struct Subscriber<'a> {
     feed: &'a Feed,
-    leases: &'a Leases,
+    granting: &'a Granting,
     allowance: &'a Allowance,
     opened: Instant,
     seat: OnceLock<OwnedSemaphorePermit>,
@@ -49,14 +50,14 @@ pub(crate) struct Subscriber<'a> {
 impl<'a> Subscriber<'a> {
     pub(crate) fn new(
         feed: &'a Feed,
-        leases: &'a Leases,
+        granting: &'a Granting,
         allowance: &'a Allowance,
         incarnation: Incarnation,
         relay: Option<RelayHandle<'a>>,
     ) -> Self {
         Self {
             feed,
-            leases,
+            granting,
             allowance,
             opened: Instant::now(),
             seat: OnceLock::new(),
@@ -70,7 +71,7 @@ impl<'a> Subscriber<'a> {
 
     /// Feeds the cache, which has `applied` this much, until the link ends.
     pub(crate) async fn serve(self, applied: Mark, link: Link) -> Result<(), LinkError> {
-        self.leases.report(Report::Applied(self.incarnation, applied));
+        self.granting.report(Report::Applied(self.incarnation, applied));
         let (sender, receiver) = link.split();
         tokio::select! {
             biased;
@@ -178,7 +179,7 @@ impl<'a> Subscriber<'a> {
                 _ => break,
             };
             if !relayed {
-                self.leases.report(Report::Applied(self.incarnation, mark));
+                self.granting.report(Report::Applied(self.incarnation, mark));
             }
             if self.flow.lock().report(clock::now(), &mut self.feed.pacer.lock(), mark.position) {
                 self.unblocked.notify_one();

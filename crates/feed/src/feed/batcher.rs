@@ -39,7 +39,7 @@ enum Step {
 }
 
 /// The way into the feed, whose ranges are cut and encoded on a thread of its own.
-pub(crate) struct Batcher {
+pub struct Batcher {
     steps: SyncSender<Step>,
     feed: Arc<Feed>,
     saved: SavedRanges,
@@ -62,23 +62,25 @@ impl Batcher {
 
     /// Commands of this many `bytes` are about to be applied, up to `upto`. Applying a burst takes
     /// long enough for its leases to be granted meanwhile.
-    pub(crate) fn expect(&self, upto: Position, bytes: usize) {
+    pub fn expect(&self, upto: Position, bytes: usize) {
         if bytes > BURST_COMMAND_BYTES {
             self.feed.announce_burst(upto);
         }
     }
 
-    pub(crate) fn add(&self, head: Head, delta: Delta) {
+    /// The log has been applied up to `head`, which took this `delta`.
+    pub fn add(&self, head: Head, delta: Delta) {
         self.send(Step::Applied(head, delta));
     }
 
-    pub(crate) fn restart(&self, head: Head) {
+    /// The state has been replaced by a snapshot at `head`.
+    pub fn restart(&self, head: Head) {
         let window = self.saved.load(&head.history);
         self.send(Step::Restored(head, window));
     }
 
     /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
-    pub(crate) fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
+    pub fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
         let (done, cut) = sync_channel(0);
         self.send(Step::Pinned(done));
         let feed = Arc::clone(&self.feed);

@@ -1,0 +1,91 @@
+//! What nodes tell each other of themselves: their clocks, their disks and their audit trails.
+//!
+//! It travels with the [gossip](crate::leases::gossip), since that reaches every node ten times a second.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use inforce_log::WallClock;
+use inforce_protocol::node::{Grantor, LinkCount};
+use inforce_protocol::{Moment, NodeName};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::audit::{CopyReport, TrailCopy};
+
+/// A peer that is silent for this long is dialed again, and shown as unreachable.
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a node is doing for the caches.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Service {
+    pub(crate) granting: bool,
+    pub(crate) vouching: bool,
+    /// One of its disks hangs.
+    pub(crate) stalled: bool,
+    pub(crate) waiting: bool,
+    /// The caches that hold a lease from it or have lately, even if a feeder relayed that.
+    pub(crate) caches: u32,
+    /// Those of them that have a link of their own to it.
+    pub(crate) linked: u32,
+    pub(crate) trail: TrailCopy,
+}
+
+/// What this node has to say of itself, and what the others last said.
+pub(crate) struct Peers {
+    /// The nodes' clocks. Leases carry that time (C8), but no lease's length depends on it.
+    pub(crate) wall_clock: WallClock,
+    /// Whether one of this node's disks hangs.
+    pub(crate) stalled: AtomicBool,
+    /// Whether this node's repair cannot end without an absent member (D4).
+    pub(crate) waiting: AtomicBool,
+    /// How much of the audit trail this node has.
+    pub(crate) trail: Arc<CopyReport>,
+    services: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
+}
+
+impl Peers {
+    /// The node `name`'s, which has heard nobody yet.
+    pub(crate) fn new(name: NodeName) -> Self {
+        Self {
+            wall_clock: WallClock::of(name),
+            stalled: AtomicBool::new(false),
+            waiting: AtomicBool::new(false),
+            trail: Arc::default(),
+            services: Mutex::default(),
+        }
+    }
+
+    /// What this node is doing, whose `grantor` that is.
+    pub(crate) fn own_service(&self, grantor: &Grantor, now: Moment) -> Service {
+        let LinkCount { caches, linked } = grantor.link_count();
+        Service {
+            granting: grantor.is_granting(),
+            vouching: grantor.is_vouching(now),
+            stalled: self.stalled.load(Ordering::Relaxed),
+            waiting: self.waiting.load(Ordering::Relaxed),
+            caches,
+            linked,
+            trail: self.trail.get(),
+        }
+    }
+
+    /// Notes what `peer` has just said that it is doing.
+    pub(crate) fn hear(&self, peer: NodeName, service: Service) {
+        self.services.lock().insert(peer, (Instant::now(), service));
+    }
+
+    /// What a node is doing, unless it has fallen silent.
+    pub(crate) fn service_of(&self, node: &NodeName) -> Option<Service> {
+        let (heard, service) = *self.services.lock().get(node)?;
+        (heard.elapsed() < PEER_TIMEOUT).then_some(service)
+    }
+
+    /// As if `peer` kept saying that this is what it is doing.
+    #[cfg(test)]
+    pub(crate) fn keep_hearing(&self, peer: NodeName, service: Service) {
+        self.services.lock().insert(peer, (Instant::now() + Duration::from_hours(1), service));
+    }
+}
