@@ -6,7 +6,7 @@
 //!
 //! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C9 for a cache, K1 to K4
-//! for a check, N1 to N5 for a node, W1 for a write, H1 to H4 for histories and R1 to R3 for the
+//! for a check, N1 to N5 for a node, W1 for a write, H1 to H5 for histories and R1 to R3 for the
 //! roster.
 
 pub mod cache;
@@ -16,6 +16,7 @@ pub mod policy;
 mod address;
 mod backoff;
 mod clock;
+mod founding;
 mod head;
 mod log_prefix;
 mod message;
@@ -32,6 +33,7 @@ mod version;
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
 pub use clock::{BadClockSetting, ClockSetting, ClockTrust};
+pub use founding::{FoundingRecord, Foundings, SignedRecord};
 pub use head::{Head, Membership, Range};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{

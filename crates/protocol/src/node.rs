@@ -3,6 +3,7 @@
 mod collector;
 mod direct_link;
 mod grantor;
+mod own_history;
 mod record;
 mod relay;
 mod replaced_agents;
@@ -12,6 +13,7 @@ mod window;
 pub use collector::{Collector, InForce};
 pub use direct_link::LinkCount;
 pub use grantor::{Grantor, SURVEY_EVERY};
+pub use own_history::OwnHistory;
 pub use record::Record;
 pub use relay::Relay;
 pub use view::{CacheView, Standing};
