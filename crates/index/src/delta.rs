@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::Assignment;
-use crate::{Deadline, Edge, Id, Relation, Space};
+use crate::{Edge, Expiry, Id, Relation, Space};
 
 /// Section tags below this are spaces; from here on they are relations.
 pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
 
-/// The low bits of an entry's last number give its kind. A deadline follows one of kind [`UNTIL`].
+/// The low bits of an entry's last number give its kind. An expiry follows one of kind [`UNTIL`].
 pub(crate) const KIND_BITS: u32 = 2;
 pub(crate) const ABSENT: u32 = 0;
 pub(crate) const LASTING: u32 = 1;
@@ -31,12 +31,12 @@ pub struct Delta {
     names: BTreeMap<(Space, Id), Option<Box<str>>>,
     /// Their edges end before those of `edges` are assigned.
     ended_sets: BTreeSet<(Relation, Id)>,
-    edges: BTreeMap<Edge, Option<Deadline>>,
+    edges: BTreeMap<Edge, Option<Expiry>>,
 }
 
 /// Quicker than setting the edges one by one. Here too the last assignment to an edge wins.
-impl FromIterator<(Edge, Option<Deadline>)> for Delta {
-    fn from_iter<I: IntoIterator<Item = (Edge, Option<Deadline>)>>(edges: I) -> Self {
+impl FromIterator<(Edge, Option<Expiry>)> for Delta {
+    fn from_iter<I: IntoIterator<Item = (Edge, Option<Expiry>)>>(edges: I) -> Self {
         Self { edges: edges.into_iter().collect(), ..Self::default() }
     }
 }
@@ -55,18 +55,18 @@ impl Delta {
 
     /// Says whether `edge` exists.
     pub fn set_edge(&mut self, edge: Edge, present: bool) {
-        self.assign(edge, present.then_some(Deadline::NEVER));
+        self.assign(edge, present.then_some(Expiry::NEVER));
     }
 
     /// Says until when `edge` exists, if it does.
-    pub fn assign(&mut self, edge: Edge, deadline: Option<Deadline>) {
-        self.edges.insert(edge, deadline);
+    pub fn assign(&mut self, edge: Edge, expiry: Option<Expiry>) {
+        self.edges.insert(edge, expiry);
     }
 
-    /// Ends every edge whose deadline is `time` or earlier. Those must all have been removed before
+    /// Ends every edge whose expiry is `time` or earlier. Those must all have been removed before
     /// the clock goes back, or they count again.
-    pub fn set_clock(&mut self, time: Deadline) {
-        self.assign(Edge::CLOCK, Some(time).filter(|&time| time != Deadline::ENDED));
+    pub fn set_clock(&mut self, time: Expiry) {
+        self.assign(Edge::CLOCK, Some(time).filter(|&time| time != Expiry::ENDED));
     }
 
     /// Ends every edge that the set has so far. Applying this costs the same however many those are.
@@ -74,17 +74,17 @@ impl Delta {
         self.ended_sets.insert((relation, from));
         let onward = self.edges.range_mut(Edge::link(relation, from, Id(0))..);
         let of_set = onward.take_while(|(edge, _)| (edge.relation, edge.from) == (relation, from));
-        of_set.for_each(|(_, deadline)| *deadline = deadline.and(Some(Deadline::ENDED)));
+        of_set.for_each(|(_, expiry)| *expiry = expiry.and(Some(Expiry::ENDED)));
     }
 
     /// Every edge that the delta speaks of, in order, and whether it is stored.
     pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
-        self.assignments().map(|(edge, deadline)| (edge, deadline.is_some()))
+        self.assignments().map(|(edge, expiry)| (edge, expiry.is_some()))
     }
 
-    /// The same, with the deadline of each that is stored.
-    pub fn assignments(&self) -> impl Iterator<Item = (Edge, Option<Deadline>)> {
-        self.edges.iter().map(|(&edge, &deadline)| (edge, deadline))
+    /// The same, with the expiry of each that is stored.
+    pub fn assignments(&self) -> impl Iterator<Item = (Edge, Option<Expiry>)> {
+        self.edges.iter().map(|(&edge, &expiry)| (edge, expiry))
     }
 
     /// Every id that the delta names or frees, in order.
@@ -128,10 +128,10 @@ impl Delta {
     }
 
     /// Checks walk roles both ways, so an encoding says of `Actions` whatever it says of `Roles`.
-    fn reversed_roles(&self) -> BTreeMap<Edge, Option<Deadline>> {
+    fn reversed_roles(&self) -> BTreeMap<Edge, Option<Expiry>> {
         let onward = self.edges.range(Edge::link(Relation::Roles, Id(0), Id(0))..);
         let roles = onward.take_while(|(edge, _)| edge.relation == Relation::Roles);
-        roles.filter_map(|(edge, &deadline)| Some((edge.reversed()?, deadline))).collect()
+        roles.filter_map(|(edge, &expiry)| Some((edge.reversed()?, expiry))).collect()
     }
 }
 
@@ -170,11 +170,11 @@ fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, Assignment)]) {
         let action = |kind| u64::from(edge.action.0) << KIND_BITS | u64::from(kind);
         match assignment {
             Assignment::Absent => put(out, action(ABSENT)),
-            Assignment::Until(Deadline::NEVER) => put(out, action(LASTING)),
-            Assignment::Until(deadline) => {
+            Assignment::Until(Expiry::NEVER) => put(out, action(LASTING)),
+            Assignment::Until(expiry) => {
                 put(out, action(UNTIL));
-                put(out, deadline.unix_ms() >> u32::BITS);
-                put(out, u64::from(deadline.unix_ms() as u32));
+                put(out, expiry.unix_ms() >> u32::BITS);
+                put(out, u64::from(expiry.unix_ms() as u32));
             }
             Assignment::EndSet => put(out, action(END_SET)),
         }

@@ -178,7 +178,7 @@ pub struct Edge {
 }
 
 impl Edge {
-    /// Its [deadline](crate::Deadline) is the state's clock. It mentions no name, and is its own
+    /// Its [expiry](crate::Expiry) is the state's clock. It mentions no name, and is its own
     /// reverse, since the reverse index needs the clock too.
     pub const CLOCK: Self = Self::link(Relation::Clock, Id(0), Id(0));
 

@@ -23,12 +23,12 @@
 //! | [`relate`] | what tuples mean under a model |
 
 mod changes;
-mod deadline;
 mod decide;
 mod delta;
 mod departures;
 mod edge;
 mod error;
+mod expiry;
 mod footprint;
 mod gate;
 #[cfg(test)]
@@ -46,12 +46,12 @@ mod walk;
 mod write;
 mod writer;
 
-pub use deadline::Deadline;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use departures::Probe;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
 pub use error::{Damaged, OpenError, ReadError, WriteError};
+pub use expiry::Expiry;
 pub use footprint::Footprint;
 pub use gate::Gate;
 pub use inforce_protocol::Reason;

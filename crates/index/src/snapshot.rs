@@ -31,7 +31,7 @@ use crate::layout::set::Leaf;
 use crate::layout::state::State;
 use crate::region::word::Word;
 use crate::write::catalog::LOOKAHEAD;
-use crate::{Deadline, Id, Relation, Space, WriteError};
+use crate::{Expiry, Id, Relation, Space, WriteError};
 
 const END_OF_SPACE: u64 = u64::MAX;
 const MORE_LEAVES: u64 = 1 << 63;
@@ -107,11 +107,11 @@ fn write_record(
     Ok(())
 }
 
-/// A snapshot has no branches, so a leaf takes their limit on its deadlines with it.
+/// A snapshot has no branches, so a leaf takes their limit on its expiries with it.
 fn write_leaf(leaf: Leaf, frames: &mut FrameWriter<impl Write>) -> Result<(), WriteError> {
     let Leaf { node, limit, following } = leaf;
     let more = following.map_or(0, |_| MORE_LEAVES);
-    if limit != Deadline::ENDED {
+    if limit != Expiry::ENDED {
         let shape = node.shape.to_word() | more;
         return Ok(frames.put([shape].into_iter().chain(node.payload.iter().map(Word::get)))?);
     }

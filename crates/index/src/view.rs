@@ -18,7 +18,7 @@ use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
 use crate::{
-    Damaged, Deadline, Edge, Footprint, Id, Probe, Relation, Space, Verdict, WriteError, decide,
+    Damaged, Edge, Expiry, Footprint, Id, Probe, Relation, Space, Verdict, WriteError, decide,
     snapshot,
 };
 
@@ -207,34 +207,34 @@ impl<'a> View<'a> {
 
     /// The Unix time, in milliseconds, at which an edge that exists will expire, if it will.
     pub fn expiry(self, edge: Edge) -> Option<u64> {
-        self.deadlines()(edge)?.expiry()
+        self.expiries()(edge)?.expiry()
     }
 
     /// The time up to which edges have ended.
-    pub fn clock(self) -> Deadline {
+    pub fn clock(self) -> Expiry {
         intact(self.state.clock())
     }
 
-    /// Looks up the deadline of each edge that is stored, whether it has ended or not. One that
+    /// Looks up the expiry of each edge that is stored, whether it has ended or not. One that
     /// follows the last in its set takes a step, and not a search.
-    pub fn deadlines(self) -> impl FnMut(Edge) -> Option<Deadline> + use<'a> {
+    pub fn expiries(self) -> impl FnMut(Edge) -> Option<Expiry> + use<'a> {
         let mut after_last = None;
         move |edge| {
-            let deadline = |(found, deadline)| (found == edge).then_some(deadline);
-            after_last.as_mut().and_then(Iterator::next).and_then(deadline).or_else(|| {
+            let expiry = |(found, expiry)| (found == edge).then_some(expiry);
+            after_last.as_mut().and_then(Iterator::next).and_then(expiry).or_else(|| {
                 let mut onward = self.stored_from(edge);
-                let found = onward.next().and_then(deadline);
+                let found = onward.next().and_then(expiry);
                 after_last = found.map(|_| onward);
                 found
             })
         }
     }
 
-    /// Like [`edges_from`](Self::edges_from), with deadlines, and with the edges that have ended.
-    pub fn stored_from(self, first: Edge) -> impl Iterator<Item = (Edge, Deadline)> + use<'a> {
+    /// Like [`edges_from`](Self::edges_from), with expiries, and with the edges that have ended.
+    pub fn stored_from(self, first: Edge) -> impl Iterator<Item = (Edge, Expiry)> + use<'a> {
         let mut keys = self.keys_from(first);
         std::iter::from_fn(move || intact(keys.as_mut()?.next_stored()))
-            .map(move |it| (Edge::with_key(first.relation, first.from, it.key), it.deadline))
+            .map(move |it| (Edge::with_key(first.relation, first.from, it.key), it.expiry))
     }
 
     /// The edges of one relation that leave `from`, in order.

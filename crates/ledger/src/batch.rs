@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
-use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation, Space, View};
+use inforce_index::{Delta, Edge, Expiry, Id, Pinned, Relation, Space, View};
 
 use self::fresh::FreshNames;
 use self::lookups::look_up;
@@ -25,10 +25,10 @@ pub(crate) use self::preview::Preview;
 use crate::effects::{Ending, Implication};
 use crate::expiries::Expiries;
 use crate::fact::kind_of;
-use crate::lockouts::{Kept, kept_locked_out};
 use crate::names::{Names, mentioned_by};
 use crate::reads::prefetched;
 use crate::request::Op;
+use crate::safeguards::{Kept, kept_locked_out};
 use crate::stores::Stores;
 use crate::suspensions::{self, covered};
 use crate::{Effects, Fact, Threads};
@@ -74,8 +74,8 @@ pub(crate) struct Batch<'a> {
     /// What has ended by the clock or by a departure.
     endings: Vec<Ending>,
     /// The clock of the state before the batch, and the one afterwards if that differs.
-    clock: Deadline,
-    new_clock: Option<Deadline>,
+    clock: Expiry,
+    new_clock: Option<Expiry>,
     /// How many changes have been pushed.
     changes: u32,
     is_preview: bool,
@@ -93,16 +93,16 @@ pub(crate) struct Step {
 }
 
 /// Until when an edge is there, if it is.
-pub(crate) type Presence = Option<Deadline>;
+pub(crate) type Presence = Option<Expiry>;
 
-const PRESENT: Presence = Some(Deadline::NEVER);
+const PRESENT: Presence = Some(Expiry::NEVER);
 
 /// An edge that the index must store or show otherwise than it does.
 #[derive(Clone, Copy)]
 struct Difference {
     edge: Edge,
-    before: Option<Deadline>,
-    after: Option<Deadline>,
+    before: Option<Expiry>,
+    after: Option<Expiry>,
     /// Whether a reader saw it before.
     was_there: bool,
 }
@@ -193,7 +193,7 @@ impl<'a> Batch<'a> {
     /// Settles the expiries and the ids, and returns what the index must apply and what that does.
     pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
         let steps = self.last_steps();
-        let times = steps.iter().map(|it| (it.edge, it.outcome.and_then(Deadline::expiry)));
+        let times = steps.iter().map(|it| (it.edge, it.outcome.and_then(Expiry::expiry)));
         self.threads.join(|| expiries.assign(times), || self.settle(&steps)).1
     }
 
@@ -235,9 +235,9 @@ impl<'a> Batch<'a> {
     /// `edge` is the one that `op` spells out. A tuple has none if its store lacks its label.
     fn push(&mut self, op: &Op<'a>, edge: Option<Edge>, unix_ms: u64) {
         let spelled = || edge.expect("it has been looked up");
-        let now = Deadline::at(unix_ms).max(self.clock);
+        let now = Expiry::at(unix_ms).max(self.clock);
         let until = |expiry: Option<u64>| {
-            Some(expiry.map_or(Deadline::NEVER, Deadline::at)).filter(|it| it.is_after(now))
+            Some(expiry.map_or(Expiry::NEVER, Expiry::at)).filter(|it| it.is_after(now))
         };
         match *op {
             Op::Grant { expires_unix_ms, .. } => self.step(spelled(), until(expires_unix_ms)),
@@ -292,7 +292,7 @@ impl<'a> Batch<'a> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
         let mut differences = Vec::with_capacity(steps.len());
         let steps = prefetched(self.view, steps.iter(), owner);
-        let mut stored = self.view.deadlines();
+        let mut stored = self.view.expiries();
         let all = steps.map(|&Step { edge, outcome, .. }| {
             let before = stored(edge);
             let was_there = self.was_there(edge, before);
@@ -304,16 +304,16 @@ impl<'a> Batch<'a> {
         differences
     }
 
-    /// Whether a reader sees `edge` before the batch, given the deadline with which it is `stored`.
-    fn was_there(&self, edge: Edge, stored: Option<Deadline>) -> bool {
+    /// Whether a reader sees `edge` before the batch, given the expiry with which it is `stored`.
+    fn was_there(&self, edge: Edge, stored: Option<Expiry>) -> bool {
         if self.view.overrides(edge.relation) {
             return self.view.contains(edge);
         }
-        stored.is_some_and(|deadline| deadline.is_after(self.clock))
+        stored.is_some_and(|expiry| expiry.is_after(self.clock))
     }
 
     fn presence_before(&self, edge: Edge) -> Presence {
-        self.view.deadlines()(edge).filter(|deadline| deadline.is_after(self.clock))
+        self.view.expiries()(edge).filter(|expiry| expiry.is_after(self.clock))
     }
 
     fn tuple(&mut self, edge: Edge, outcome: Presence, terms: Option<(&'a str, &'a str)>) {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use inforce_api::FactKind;
-use inforce_index::{Deadline, Edge, Id, Pinned, Relation, View};
+use inforce_index::{Edge, Expiry, Id, Pinned, Relation, View};
 use serde::{Deserialize, Serialize};
 
 use crate::expiries::Expiries;
@@ -60,11 +60,11 @@ pub(crate) enum Ending {
 impl Ending {
     fn implications(&self, before: View<'_>, after: View<'_>) -> Vec<Implication> {
         let removed = |edge| Implication { kind: kind_in(before, edge), edge, added: false };
-        let mut stored = after.deadlines();
+        let mut stored = after.expiries();
         match self {
             &Self::Set(relation, subject) => {
                 let edges = before.edges(relation, subject);
-                edges.filter(|&it| stored(it) == Some(Deadline::ENDED)).map(removed).collect()
+                edges.filter(|&it| stored(it) == Some(Expiry::ENDED)).map(removed).collect()
             }
             Self::Departure(subject, reverse) => {
                 // A step on a tuple, or on its tombstone, has told of it already.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use inforce_index::{Deadline, Edge, Id, Relation};
+use inforce_index::{Edge, Expiry, Id, Relation};
 
 use crate::sorted_map::SortedMap;
 
@@ -42,7 +42,7 @@ impl Expiries {
     }
 
     /// The first time that `clock` has not reached.
-    pub(crate) fn next(&self, clock: Deadline) -> Option<u64> {
+    pub(crate) fn next(&self, clock: Expiry) -> Option<u64> {
         self.from(clock.unix_ms() + 1).next().map(|(unix_ms, _)| unix_ms)
     }
 

@@ -5,11 +5,9 @@
 //! of names, on every node. Whatever takes long (snapshots, exports, an administrator's queries)
 //! runs on a [`Pin`] while the ledger goes on.
 
-mod ancestry;
 mod batch;
 mod clock;
 mod copy;
-mod crowding;
 mod effects;
 mod emergency;
 mod expiries;
@@ -18,10 +16,8 @@ mod fact;
 mod golden;
 mod idempotency;
 mod ledger;
-mod lineage;
-mod lockouts;
+mod limits;
 mod names;
-mod nesting;
 mod objection;
 mod parents;
 mod pin;
@@ -33,6 +29,7 @@ mod region;
 mod request;
 mod reverse;
 mod roles;
+mod safeguards;
 mod search_cache;
 mod size;
 mod snapshot;
@@ -44,14 +41,14 @@ mod suspensions;
 mod sweep;
 mod threads;
 
-pub use ancestry::AncestryError;
-pub use crowding::Crowded;
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;
 pub use idempotency::KEPT_SECONDS;
 pub use ledger::{Error, Ledger, Outcome};
-pub use lineage::{LineageError, may_move_many};
+pub use limits::actions::Crowded;
+pub use limits::parents::AncestryError;
+pub use limits::usersets::{LineageError, may_move_many};
 pub use objection::{Hazard, Objection};
 pub use pin::Pin;
 pub use receipt::Baseline;

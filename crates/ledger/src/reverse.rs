@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use inforce_index::{Deadline, Delta, Edge, Pinned, WriteError, Writer, read_snapshot};
+use inforce_index::{Delta, Edge, Expiry, Pinned, WriteError, Writer, read_snapshot};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -29,7 +29,7 @@ pub(crate) struct Reverse {
 #[derive(Default)]
 struct Lagging {
     /// Forward edges that the region has not been told of, oldest first.
-    backlog: Vec<(Edge, Option<Deadline>)>,
+    backlog: Vec<(Edge, Option<Expiry>)>,
     /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
@@ -146,8 +146,8 @@ fn spawn<T: Send + 'static>(
 }
 
 /// The region counts its own batches, since one may span many positions of the log.
-fn apply(mut writer: Writer, backlog: Vec<(Edge, Option<Deadline>)>) -> Result<Writer, WriteError> {
-    let reversed = |(edge, deadline): (Edge, _)| Some((edge.reversed()?, deadline));
+fn apply(mut writer: Writer, backlog: Vec<(Edge, Option<Expiry>)>) -> Result<Writer, WriteError> {
+    let reversed = |(edge, expiry): (Edge, _)| Some((edge.reversed()?, expiry));
     let delta = Delta::from_iter(backlog.into_iter().filter_map(reversed));
     writer.apply(&delta.encode(), writer.position().next())?;
     Ok(writer)

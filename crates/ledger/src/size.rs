@@ -15,10 +15,10 @@ const BYTES_PER_NAME: u64 = 48;
 /// An edge mentions 2 or 3 names, and takes 3 to 9 bytes.
 const BYTES_PER_MENTION: u64 = 3;
 
-/// The deadline of an edge that expires.
+/// The expiry of an edge that expires.
 const BYTES_PER_EXPIRY: u64 = 8;
 
-/// What that deadline takes on each node besides, in the trees that find it by edge and by time.
+/// What that expiry takes on each node besides, in the trees that find it by edge and by time.
 const NODE_BYTES_PER_EXPIRY: u64 = 192;
 
 /// No change that a scope allows makes edges that mention more names than this, but for a context.

@@ -33,5 +33,5 @@ pub struct Config {
     pub in_force: watch::Receiver<Position>,
     /// How many very long commands have left work that this node has not done yet. As leader, it
     /// keeps the next out of the log for a while. With no sender, it waits for nothing.
-    pub leftovers: watch::Receiver<usize>,
+    pub unfinished_commands: watch::Receiver<usize>,
 }

@@ -3,7 +3,7 @@
 use super::{Assignment, Change, Part};
 use crate::delta::{ABSENT, FIRST_RELATION_TAG, KIND_BITS, LASTING, UNTIL};
 use crate::edge::Key;
-use crate::{Deadline, Edge, Id, MAX_NAME_BYTES, Relation, Space};
+use crate::{Edge, Expiry, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// What is left of a run of changes to one part of one space's records, in ascending order.
 #[derive(Clone, Copy)]
@@ -76,7 +76,7 @@ impl<'a> Section<'a> {
         let whereabouts = Key((self.input.0.len() as u64) << u16::BITS | u64::from(length));
         self.input.0.split_off(..length as usize)?;
         let is_first = std::mem::replace(&mut self.least, 1) == 0;
-        let named = Assignment::Until(Deadline::NEVER);
+        let named = Assignment::Until(Expiry::NEVER);
         (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, named))
     }
 
@@ -90,8 +90,8 @@ impl<'a> Section<'a> {
         let ascends = std::mem::replace(&mut self.least, key.0 + 1) <= key.0;
         let assignment = match flagged % (1 << KIND_BITS) {
             ABSENT => Assignment::Absent,
-            LASTING => Assignment::Until(Deadline::NEVER),
-            UNTIL => Assignment::Until(self.input.deadline()?),
+            LASTING => Assignment::Until(Expiry::NEVER),
+            UNTIL => Assignment::Until(self.input.expiry()?),
             // Nothing may come before it in its section.
             _ => (key == Key::FIRST).then_some(Assignment::EndSet)?,
         };
@@ -123,10 +123,10 @@ impl Input<'_> {
         None
     }
 
-    fn deadline(&mut self) -> Option<Deadline> {
+    fn expiry(&mut self) -> Option<Expiry> {
         let high = self.number()?;
         let low = self.number()?;
-        Some(Deadline::at(u64::from(high) << u32::BITS | u64::from(low)))
+        Some(Expiry::at(u64::from(high) << u32::BITS | u64::from(low)))
     }
 
     #[inline(always)]

@@ -4,14 +4,14 @@
 //! three bytes a grant among a million resources. A branch has two words for each child: the
 //! child's first key, and its address.
 //!
-//! If any entry has a [`Deadline`], a word follows with a bit for each that has, and then a word for
-//! each of those deadlines.
+//! If any entry has an [`Expiry`], a word follows with a bit for each that has, and then a word for
+//! each of those expiries.
 
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::Address;
 use crate::region::word::Word;
-use crate::{Deadline, Id, Relation};
+use crate::{Expiry, Id, Relation};
 
 /// Small enough that changing one key of a huge set copies little.
 const MAX_KEYS: usize = u64::BITS as usize;
@@ -32,14 +32,14 @@ pub(crate) const fn capacity(height: u8) -> usize {
 pub(crate) struct Entry {
     pub(crate) key: Key,
     pub(crate) child: Address,
-    pub(crate) deadline: Deadline,
+    pub(crate) expiry: Expiry,
 }
 
 impl Entry {
     /// The same, ending no later than `limit`.
     #[inline]
-    pub(crate) fn until(self, limit: Deadline) -> Self {
-        Self { deadline: self.deadline.min(limit), ..self }
+    pub(crate) fn until(self, limit: Expiry) -> Self {
+        Self { expiry: self.expiry.min(limit), ..self }
     }
 }
 
@@ -55,7 +55,7 @@ enum Field {
     Count,
     ToBits,
     ActionBits,
-    /// How many entries have a deadline.
+    /// How many entries have an expiry.
     Deadlines,
 }
 
@@ -94,8 +94,8 @@ impl Shape {
     /// How many words follow the shape.
     #[inline]
     pub(crate) fn payload_words(self) -> usize {
-        let deadlines = self.get(Field::Deadlines);
-        self.key_words() + usize::from(deadlines > 0) + deadlines
+        let expiries = self.get(Field::Deadlines);
+        self.key_words() + usize::from(expiries > 0) + expiries
     }
 
     #[inline]
@@ -110,11 +110,11 @@ impl Shape {
     }
 
     /// When the last key ends, of a leaf that has this `payload`.
-    pub(crate) fn last_deadline(self, payload: &[u64]) -> Deadline {
+    pub(crate) fn last_expiry(self, payload: &[u64]) -> Expiry {
         if self.get(Field::Deadlines) < self.get(Field::Count) {
-            return Deadline::NEVER;
+            return Expiry::NEVER;
         }
-        Deadline::at(payload[self.key_words() + 1..].iter().copied().fold(0, u64::max))
+        Expiry::at(payload[self.key_words() + 1..].iter().copied().fold(0, u64::max))
     }
 
     #[inline]
@@ -166,26 +166,26 @@ impl<'a> Node<'a> {
     #[inline(always)]
     pub(crate) fn entry(self, nth: usize) -> Entry {
         let child = if self.shape.height() > 0 { self.payload[2 * nth + 1].get() } else { 0 };
-        Entry { key: self.key(nth), child: child as Address, deadline: self.deadline(nth) }
+        Entry { key: self.key(nth), child: child as Address, expiry: self.expiry(nth) }
     }
 
     #[inline(always)]
-    fn deadline(self, nth: usize) -> Deadline {
+    fn expiry(self, nth: usize) -> Expiry {
         if self.shape.get(Field::Deadlines) == 0 {
-            return Deadline::NEVER;
+            return Expiry::NEVER;
         }
         let words = &self.payload[self.shape.key_words()..];
         let having = words[0].get();
         if having >> nth & 1 == 0 {
-            return Deadline::NEVER;
+            return Expiry::NEVER;
         }
         let earlier = (having & ((1 << nth) - 1)).count_ones() as usize;
-        words.get(1 + earlier).map_or(Deadline::ENDED, |word| Deadline::at(word.get()))
+        words.get(1 + earlier).map_or(Expiry::ENDED, |word| Expiry::at(word.get()))
     }
 
     /// Appends every entry, ending no later than `limit`. Applying a burst spends its time here, so
-    /// a leaf's keys come first, and then only the deadlines that it has.
-    pub(crate) fn append_entries(self, limit: Deadline, out: &mut Vec<Entry>) {
+    /// a leaf's keys come first, and then only the expiries that it has.
+    pub(crate) fn append_entries(self, limit: Expiry, out: &mut Vec<Entry>) {
         if self.shape.height() > 0 {
             return out.extend((0..self.len()).map(|nth| self.entry(nth).until(limit)));
         }
@@ -193,13 +193,13 @@ impl<'a> Node<'a> {
         out.extend((0..self.len()).map(|nth| Entry {
             key: self.key(nth),
             child: 0,
-            deadline: limit,
+            expiry: limit,
         }));
-        let [having, deadlines @ ..] = &self.payload[self.shape.key_words()..] else { return };
+        let [having, expiries @ ..] = &self.payload[self.shape.key_words()..] else { return };
         let having = having.get();
         let ending = (0..).zip(&mut out[first..]).filter(|(nth, _)| having >> nth & 1 == 1);
-        for ((_, entry), word) in ending.zip(deadlines) {
-            entry.deadline = limit.min(Deadline::at(word.get()));
+        for ((_, entry), word) in ending.zip(expiries) {
+            entry.expiry = limit.min(Expiry::at(word.get()));
         }
     }
 
@@ -226,16 +226,16 @@ impl<'a> Node<'a> {
 /// Appends a node of `entries`, which are sorted, and between one and its capacity.
 pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mut Vec<u64>) {
     let mut used = Key(0);
-    let mut deadlines = 0;
+    let mut expiries = 0;
     for entry in entries {
         used.0 |= entry.key.0;
-        deadlines += u8::from(entry.deadline != Deadline::NEVER);
+        expiries += u8::from(entry.expiry != Expiry::NEVER);
     }
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
     let to_bits = bits(used.to()).max(1);
     let action_bits = bits(used.action());
     let count = entries.len() as u8;
-    let bytes = [relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0];
+    let bytes = [relation as u8, height, count, to_bits, action_bits, expiries, 0, 0];
     let shape = Shape(u64::from_le_bytes(bytes));
     out.push(shape.to_word());
     if height > 0 {
@@ -243,10 +243,10 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
     } else {
         pack_keys(shape, entries, out);
     }
-    if deadlines > 0 {
-        let ending = entries.iter().enumerate().filter(|(_, it)| it.deadline != Deadline::NEVER);
+    if expiries > 0 {
+        let ending = entries.iter().enumerate().filter(|(_, it)| it.expiry != Expiry::NEVER);
         out.push(ending.clone().map(|(nth, _)| 1 << nth).sum());
-        out.extend(ending.map(|(_, entry)| entry.deadline.unix_ms()));
+        out.extend(ending.map(|(_, entry)| entry.expiry.unix_ms()));
     }
 }
 

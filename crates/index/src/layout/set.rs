@@ -3,14 +3,14 @@
 //! A set is a B-tree whose root lies in its owner's record. Nearly every set is a single leaf, and
 //! is read with the record at no further cache miss.
 //!
-//! A key ends at the earliest [`Deadline`] on the path to it, and a branch's deadline for a child is
+//! A key ends at the earliest [`Expiry`] on the path to it, and a branch's expiry for a child is
 //! exactly that of the last key under it to end. So a writer ends a whole set by rewriting its root,
 //! and a reader passes over any number of ended keys without visiting them.
 
 use super::block::{self, Kind};
 use super::node::{Entry, Node};
 use super::state::State;
-use crate::Deadline;
+use crate::Expiry;
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::{Address, Region};
@@ -26,8 +26,8 @@ pub(crate) fn child(region: &Region, at: Address, above: u8) -> Result<Node<'_>,
 #[derive(Clone, Copy)]
 pub(crate) struct Leaf<'a> {
     pub(crate) node: Node<'a>,
-    /// The earliest deadline on that path.
-    pub(crate) limit: Deadline,
+    /// The earliest expiry on that path.
+    pub(crate) limit: Expiry,
     /// The first key of the leaf after it, if there is one.
     pub(crate) following: Option<Key>,
 }
@@ -36,7 +36,7 @@ impl<'a> Leaf<'a> {
     /// The leaf in which `key` belongs.
     #[inline(always)]
     pub(crate) fn of(region: &'a Region, root: Node<'a>, key: Key) -> Result<Self, Damaged> {
-        let mut leaf = Self { node: root, limit: Deadline::NEVER, following: None };
+        let mut leaf = Self { node: root, limit: Expiry::NEVER, following: None };
         while leaf.node.shape.height() > 0 {
             let branch = leaf.node;
             let nth = branch.partition_point(|first| first <= key).saturating_sub(1);
@@ -44,7 +44,7 @@ impl<'a> Leaf<'a> {
                 leaf.following = Some(branch.key(nth + 1));
             }
             let entry = branch.entry(nth);
-            leaf.limit = leaf.limit.min(entry.deadline);
+            leaf.limit = leaf.limit.min(entry.expiry);
             leaf.node = child(region, entry.child, branch.shape.height())?;
         }
         // Keys rise from leaf to leaf, so no scan can loop.
@@ -69,11 +69,11 @@ impl<'a> Keys<'a> {
         Ok(Self { state, root, leaf, nth })
     }
 
-    /// The next key that has not ended. Only one that has a deadline pays for a look at the clock.
+    /// The next key that has not ended. Only one that has an expiry pays for a look at the clock.
     #[inline(always)]
     pub(crate) fn next(&mut self) -> Result<Option<Key>, Damaged> {
         let Some(entry) = self.next_stored()? else { return Ok(None) };
-        if entry.deadline == Deadline::NEVER {
+        if entry.expiry == Expiry::NEVER {
             return Ok(Some(entry.key));
         }
         // Lending the cursor itself would force it out of the registers, in every seek.
@@ -99,8 +99,8 @@ impl<'a> Keys<'a> {
     #[inline(never)]
     fn pass_ended(&mut self, entry: Entry) -> Result<Option<Key>, Damaged> {
         let clock = self.state.clock()?;
-        if entry.deadline.is_after(clock) {
-            self.state.note_deadline(entry.deadline);
+        if entry.expiry.is_after(clock) {
+            self.state.note_expiry(entry.expiry);
             return Ok(Some(entry.key));
         }
         let Some(key) = first_live(self.state.region, self.root, entry.key, clock)? else {
@@ -111,7 +111,7 @@ impl<'a> Keys<'a> {
         *self = Self::from(self.state, self.root, key)?;
         // Keys rise, so no scan can loop.
         let found = self.next_stored()?.filter(|it| it.key == key && key > entry.key);
-        self.state.note_deadline(found.ok_or(Damaged)?.deadline);
+        self.state.note_expiry(found.ok_or(Damaged)?.expiry);
         Ok(Some(key))
     }
 }
@@ -121,11 +121,11 @@ fn first_live(
     region: &Region,
     node: Node,
     first: Key,
-    clock: Deadline,
+    clock: Expiry,
 ) -> Result<Option<Key>, Damaged> {
     let start = node.partition_point(|key| key <= first).saturating_sub(1);
     let onward = (start..node.len()).map(|nth| node.entry(nth));
-    let mut live = onward.filter(|entry| entry.deadline.is_after(clock));
+    let mut live = onward.filter(|entry| entry.expiry.is_after(clock));
     if node.shape.height() == 0 {
         return Ok(live.map(|entry| entry.key).find(|&key| key >= first));
     }

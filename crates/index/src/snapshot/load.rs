@@ -138,8 +138,8 @@ impl<R: Read> Loader<'_, R> {
             }
             let leaf = &self.body[start..];
             let child = self.batch.heap.put(self.batch.region, Kind::Node, leaf)?;
-            let deadline = shape.last_deadline(&leaf[1..]);
-            leaves.push(Entry { key: shape.first_key(leaf[1]), child, deadline });
+            let expiry = shape.last_expiry(&leaf[1..]);
+            leaves.push(Entry { key: shape.first_key(leaf[1]), child, expiry });
             self.body.truncate(start);
             if !more {
                 let batch = &mut self.batch;

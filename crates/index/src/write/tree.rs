@@ -10,7 +10,7 @@ use crate::layout::block::{self, Kind};
 use crate::layout::node::{self, Entry, Node, capacity};
 use crate::layout::set;
 use crate::layout::tables::Extent;
-use crate::{Deadline, Relation, WriteError};
+use crate::{Expiry, Relation, WriteError};
 
 /// Fewer entries than this fraction of a node take in their neighbour instead of standing alone.
 const MIN_FILL_DIVISOR: usize = 4;
@@ -49,8 +49,8 @@ impl<'b> Tree<'_, 'b> {
         out: &mut Vec<u64>,
     ) -> Result<(), WriteError> {
         let (limit, changes) = match changes {
-            [Change { assignment: Assignment::EndSet, .. }, later @ ..] => (Deadline::ENDED, later),
-            _ => (Deadline::NEVER, changes),
+            [Change { assignment: Assignment::EndSet, .. }, later @ ..] => (Expiry::ENDED, later),
+            _ => (Expiry::NEVER, changes),
         };
         match root {
             Some(root) => self.pour(root, limit, changes)?,
@@ -70,7 +70,7 @@ impl<'b> Tree<'_, 'b> {
     fn pour(
         &mut self,
         node: Node<'b>,
-        limit: Deadline,
+        limit: Expiry,
         mut changes: &[Change],
     ) -> Result<(), WriteError> {
         let height = node.shape.height();
@@ -97,7 +97,7 @@ impl<'b> Tree<'_, 'b> {
                 self.levels.at(height).push(entry);
             } else {
                 let child = self.retire(entry, height)?;
-                self.pour(child, entry.deadline, own)?;
+                self.pour(child, entry.expiry, own)?;
             }
         }
         self.cut(below)
@@ -115,8 +115,8 @@ impl<'b> Tree<'_, 'b> {
             self.levels.body.clear();
             node::encode(self.relation, height, entries, &mut self.levels.body);
             let child = self.batch.heap.put(self.batch.region, Kind::Node, &self.levels.body)?;
-            let deadline = entries.iter().map(|it| it.deadline).fold(Deadline::ENDED, Ord::max);
-            self.levels.at(height + 1).push(Entry { key: entries[0].key, child, deadline });
+            let expiry = entries.iter().map(|it| it.expiry).fold(Expiry::ENDED, Ord::max);
+            self.levels.at(height + 1).push(Entry { key: entries[0].key, child, expiry });
         }
         loose.clear();
         *self.levels.at(height) = loose;
@@ -135,7 +135,7 @@ impl<'b> Tree<'_, 'b> {
             self.levels.at(height).clear();
             let child = self.retire(only, height)?;
             height -= 1;
-            child.append_entries(only.deadline, self.levels.at(height));
+            child.append_entries(only.expiry, self.levels.at(height));
         }
         let loose = self.levels.at(height);
         if !loose.is_empty() {
@@ -160,8 +160,8 @@ fn edit(entries: &mut Vec<Entry>, mut place: usize, changes: &[Change]) {
         place += entries[place..].partition_point(|entry| entry.key < key);
         let is_there = entries.get(place).is_some_and(|entry| entry.key == key);
         match assignment {
-            Assignment::Until(deadline) if is_there => entries[place].deadline = deadline,
-            Assignment::Until(deadline) => entries.insert(place, Entry { key, child: 0, deadline }),
+            Assignment::Until(expiry) if is_there => entries[place].expiry = expiry,
+            Assignment::Until(expiry) => entries.insert(place, Entry { key, child: 0, expiry }),
             Assignment::Absent if is_there => _ = entries.remove(place),
             Assignment::Absent | Assignment::EndSet => {}
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use inforce_index::{Deadline, Delta, Edge, Id, ReadError, Relation, Space, Writer, boottime};
+use inforce_index::{Delta, Edge, Expiry, Id, ReadError, Relation, Space, Writer, boottime};
 use inforce_protocol::{Position, WallTime};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -14,7 +14,7 @@ const RESOURCES: u32 = 100_000;
 
 struct History {
     random: SmallRng,
-    stored: BTreeMap<Edge, Deadline>,
+    stored: BTreeMap<Edge, Expiry>,
     clock: u64,
 }
 
@@ -29,20 +29,20 @@ impl History {
     fn step(&mut self) -> Delta {
         let mut delta = Delta::default();
         let size = 1 << self.random.random_range(0..14);
-        let soon = Deadline::at(self.clock + self.random.random_range(1..4));
-        let deadline = if self.random.random_ratio(1, 3) { Deadline::NEVER } else { soon };
+        let soon = Expiry::at(self.clock + self.random.random_range(1..4));
+        let deadline = if self.random.random_ratio(1, 3) { Expiry::NEVER } else { soon };
         let start = self.any_grant();
         let run = Vec::from_iter(self.stored.range(start..).take(size).map(|(&edge, _)| edge));
         match self.random.random_range(0..10) {
             0 => {
                 delta.end_set(Relation::Grants, start.from);
                 let of_set = self.stored.iter_mut().filter(|(edge, _)| edge.from == start.from);
-                of_set.for_each(|(_, deadline)| *deadline = Deadline::ENDED);
+                of_set.for_each(|(_, deadline)| *deadline = Expiry::ENDED);
                 delta.assign(start, Some(deadline));
             }
             1 | 2 => {
                 self.clock += 1;
-                delta.set_clock(Deadline::at(self.clock));
+                delta.set_clock(Expiry::at(self.clock));
             }
             3 | 4 => run.into_iter().for_each(|edge| delta.assign(edge, None)),
             5 | 6 => run.into_iter().for_each(|edge| delta.assign(edge, Some(deadline))),
@@ -59,7 +59,7 @@ impl History {
 
     fn assert_held_by(&mut self, writer: &Writer) {
         let view = writer.view();
-        let clock = Deadline::at(self.clock);
+        let clock = Expiry::at(self.clock);
         assert_eq!(view.clock(), clock);
         let firsts = (0..OWNERS).map(|owner| Edge::link(Relation::Grants, Id(owner), Id(0)));
         assert!(firsts.flat_map(|it| view.stored_from(it)).eq(self.stored.clone()));
@@ -103,7 +103,7 @@ fn every_copy_agrees_on_what_has_ended() {
     }
 }
 
-fn holder_of_many(deadline: Deadline) -> Writer {
+fn holder_of_many(deadline: Expiry) -> Writer {
     let mut writer = open_writer(None);
     let mut delta = ana_reads_chart(true);
     delta.merge(
@@ -120,8 +120,8 @@ fn a_million_grants_end_without_being_written_or_read() {
     let mut by_set = Delta::default();
     by_set.end_set(Relation::Grants, Id(0));
     let mut by_clock = Delta::default();
-    by_clock.set_clock(Deadline::at(7));
-    for (deadline, ending) in [(Deadline::NEVER, by_set), (Deadline::at(7), by_clock)] {
+    by_clock.set_clock(Expiry::at(7));
+    for (deadline, ending) in [(Expiry::NEVER, by_set), (Expiry::at(7), by_clock)] {
         let mut writer = holder_of_many(deadline);
         let before = writer.pin();
         let bytes = writer.bytes();
@@ -144,13 +144,13 @@ fn a_check_is_refused_only_if_an_overdue_expiry_changes_its_answer() {
     const NOW: u64 = 500_000 * HOUR;
     let own = Edge::grant(Id(0), Id(0), Id(0));
     let teams = Edge::grant(Id(1), Id(0), Id(0));
-    let [ended, overdue, later] = [NOW - 2 * HOUR, NOW - HOUR, NOW + HOUR].map(Deadline::at);
+    let [ended, overdue, later] = [NOW - 2 * HOUR, NOW - HOUR, NOW + HOUR].map(Expiry::at);
     for (deadlines, answer) in [
         ([Some(overdue), None], Err(ReadError::ExpiryOverdue)),
         ([Some(overdue), Some(overdue)], Err(ReadError::ExpiryOverdue)),
         ([Some(ended), Some(overdue)], Err(ReadError::ExpiryOverdue)),
         ([Some(overdue), Some(later)], Ok(true)),
-        ([Some(overdue), Some(Deadline::NEVER)], Ok(true)),
+        ([Some(overdue), Some(Expiry::NEVER)], Ok(true)),
         ([Some(later), None], Ok(true)),
         ([Some(ended), None], Ok(false)),
     ] {

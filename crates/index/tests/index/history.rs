@@ -1,6 +1,6 @@
 //! Random histories such as a node would write: every kind of edge, and ids and names reused.
 
-use inforce_index::{Deadline, Delta, Edge, Id, MAX_NAME_BYTES, Relation, Space};
+use inforce_index::{Delta, Edge, Expiry, Id, MAX_NAME_BYTES, Relation, Space};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -46,11 +46,11 @@ impl History {
         let mut delta = Delta::default();
         let emptied = self.id(Space::Subject);
         delta.merge(std::mem::take(&mut self.delta));
-        delta.set_clock(Deadline::at(5));
+        delta.set_clock(Expiry::at(5));
         self.model.edges.retain(|&edge| {
             let time = self.random.random_range(4..8);
             if edge.relation == Relation::Grants && time < 7 {
-                delta.assign(edge, Some(Deadline::at(time)));
+                delta.assign(edge, Some(Expiry::at(time)));
             }
             edge.relation != Relation::Grants || (time > 5 && edge.from != emptied)
         });

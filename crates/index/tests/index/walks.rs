@@ -1,6 +1,6 @@
 //! Checks through very deep and very wide hierarchies.
 
-use inforce_index::{Deadline, Delta, Edge, Id, Relation, Space};
+use inforce_index::{Delta, Edge, Expiry, Id, Relation, Space};
 
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer};
 
@@ -50,7 +50,7 @@ fn among_ten_thousand_roles_only_those_that_include_the_action_allow_it() {
     apply(&mut writer, &delta);
     for held in [0, 1, WIDE, head, chief, clerk, file] {
         let grant = |until| Delta::from_iter([(Edge::grant(Id(0), Id(held), Id(0)), until)]);
-        apply(&mut writer, &grant(Some(Deadline::NEVER)));
+        apply(&mut writer, &grant(Some(Expiry::NEVER)));
         assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(held < clerk), "{held}");
         apply(&mut writer, &grant(None));
     }

@@ -51,16 +51,16 @@ impl<'a> Batch<'a> {
         // What no change asked for came first.
         self.steps.sort_by_key(|step| (step.edge, step.change != UNASKED, step.change));
         let mut altered = vec![false; ops.len()];
-        let mut stored = self.view.deadlines();
+        let mut stored = self.view.expiries();
         let by_edge = self.steps.chunk_by(|one, other| one.edge == other.edge);
         let owner = |steps: &&[Step]| (steps[0].edge.relation.space(), steps[0].edge.from);
         for steps in prefetched(self.view, by_edge, owner) {
             let edge = steps[0].edge;
-            let deadline = stored(edge);
-            let exists = self.was_there(edge, deadline);
+            let expiry = stored(edge);
+            let exists = self.was_there(edge, expiry);
             // A step on a tombstone does not say how long it lasts.
-            let deadline = if edge.relation == Relation::Tombstones { PRESENT } else { deadline };
-            let mut presence = deadline.filter(|_| exists);
+            let expiry = if edge.relation == Relation::Tombstones { PRESENT } else { expiry };
+            let mut presence = expiry.filter(|_| exists);
             let mut terms = None;
             for of_one_change in steps.chunk_by(|one, other| one.change == other.change) {
                 let Step { outcome, change, .. } = of_one_change[of_one_change.len() - 1];

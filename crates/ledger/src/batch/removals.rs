@@ -7,7 +7,7 @@
 //!
 //! A subject's tuples end by its [departure](Edge::departure), which takes one assignment too.
 
-use inforce_index::{Deadline, Delta, Edge, Id, Pinned, Relation};
+use inforce_index::{Delta, Edge, Expiry, Id, Pinned, Relation};
 
 use super::{Batch, Step};
 use crate::Effects;
@@ -67,7 +67,7 @@ impl Batch<'_> {
     pub(crate) fn expire(&mut self, expiries: &Expiries, unix_ms: u64) {
         let times = self.clock.unix_ms() + 1..=unix_ms;
         if !self.remove_if_few(expiries.within(times.clone())) {
-            self.new_clock = Some(Deadline::at(unix_ms));
+            self.new_clock = Some(Expiry::at(unix_ms));
             self.endings.push(Ending::Due(expiries.clone(), times));
         }
     }
@@ -89,14 +89,14 @@ impl Batch<'_> {
 
     /// Removes some of the edges that have ended, which changes no answer.
     pub(crate) fn reclaim(&mut self, expiries: &Expiries, reverse: impl Fn() -> Pinned) {
-        if self.clock == Deadline::ENDED {
+        if self.clock == Expiry::ENDED {
             return self.reclaim_sets(reverse);
         }
         let mut expired = expiries.within(0..=self.clock.unix_ms());
         expired.by_ref().take(self.stores.remains.limit).for_each(|edge| self.remove(edge));
         if expired.next().is_none() {
             // Otherwise a leader whose clock was ahead would go on ending grants early.
-            self.new_clock = Some(Deadline::ENDED);
+            self.new_clock = Some(Expiry::ENDED);
         }
     }
 
@@ -107,7 +107,7 @@ impl Batch<'_> {
             && let Some(first) = self.stores.remains.pop()
         {
             let reverse = (first.relation == Relation::Shares).then(&reverse);
-            for (edge, deadline) in
+            for (edge, expiry) in
                 reverse.as_ref().map_or(self.view, Pinned::view).stored_from(first)
             {
                 if reads_left == 0 {
@@ -116,7 +116,7 @@ impl Batch<'_> {
                 reads_left -= 1;
                 if self.view.has_departed(edge) {
                     self.offboard(edge.at_home());
-                } else if deadline == Deadline::ENDED || edge.relation == Relation::Departures {
+                } else if expiry == Expiry::ENDED || edge.relation == Relation::Departures {
                     self.remove(edge);
                 }
             }

@@ -12,8 +12,8 @@ use inforce_model::Plan;
 
 use super::Batch;
 use crate::Op;
-use crate::lineage::followed_labels;
-use crate::nesting::collected_labels;
+use crate::limits::groups::collected_labels;
+use crate::limits::usersets::followed_labels;
 use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {

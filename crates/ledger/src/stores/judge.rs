@@ -7,7 +7,7 @@ use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::ContextError;
 use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, ModelNumber};
-use inforce_index::{Deadline, Edge, Id, Relation, Space, View};
+use inforce_index::{Edge, Expiry, Id, Relation, Space, View};
 use inforce_model::{Condition, Plan, Tuple};
 
 use super::rewrites::Rewrites;
@@ -110,7 +110,7 @@ impl Ledger {
     fn swept_store(&self, store: &str) -> Result<&Store, Hazard> {
         let store = self.store(store)?;
         let view = self.index.view();
-        let have_ended = view.overrides(Relation::Objects) || view.clock() != Deadline::ENDED;
+        let have_ended = view.overrides(Relation::Objects) || view.clock() != Expiry::ENDED;
         let has_tuples = || store.labels.iter().any(|&id| self.names.has_tuples(Id(id)));
         unless(have_ended && has_tuples(), Hazard::Sweeping).map(|()| store)
     }

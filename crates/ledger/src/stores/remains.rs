@@ -1,7 +1,7 @@
 //! What [large removals](crate::batch) have left for the sweep.
 
 use imbl::OrdMap;
-use inforce_index::{Deadline, Edge, Id, Relation, View};
+use inforce_index::{Edge, Expiry, Id, Relation, View};
 use serde::{Deserialize, Serialize};
 
 /// The edges that one entry removes unasked, which takes about 10 ms.
@@ -25,7 +25,7 @@ impl Default for Remains {
 impl Remains {
     /// Whether the state stores any edge that has ended.
     pub(crate) fn are_left(&self, view: View<'_>) -> bool {
-        self.has_sets() || view.clock() != Deadline::ENDED
+        self.has_sets() || view.clock() != Expiry::ENDED
     }
 
     /// Whether it stores any that did not end by the clock.

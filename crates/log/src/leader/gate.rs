@@ -87,16 +87,16 @@ struct Ticket {
 
 struct Waiter {
     share: usize,
-    wake: oneshot::Sender<Room>,
+    wake: oneshot::Sender<Permit>,
 }
 
 /// A share of the window, until it is dropped.
-pub(super) struct Room {
+pub(super) struct Permit {
     gate: Gate,
     share: usize,
 }
 
-impl Room {
+impl Permit {
     /// Lets nothing more in until this is dropped.
     pub(super) fn close_gate(&mut self) {
         self.gate.0.lock().taken += WINDOW - self.share;
@@ -104,7 +104,7 @@ impl Room {
     }
 }
 
-impl Drop for Room {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.gate.0.lock().taken -= self.share;
         self.gate.let_in();
@@ -118,7 +118,7 @@ impl Gate {
         bytes: usize,
         cost: Cost,
         claim: Option<&Claim>,
-    ) -> oneshot::Receiver<Room> {
+    ) -> oneshot::Receiver<Permit> {
         let share = bytes.clamp(WINDOW / cost.at_once(), WINDOW);
         let (wake, room) = oneshot::channel();
         let mut lines = self.0.lock();
@@ -134,7 +134,7 @@ impl Gate {
         // The lock is free meanwhile, since a room that nobody takes is dropped here.
         let next = || self.0.lock().pop();
         while let Some(Waiter { share, wake }) = next() {
-            _ = wake.send(Room { gate: self.clone(), share });
+            _ = wake.send(Permit { gate: self.clone(), share });
         }
     }
 }
@@ -182,7 +182,7 @@ impl Line {
 mod tests {
     use super::*;
 
-    type Entered = oneshot::Receiver<Room>;
+    type Entered = oneshot::Receiver<Permit>;
 
     fn short(gate: &Gate, sender: &str, cost: Cost, is_lock_out: bool) -> Entered {
         gate.enter(100, cost, Some(&Claim { cost, sender: sender.into(), is_lock_out }))

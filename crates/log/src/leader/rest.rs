@@ -31,11 +31,11 @@ pub(super) struct Turn<'a> {
 
 impl Rests {
     /// Waits for the turn of a command of this many `bytes`, if it needs one. The leader's own
-    /// [`leftovers`](crate::Config::leftovers) stand for those of every node.
+    /// [`unfinished_commands`](crate::Config::unfinished_commands) stand for those of every node.
     pub(super) async fn turn(
         &self,
         bytes: usize,
-        leftovers: &watch::Receiver<usize>,
+        unfinished_commands: &watch::Receiver<usize>,
     ) -> Option<Turn<'_>> {
         if bytes < VERY_LONG_BYTES {
             return None;
@@ -44,7 +44,7 @@ impl Rests {
         if let Some(moment) = *rested_at {
             sleep_until(moment).await;
         }
-        _ = timeout(LONGEST_EXTENSION, leftovers.clone().wait_for(|&it| it == 0)).await;
+        _ = timeout(LONGEST_EXTENSION, unfinished_commands.clone().wait_for(|&it| it == 0)).await;
         Some(Turn { rested_at, began: Instant::now() })
     }
 }
@@ -79,10 +79,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_rest_lasts_until_the_leftovers_are_done_but_not_for_ever() {
-        let (count, leftovers) = watch::channel(1);
+        let (count, unfinished_commands) = watch::channel(1);
         let waits_ms = async |bytes| {
             let began = Instant::now();
-            Rests::default().turn(bytes, &leftovers).await;
+            Rests::default().turn(bytes, &unfinished_commands).await;
             began.elapsed().as_millis()
         };
         assert_eq!(waits_ms(VERY_LONG_BYTES - 1).await, 0);

@@ -55,7 +55,7 @@ impl Follower {
             dialer: Dialer::new(credentials.clone(), Vec::new()),
             seeds: Vec::new(),
             snapshot_every: None,
-            leftovers: tokio::sync::watch::channel(0).1,
+            unfinished_commands: tokio::sync::watch::channel(0).1,
             in_force: tokio::sync::watch::channel(Default::default()).1,
             clock: WallClock::default(),
         };

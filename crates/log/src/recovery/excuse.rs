@@ -16,7 +16,7 @@ use crate::history::HistoryId;
 use crate::net::{Reply, Request, RpcClient};
 use crate::operate::{FORMATION_POLL, REDIAL_TIME, call, client, command, starting, unreachable};
 use crate::recovery::ballot::Ballot;
-use crate::repair::Outlook;
+use crate::repair::Attendance;
 use crate::run::Run;
 use crate::types::{LogId, position};
 use crate::{OperateError, Phase, Stopped};
@@ -155,20 +155,22 @@ impl<'a> Nodes<'a> {
 
     fn have_met(&self) -> bool {
         self.healths.values().all(|health| {
-            let Some(Outlook { present, has_majority, .. }) = &health.outlook else { return true };
+            let Some(Attendance { present, has_majority, .. }) = &health.attendance else {
+                return true;
+            };
             let is_missed = |name| self.healths.contains_key(name) && !present.contains(name);
             *has_majority && !health.awaited.iter().any(is_missed)
         })
     }
 
-    /// The outlooks of the nodes that wait for the member.
-    fn outlooks(&self) -> impl Iterator<Item = &Outlook> {
+    /// The attendances of the nodes that wait for the member.
+    fn attendances(&self) -> impl Iterator<Item = &Attendance> {
         let waiting = self.healths.values().filter(|it| it.awaited.contains(&self.member));
-        waiting.filter_map(|it| it.outlook.as_ref())
+        waiting.filter_map(|it| it.attendance.as_ref())
     }
 
     fn voters(&self) -> BTreeSet<NodeName> {
-        self.outlooks().flat_map(|it| &it.present).copied().collect()
+        self.attendances().flat_map(|it| &it.present).copied().collect()
     }
 
     /// Every voter that remains must answer, or else it would go on waiting, and its log and its
@@ -179,9 +181,9 @@ impl<'a> Nodes<'a> {
         if self.healths.is_empty() {
             let other = self.clients.keys().min_by_key(|name| **name == self.member);
             Err(other.copied().map_or(OperateError::BadMembers, silent))
-        } else if self.outlooks().next().is_none() {
+        } else if self.attendances().next().is_none() {
             Err(OperateError::NotAwaited(self.member))
-        } else if self.outlooks().any(|it| !it.has_majority) {
+        } else if self.attendances().any(|it| !it.has_majority) {
             Err(self.still_starting().await.map_or(OperateError::NoMajority(self.member), starting))
         } else {
             let missed = self.voters().into_iter().find(|name| !self.healths.contains_key(name));
@@ -206,8 +208,8 @@ impl<'a> Nodes<'a> {
         if seen > position(last) || caches().any(|it| it.term > term) {
             return Err(OperateError::WouldLose { seen, logged: position(last) });
         }
-        match self.outlooks().find(|it| !it.unwitnessed.is_empty()) {
-            Some(outlook) => Err(OperateError::MayLose(outlook.unwitnessed.clone())),
+        match self.attendances().find(|it| !it.unwitnessed.is_empty()) {
+            Some(attendance) => Err(OperateError::MayLose(attendance.unwitnessed.clone())),
             None => Ok(()),
         }
     }
@@ -235,7 +237,7 @@ impl<'a> Nodes<'a> {
     fn is_last_needed(&self) -> bool {
         let waiting = || self.healths.values().filter(|it| it.awaited.contains(&self.member));
         let lacks_only_witnesses =
-            |it: &Health| it.outlook.as_ref().is_some_and(|seen| seen.unwitnessed == it.awaited);
+            |it: &Health| it.attendance.as_ref().is_some_and(|seen| seen.unwitnessed == it.awaited);
         let is_excused =
             |name| waiting().any(|it| !it.awaited.contains(name) || lacks_only_witnesses(it));
         self.awaited().iter().all(is_excused)
@@ -251,7 +253,7 @@ impl<'a> Nodes<'a> {
             joins = Some(self.refound(founder, health).await?);
             members.append(&mut awaited);
         }
-        let repairing = self.healths.iter().filter(|(_, it)| it.outlook.is_some());
+        let repairing = self.healths.iter().filter(|(_, it)| it.attendance.is_some());
         let released: Vec<_> = repairing.map(|(name, _)| *name).collect();
         let unix_ms = self.unix_ms();
         let told = released.iter().flat_map(|name| {
@@ -269,7 +271,7 @@ impl<'a> Nodes<'a> {
     /// False if there is none.
     async fn restart_running(&self) -> Result<bool, OperateError> {
         let mut running = self.voters();
-        running.retain(|name| self.healths[name].outlook.is_none());
+        running.retain(|name| self.healths[name].attendance.is_none());
         if let Some(name) = running.iter().find(|name| self.healths[name].has_leader) {
             return Err(unreachable(*name, HAS_LEADER));
         }
@@ -315,7 +317,7 @@ impl<'a> Nodes<'a> {
                 || now.term != history.generation
             {
                 return Err(unreachable(founder, "it was interrupted"));
-            } else if now.outlook.is_none() {
+            } else if now.attendance.is_none() {
                 return Err(OperateError::NotAwaited(self.member));
             }
             sleep(FORMATION_POLL).await;
@@ -327,7 +329,7 @@ impl Run {
     /// The members whose word the repair lacks.
     pub(crate) fn awaited(&self) -> BTreeSet<NodeName> {
         match self.phase() {
-            Phase::WaitingFor(missing) if !self.repairing.outlook.lock().has_majority => missing,
+            Phase::WaitingFor(missing) if !self.repairing.attendance.lock().has_majority => missing,
             // The phase shows an excuse only after the next round, and the next may come sooner.
             Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing) => {
                 &missing - &self.repairing.excused.lock()

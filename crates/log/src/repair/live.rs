@@ -10,7 +10,7 @@ use inforce_link::NodeAddress;
 use inforce_protocol::NodeName;
 use tokio::time::{sleep, timeout};
 
-use super::{Outcome, Outlook, Piece, Repair, Report, Side, World};
+use super::{Attendance, Outcome, Piece, Repair, Report, Side, World};
 use crate::Phase;
 use crate::clock::since_boot;
 use crate::disk::{Contents, DataDir, Disk, Edit, Watermark, off_thread};
@@ -197,8 +197,8 @@ impl World for Live<'_> {
         *self.run.repairing.excused_at_ms.lock()
     }
 
-    fn foresee(&mut self, outlook: Outlook) {
-        *self.run.repairing.outlook.lock() = outlook;
+    fn foresee(&mut self, attendance: Attendance) {
+        *self.run.repairing.attendance.lock() = attendance;
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::history::HistoryId;
 use crate::recovery::ballot::Ballots;
-use crate::repair::Outlook;
+use crate::repair::Attendance;
 use crate::types::Addresses;
 
 /// Where an operator's commands meet the repair. A command leaves its order here, and the repair
@@ -25,7 +25,7 @@ pub(crate) struct Repairing {
     /// The last history that the node has voted for in this run (D10).
     pub(crate) voted_for: Mutex<Option<HistoryId>>,
     /// What an excuse would mean to the repair (D4).
-    pub(crate) outlook: Mutex<Outlook>,
+    pub(crate) attendance: Mutex<Attendance>,
     /// The members that an operator has excused from this run's repair (D4).
     pub(crate) excused: Mutex<BTreeSet<NodeName>>,
     /// When the last of them was.

@@ -181,7 +181,7 @@ impl Cluster {
             seeds: self.seeds(),
             snapshot_every: self.snapshot_every,
             clock: inforce_log::WallClock::default(),
-            leftovers: tokio::sync::watch::channel(0).1,
+            unfinished_commands: tokio::sync::watch::channel(0).1,
             in_force: tokio::sync::watch::channel(Position::ZERO).1,
         }
     }

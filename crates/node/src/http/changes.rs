@@ -70,12 +70,12 @@ pub(super) struct Draft {
 
 /// A large request, which is parsed and encoded without the node's raised priority. That would take
 /// the CPU from the one that is in the log, which every expiry and write waits for.
-struct Unhurried {
+struct LowPriorityRequest {
     request: WriteRequest,
     _priority: UsualPriority,
 }
 
-impl<'de> Deserialize<'de> for Unhurried {
+impl<'de> Deserialize<'de> for LowPriorityRequest {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let _priority = UsualPriority::take();
         Ok(Self { request: WriteRequest::deserialize(from)?, _priority })
@@ -97,7 +97,7 @@ impl Api {
         let bytes = self.bodies.bytes(body).await?;
         let (draft, tried) = if bytes.len() > LARGE_BODY_BYTES {
             self.node.writer.await_recovery().await?;
-            self.bodies.parse_into(bytes, |it: Unhurried| encode(it.request)).await?
+            self.bodies.parse_into(bytes, |it: LowPriorityRequest| encode(it.request)).await?
         } else {
             self.bodies.parse_into(bytes, encode).await?
         };

@@ -54,7 +54,7 @@ fn start() -> Lone {
         receipts: Receipts::start().unwrap(),
         stamper: Arc::default(),
         right_of_way: None,
-        leftovers: watch::Sender::new(0),
+        unfinished_commands: watch::Sender::new(0),
     };
     Lone { machine, feed, trail, _data: data }
 }
@@ -146,7 +146,7 @@ fn its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_f
     let began = Instant::now();
     machine.apply(&[entry], &|| ()).unwrap();
     let write_snapshot = machine.snapshot();
-    let Machine { receipts, leftovers, .. } = &machine;
+    let Machine { receipts, unfinished_commands, .. } = &machine;
     let is_done_late = |what, is_done: &(dyn Fn() -> bool + Sync)| {
         wait_until(what, is_done);
         assert!(began.elapsed() >= LONGEST_WAIT, "it did not give way: {what}");
@@ -154,7 +154,7 @@ fn its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_f
     thread::scope(|scope| {
         scope.spawn(|| is_done_late("the receipt", &|| receipts.are_finished(Position(1))));
         scope.spawn(|| is_done_late("the record", &|| trail.latest().unstamped().is_some()));
-        scope.spawn(|| is_done_late("the leftovers", &|| *leftovers.borrow() == 0));
+        scope.spawn(|| is_done_late("the audit record", &|| *unfinished_commands.borrow() == 0));
         let mut out = FirstWrite(None);
         write_snapshot(&mut out).unwrap();
         assert!(out.0 >= Some(began + LONGEST_WAIT), "it did not give way: the snapshot");

@@ -8,7 +8,7 @@ use super::*;
 use crate::health::Health;
 use crate::net::wire;
 use crate::operate::FORMATION_POLL;
-use crate::repair::Outlook;
+use crate::repair::Attendance;
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -42,7 +42,7 @@ impl Scene {
             dialer: Dialer::new(issue(1.into()), Vec::new()),
             seeds: Vec::new(),
             snapshot_every: None,
-            leftovers: tokio::sync::watch::channel(0).1,
+            unfinished_commands: tokio::sync::watch::channel(0).1,
             in_force: tokio::sync::watch::channel(Default::default()).1,
             clock: WallClock::default(),
         };
@@ -52,13 +52,14 @@ impl Scene {
         let told = Arc::<Mutex<_>>::default();
         let mut peers = Vec::new();
         for (name, unix_ms) in names.into_iter().zip([median_ms + DAY_MS, median_ms]) {
-            let outlook = Outlook { present: names.into(), has_majority: true, ..<_>::default() };
+            let attendance =
+                Attendance { present: names.into(), has_majority: true, ..<_>::default() };
             let health = Health {
                 run_id: !run.id,
                 unix_ms,
                 parked: true,
                 awaited: [absent()].into(),
-                outlook: Some(outlook),
+                attendance: Some(attendance),
                 ..run.health()
             };
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

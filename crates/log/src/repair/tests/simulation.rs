@@ -26,7 +26,7 @@ use super::toy_raft::{Cluster, Message, Node, membership, name, voters};
 use crate::Phase;
 use crate::disk::{Contents, Edit, Integrity, Watermark};
 use crate::history::HistoryId;
-use crate::repair::{Outcome, Outlook, Piece, Repair, Report, Side, World};
+use crate::repair::{Attendance, Outcome, Piece, Repair, Report, Side, World};
 use crate::types::{Addresses, LogId};
 
 const SEEDS: u64 = 5_000;

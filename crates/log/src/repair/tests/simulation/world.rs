@@ -192,7 +192,7 @@ impl World for Simulated {
         self.now().as_millis() as u64
     }
 
-    fn foresee(&mut self, _: Outlook) {}
+    fn foresee(&mut self, _: Attendance) {}
 
     fn announce(&mut self, _: Phase) {}
 

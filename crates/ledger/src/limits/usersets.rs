@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{Plan, Step};
 
-use crate::nesting::MAX_GROUPS;
+use crate::limits::groups::MAX_GROUPS;
 use crate::reads::{from_user, spend};
 use crate::stores::{Label, Stores};
 use crate::{Ledger, Op};

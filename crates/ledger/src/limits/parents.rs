@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
-use crate::lineage::FEW_STEPS;
+use crate::limits::usersets::FEW_STEPS;
 use crate::{Ledger, Op};
 
 /// 10 times a hospital's usual depth, and a few microseconds of a check.

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, View};
 use inforce_model::{Plan, Step};
 
-use crate::lineage::{LineageError, NetChanges, steps_for};
+use crate::limits::usersets::{LineageError, NetChanges, steps_for};
 use crate::reads::{from_user, spend};
 use crate::stores::{Label, Stores};
 use crate::{Ledger, Op};
