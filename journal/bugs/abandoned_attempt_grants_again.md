@@ -10,7 +10,7 @@ State: mended.
 
 Having such a node exit would also empty its sockets. But it would stay down where nothing restarts it, and it would not cover a request that is held up after the check.
 
-**Test.** `an_attempt_that_was_held_up_is_a_repeat_until_it_is_refused_and_never_applies_again` in `crates/node/src/state/trust_tests.rs`, the tests in `crates/node/src/http/age.rs` and `crates/api/src/client/age.rs`, `a_write_states_its_age_and_is_not_sent_once_that_is_an_hour` in `crates/api/tests/hedging.rs`, and the cluster test `every_route_with_a_key_refuses_a_request_that_is_an_hour_old`.
+**Test.** `an_attempt_that_was_held_up_is_a_repeat_until_it_is_refused_and_never_applies_again` in `crates/state/src/trust_tests.rs`, the tests in `crates/node/src/http/age.rs` and `crates/api/src/client/age.rs`, `a_write_states_its_age_and_is_not_sent_once_that_is_an_hour` in `crates/api/tests/hedging.rs`, and the cluster test `every_route_with_a_key_refuses_a_request_that_is_an_hour_old`.
 Every SDK passes `test_every_attempt_states_the_seconds_since_the_first` in `sdks/conformance`. A sleep while the client connects is tested for Node and Python in `test_an_attempts_age_counts_a_sleep_of_the_machine`, and for Java in `test_java_withholds_a_write_if_the_machine_slept_while_it_connected`. For Go, `TestAgeCountsASleepAndIgnoresAClockThatIsSetBack` holds the reading of the two clocks.
 `an_act_without_a_key_is_dropped_too_if_it_was_held_up_for_an_hour` covers the log's side of such acts. The cluster test `a_node_dates_an_act_without_a_key_so_that_it_is_dropped_if_it_is_held_up` gives a real node's entries to a state machine whose clock it moves, and fails if the node states no age.
 

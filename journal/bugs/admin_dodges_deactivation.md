@@ -10,7 +10,7 @@ State: mended.
 
 A second way was found by reading. An accomplice could join her to `scim/deactivated` and take her out again. She then showed as inactive, so a provider that sends only what differs would never have deactivated her. Undoing such a join now undoes what it showed.
 
-**Test.** `a_deactivation_by_hand_no_longer_shows_once_it_is_undone_by_hand` in `crates/scim/tests/scim/locks.rs`, and `only_root_makes_the_directory_forget_a_user` in `crates/node/src/state/trust_tests.rs`.
+**Test.** `a_deactivation_by_hand_no_longer_shows_once_it_is_undone_by_hand` in `crates/scim/tests/scim/locks.rs`, and `only_root_makes_the_directory_forget_a_user` in `crates/state/src/trust_tests.rs`.
 
 **Cost.** Changes that a restore lost must be repeated with the root token, as the runbook now says. Snapshots have a new format.
 

@@ -10,6 +10,6 @@ State: mended earlier.
 
 If the name claim holds neither attribute, nothing that the provider sends says who the administrator is, so [her appointment must](unrelated_sub_escapes_deactivation.md).
 
-**Test.** `a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_after` in `crates/node/src/state/trust_tests.rs`.
+**Test.** `a_deactivated_users_external_id_has_no_rights_whether_appointed_before_or_after` in `crates/state/src/trust_tests.rs`.
 
 **Review.** The provider's own deactivation and deletion held, by reading, also with a change of `externalId` in the same request. But on a real node such an administrator [ended her own suspension, and hid from her deactivation](locked_out_admin_acts_under_her_sub.md), which is mended.

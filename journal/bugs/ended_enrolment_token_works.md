@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A token names the position of the entry that issued it, and is judged by that entry's sender.
 
-**Test.** `a_token_that_has_ended_cannot_take_the_place_of_a_valid_one` in `crates/node/src/state/enrolments.rs`. It replaces a test that demanded the old behaviour.
+**Test.** `a_token_that_has_ended_cannot_take_the_place_of_a_valid_one` in `crates/state/src/enrolments.rs`. It replaces a test that demanded the old behaviour.
 
 **Cost.** Tokens, the entry of an enrolment and snapshots have new formats.
 

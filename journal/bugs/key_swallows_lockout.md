@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A key is the hash of its sender's name and the `id`. The fingerprint is 64 bits of BLAKE3.
 
-**Test.** `nobody_uses_up_the_key_of_anothers_write`, `nobody_uses_up_the_key_of_anothers_act` and `a_chosen_name_makes_no_request_pass_for_another`, in `crates/node/src/state/trust_tests.rs`.
+**Test.** `nobody_uses_up_the_key_of_anothers_write`, `nobody_uses_up_the_key_of_anothers_act` and `a_chosen_name_makes_no_request_pass_for_another`, in `crates/state/src/trust_tests.rs`.
 
 **Cost.** Promise 7 now speaks of the same administrator: a retry under another's name applies again. The keys in a snapshot have other values. BLAKE3 is slower than XXH3, and runs on the log's thread; that was not measured.
 

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** Wherever rights are judged, an administrator is locked out while the user whose `externalId` is her name is locked out, in whichever way.
 
-**Test.** `an_administrator_under_an_external_id_shares_every_lock_out_of_her_user` in `crates/node/src/state/trust_tests.rs`, and the cluster test `all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_deletion`.
+**Test.** `an_administrator_under_an_external_id_shares_every_lock_out_of_her_user` in `crates/state/src/trust_tests.rs`, and the cluster test `all_tokens_of_an_administrator_follow_her_activation_and_end_with_her_deletion`.
 
 **Cost.** Judging a request takes a look-up in the directory, which was not measured. No format has changed.
 

@@ -14,7 +14,7 @@ Anybody with `change` could now have stopped a real provider by joining somebody
 Demanding a flag of every provider was rejected, because the shortest set-up is sound as long as the provider sends all deactivations. The token that sends them cannot also be ended by them.
 Refusing root's deactivation was rejected too, since it would leave her with her charts.
 
-**Test.** `an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends` and the four tests after it, in `crates/node/src/state/trust_tests/departures.rs`, and the cluster test `whoever_omits_a_providers_flag_is_told_at_once_and_again_when_it_stops`.
+**Test.** `an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends` and the four tests after it, in `crates/state/src/trust_tests/departures.rs`, and the cluster test `whoever_omits_a_providers_flag_is_told_at_once_and_again_when_it_stops`.
 
 **Cost.** A real provider that was appointed without `--outside-directory` stops at the first deactivation that an operator sends, also when she repeats one after a restore. The appointment and `status` warn beforehand, the critical alert fires then, and appointing it with the flag mends it.
 A provider that signs in through OpenID Connect needs the flag from the start. Snapshots and the log have new formats.

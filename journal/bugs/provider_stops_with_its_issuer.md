@@ -11,7 +11,7 @@ No rule that lets an operator issue it can be right: she and the provider then s
 
 A second way to stop the provider is closed too. Anybody with `change` could suspend it before her own deactivation. Suspending a provider, or joining it to a group, now needs `operate`. A holder of `provision` who is one of the directory's users can be suspended as before.
 
-**Test.** `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out`, in `crates/node/src/state/trust_tests/departures.rs`.
+**Test.** `a_provider_has_no_token_that_stops_with_a_person` and `only_an_operator_locks_a_provider_out`, in `crates/state/src/trust_tests/departures.rs`.
 
 **Cost.** Each renewal of the provider's token needs the root token, and so does any token of a person who has `provision`. A write by somebody without `operate` looks up the subject of each `suspend` and `join` among the administrators.
 

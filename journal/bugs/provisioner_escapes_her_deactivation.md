@@ -10,7 +10,7 @@ State: mended.
 Nobody else then gets `provision`, and she gets nothing more, until an operator says who she is. So no other administrator can send a deactivation that would miss her.
 One that root sends [locks her out](presumed_provider_outlasts_deactivation.md).
 
-**Test.** `no_write_to_the_directory_parts_its_sender_from_her_user` and the two tests after it, in `crates/node/src/state/trust_tests/departures.rs`.
+**Test.** `no_write_to_the_directory_parts_its_sender_from_her_user` and the two tests after it, in `crates/state/src/trust_tests/departures.rs`.
 
 **Cost.** A provider that has other rights, or is not the only holder of `provision`, needs `--outside-directory`. Its first write gets a 403 that says so.
 

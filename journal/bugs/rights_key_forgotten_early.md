@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** They are kept for as long as a write's, by the same clock, and so are those of emergency accesses. At 100,000 keys, a new change of rights is refused with `no_room`, unless it dismisses somebody or revokes a token.
 
-**Test.** `an_appointment_is_remembered_however_many_follow_it` and `an_emergency_access_is_remembered_when_the_review_list_has_dropped_it` in `crates/node/src/state/trust_tests.rs`, and `a_full_table_forgets_no_key_early_and_refuses_no_dismissal` in `crates/rights/src/attempts.rs`.
+**Test.** `an_appointment_is_remembered_however_many_follow_it` and `an_emergency_access_is_remembered_when_the_review_list_has_dropped_it` in `crates/state/src/trust_tests.rs`, and `a_full_table_forgets_no_key_early_and_refuses_no_dismissal` in `crates/rights/src/attempts.rs`.
 
 **Cost.** Snapshots have a new format. Appointments are limited to about 25 a second, over an hour. A retry of an emergency access that has left the review list applies nothing, but gets a 503, since its reply is made from that list.
 

@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** A spent token is accepted again only while its key is one of that very server's. Revoking a server forgets its keys and its unused tokens.
 
-**Test.** `a_spent_token_serves_no_other_name_and_nothing_outlasts_its_servers_revocation` in `crates/node/src/state/enrolments.rs`.
+**Test.** `a_spent_token_serves_no_other_name_and_nothing_outlasts_its_servers_revocation` in `crates/state/src/enrolments.rs`.
 
 **Review.** By reading, a spent token's repeat is judged as a renewal of that very server, which its revocation ends. Nothing was found.

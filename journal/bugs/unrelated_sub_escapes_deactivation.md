@@ -11,7 +11,7 @@ An administrator of whom nothing was said, and whose name is not exactly one per
 Refusing alone would miss earlier appointments and changes of `externalId`, so the rule is also judged with every request: an unidentified administrator has no rights once any user has been deactivated or deleted.
 Ending her rights with the first user was rejected, since everybody whom the provider had not sent yet would have lost them. The provider's own deactivations [spare its tokens](presumed_provider_outlasts_deactivation.md), or it would stop itself.
 
-**Test.** `crates/node/src/state/trust_tests/departures.rs`, and the cluster test `an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another`.
+**Test.** `crates/state/src/trust_tests/departures.rs`, and the cluster test `an_administrator_has_rights_after_a_deactivation_only_if_she_is_known_to_be_another`.
 
 **Cost.** A program that was appointed before the directory, without `--outside-directory`, stops at the first deactivation. `status` warns of that from the first user on. A user who is sent as inactive counts as a deactivation.
 `appoint` and `amend` have the field `directory`, so the log, snapshots, the archive and the audit trail have new formats.

@@ -21,7 +21,7 @@ pub(crate) use self::copy::{CopyReport, TrailCopy};
 pub(crate) use self::stamper::Stamper;
 pub(crate) use self::transfer::serve_segments;
 pub use self::transfer::upload_segments;
-use crate::state::{SharedState, with_state};
+use crate::shared_state::{SharedState, with_state};
 
 /// How often to look for missing segments, or less often if that would take over 1% of the time.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);

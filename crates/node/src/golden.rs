@@ -8,13 +8,13 @@ use inforce_golden::Golden;
 use inforce_ledger::{Outcome, Request};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Credential, Refusal};
+use inforce_state::command::{Command, Edition};
+use inforce_state::provision::Answer;
+use inforce_state::snapshot::Snapshot;
+use inforce_state::{Consequences, State};
 use serde_json::{Value, json};
 
 use crate::leases::gossip::{self, Message};
-use crate::state::command::{Command, Edition};
-use crate::state::provision::Answer;
-use crate::state::snapshot::Snapshot;
-use crate::state::{Consequences, State};
 
 const DAY_MS: u64 = 86_400_000;
 

@@ -23,8 +23,7 @@ mod revocations;
 mod right_of_way;
 mod roster;
 mod runtimes;
-pub mod standalone;
-mod state;
+mod shared_state;
 mod upgrade;
 mod write;
 

@@ -7,12 +7,13 @@ use inforce_ledger::Pin;
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::{OVERDUE_AFTER, Position};
 use inforce_rights::Administrators;
+use inforce_state::State;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::leases::Leases;
 use crate::peers::Peers;
-use crate::state::{SharedRights, SharedState, State, with_state};
+use crate::shared_state::{SharedRights, SharedState, with_state};
 use crate::write::{WriteError, wait_until_in_force};
 
 /// A node that takes longer to apply a committed entry had better send its client to another.

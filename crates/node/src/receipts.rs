@@ -12,6 +12,7 @@ use inforce_api::{Finding, MAX_REQUEST_BYTES, Receipt};
 use inforce_index::UsualPriority;
 use inforce_ledger::{Baseline, Op, Request};
 use inforce_protocol::Position;
+use inforce_state::ReceiptSink;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
@@ -81,31 +82,6 @@ impl Receipts {
         Ok(receipts)
     }
 
-    /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
-    /// A quick one is finished at once, which spares waking 2 other threads.
-    pub(crate) fn begin(
-        &self,
-        position: Position,
-        unix_ms: u64,
-        request: &Bytes,
-        changes: &[Op<'_>],
-        baseline: impl FnOnce() -> Baseline,
-    ) {
-        let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
-        let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
-        let mut baseline = baseline();
-        if let Some(receipt) = baseline.quick_receipt(changes, unix_ms) {
-            let bytes = footprint(&receipt);
-            let slot = Slot { job: Mutex::new(None), receipt: receipt.into() };
-            self.slots.lock().by_position.insert(position, Arc::new(slot));
-            return self.make_room(bytes);
-        }
-        let job = Box::new(Job { baseline, request: request.clone(), unix_ms, _permit });
-        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
-        self.slots.lock().by_position.insert(position, slot.clone());
-        _ = self.queue.send(Task::Finish(slot));
-    }
-
     /// Has the thread put off the receipts that are begun from now on, while `right` holds.
     pub(crate) fn give_way(&self, right: RightOfWay) {
         _ = self.queue.send(Task::GiveWay(right));
@@ -147,6 +123,32 @@ impl Receipts {
             oldest.remove();
             slots.finished_bytes = slots.finished_bytes.saturating_sub(bytes);
         }
+    }
+}
+
+impl ReceiptSink for Receipts {
+    /// A quick one is finished at once, which spares waking 2 other threads.
+    fn begin(
+        &self,
+        position: Position,
+        unix_ms: u64,
+        request: &Bytes,
+        changes: &[Op<'_>],
+        baseline: &dyn Fn() -> Baseline,
+    ) {
+        let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
+        let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
+        let mut baseline = baseline();
+        if let Some(receipt) = baseline.quick_receipt(changes, unix_ms) {
+            let bytes = footprint(&receipt);
+            let slot = Slot { job: Mutex::new(None), receipt: receipt.into() };
+            self.slots.lock().by_position.insert(position, Arc::new(slot));
+            return self.make_room(bytes);
+        }
+        let job = Box::new(Job { baseline, request: request.clone(), unix_ms, _permit });
+        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
+        self.slots.lock().by_position.insert(position, slot.clone());
+        _ = self.queue.send(Task::Finish(slot));
     }
 }
 

@@ -11,9 +11,8 @@ use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{LogPrefix, Position};
 use inforce_rights::{Act, Actor};
-
-use crate::state::command::Command;
-use crate::state::{Consequences, State};
+use inforce_state::command::Command;
+use inforce_state::{Consequences, State};
 
 /// A backup's state and audit trail, and the entries applied to them since. Every call blocks.
 pub struct Replay {

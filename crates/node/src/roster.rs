@@ -9,13 +9,14 @@ use inforce_api::{Administration, Drain, Progress, RosterChange};
 use inforce_log::{Change, ChangeError, Members};
 use inforce_protocol::{NodeName, Position};
 use inforce_rights::{Actor, Context, Credential, Need};
+use inforce_state::{AppliedRights, State};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::plan::Refusal;
 use self::plan::{Step, View};
 use crate::peers::Service;
 use crate::read::StateReader;
-use crate::state::{AppliedRights, State, with_state};
+use crate::shared_state::with_state;
 use crate::write::{WriteError, Writer};
 
 /// How long one call waits for a step, before it says what for.

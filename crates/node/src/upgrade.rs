@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use inforce_link::{Credentials, Identity};
 use inforce_protocol::{NodeAddress, Version};
+use inforce_state::command::Command;
 use tokio::time::sleep;
 
-use crate::state::command::Command;
 use crate::write::Writer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

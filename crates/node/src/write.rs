@@ -22,6 +22,8 @@ use inforce_protocol::{
 };
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
+use inforce_state::command::{self, Command, FirstSent, Write};
+use inforce_state::provision::Answer;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -30,9 +32,7 @@ use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
 use crate::peers::Peers;
-use crate::state::SharedRights;
-use crate::state::command::{self, Command, FirstSent, Write};
-use crate::state::provision::Answer;
+use crate::shared_state::SharedRights;
 
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
 use inforce_ledger::MAX_BOUND_STORES;
-use inforce_node::standalone::Entry;
 use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
+use inforce_standalone::Entry;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -3,9 +3,9 @@
 use inforce_api::{
     Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, Safeguard, WriteRequest,
 };
-use inforce_node::standalone::Entry;
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
+use inforce_standalone::Entry;
 use serde_json::{Value, json};
 
 use crate::requests::{Family, appointment, patch};

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use inforce_api::{AuditOutcome, MAX_CHANGES, MAX_REQUEST_BYTES, WriteRequest};
 use inforce_audit::{Event, EventKind, SegmentStore, Trail, TrailInput};
 use inforce_ledger::{Op, Outcome, Request};
-use inforce_node::standalone::{Answer, Applied, Entry, Progress, Standalone};
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Id, MAX_UNLISTED, Operation, Projection, View};
+use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 

@@ -5,7 +5,7 @@ use inforce_api::{AGE_HEADER, LogQuery, ProblemKind, WriteRequest};
 use inforce_archive::Batch;
 use inforce_ledger::KEPT_SECONDS;
 use inforce_log::{Body, WallClock};
-use inforce_node::standalone::{Entry, Standalone};
+use inforce_standalone::{Entry, Standalone};
 use reqwest::Method;
 use serde_json::json;
 

@@ -13,13 +13,13 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use inforce_api::{AGE_HEADER, Problem, check_age};
 use inforce_protocol::Position;
+use inforce_state::command::FirstSent;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
 use super::Api;
-use crate::state::SharedRights;
-use crate::state::command::FirstSent;
+use crate::shared_state::SharedRights;
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -98,11 +98,14 @@ fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("the time since boot is positive")
 }
 
-impl FromRequestParts<Arc<Api>> for FirstSent {
+/// Extracts how early a request can first have been sent.
+pub(super) struct Sent(pub(super) FirstSent);
+
+impl FromRequestParts<Arc<Api>> for Sent {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        first_sent(api.arrivals.earliest(), &request.headers)
+        first_sent(api.arrivals.earliest(), &request.headers).map(Self)
     }
 }
 

@@ -18,7 +18,7 @@ use super::Shared;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use crate::leases::rivals;
-use crate::state::with_state;
+use crate::shared_state::with_state;
 use crate::write::WriteError;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a

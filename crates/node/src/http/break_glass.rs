@@ -12,10 +12,11 @@ use inforce_api::{
 use inforce_http::{Failures, Query};
 use inforce_protocol::OVERDUE_AFTER;
 use inforce_rights::{Act, Need};
+use inforce_state::command::FirstSent;
 
+use super::age::Sent;
 use super::auth::Caller;
 use super::{Api, Shared};
-use crate::state::command::FirstSent;
 use crate::write::{Proposal, WriteError};
 
 /// Break the glass: give yourself a short access in an emergency
@@ -32,7 +33,7 @@ use crate::write::{Proposal, WriteError};
 pub(super) async fn break_glass(
     State(api): Shared,
     caller: Caller,
-    first_sent: FirstSent,
+    Sent(first_sent): Sent,
     body: Body,
 ) -> Result<Json<BreakGlassReply>, Problem> {
     api.admit(&caller, Need::Nothing).await?;

@@ -8,8 +8,8 @@ use inforce_http::Failures;
 use inforce_rights::Act;
 
 use super::Shared;
+use super::age::Sent;
 use super::auth::Operator;
-use crate::state::command::FirstSent;
 
 /// A lower ceiling is a slip, such as megabytes given for bytes, and would stop every grant.
 const MIN_CEILING_BYTES: u64 = 1_000_000;
@@ -27,7 +27,7 @@ const MIN_CEILING_BYTES: u64 = 1_000_000;
 pub(super) async fn set_ceiling(
     State(api): Shared,
     Operator(actor): Operator,
-    first_sent: FirstSent,
+    Sent(first_sent): Sent,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let CeilingRequest { id, bytes, reason } = api.bodies.json(body).await?;

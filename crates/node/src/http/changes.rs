@@ -11,15 +11,16 @@ use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
 use inforce_protocol::{Census, Position, Token, Version};
 use inforce_rights::{Need, Refusal};
+use inforce_state::command::FirstSent;
 use serde::{Deserialize, Deserializer};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::state::command::FirstSent;
 use crate::write::Proposal;
 use crate::write::dry_run::Trial;
 
@@ -50,7 +51,7 @@ const LARGE_BODY_BYTES: usize = 2 << 20;
 pub(super) async fn write(
     State(api): Shared,
     caller: Caller,
-    first_sent: FirstSent,
+    Sent(first_sent): Sent,
     _: SameHistory,
     body: Body,
 ) -> Result<Json<ChangesReply>, Problem> {

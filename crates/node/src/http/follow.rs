@@ -19,10 +19,10 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
 use super::{Api, Shared};
-use crate::state::command::FirstSent;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
@@ -47,7 +47,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(30);
 pub(super) async fn follow(
     State(api): Shared,
     caller: Caller,
-    first_sent: FirstSent,
+    Sent(first_sent): Sent,
     _: SameHistory,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {

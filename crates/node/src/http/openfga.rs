@@ -20,15 +20,16 @@ use inforce_index::relate::Unanswerable;
 use inforce_ledger::{Pin, Store};
 use inforce_openfga::{Code, Failure};
 use inforce_rights::Need;
+use inforce_state::command::FirstSent;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
 
+use super::age::Sent;
 use super::auth::Caller;
 use super::changes::Draft;
 use super::{Api, request_log};
-use crate::state::command::FirstSent;
 
 /// OpenFGA has no such header. With it, a write that is sent twice applies once.
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -88,7 +89,7 @@ impl<P: DeserializeOwned + Send> FromRequest<Arc<Api>> for Call<P> {
         let Path(path) = Path::from_request_parts(&mut head, api).await?;
         let key = head.headers.get(IDEMPOTENCY_KEY);
         let id = key.map(|key| String::from_utf8_lossy(key.as_bytes()).parse()).transpose()?;
-        let first_sent = FirstSent::from_request_parts(&mut head, api).await?;
+        let Sent(first_sent) = Sent::from_request_parts(&mut head, api).await?;
         Ok(Self {
             api: api.clone(),
             caller,

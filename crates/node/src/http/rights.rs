@@ -13,11 +13,12 @@ use inforce_api::{
 };
 use inforce_http::Failures;
 use inforce_rights::{Act, ApiSecret, Need};
+use inforce_state::command::FirstSent;
 
+use super::age::Sent;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::state::command::FirstSent;
 use crate::write::Proposal;
 
 /// See whom your token stands for, and what you may do
@@ -64,7 +65,7 @@ pub(super) async fn list(State(api): Shared, _: Operator) -> Result<Json<Adminis
 pub(super) async fn change_rights(
     State(api): Shared,
     Operator(actor): Operator,
-    first_sent: FirstSent,
+    Sent(first_sent): Sent,
     body: Body,
 ) -> Result<Json<WriteReply>, Problem> {
     let RightsRequest { id, reason, change } = api.bodies.json(body).await?;

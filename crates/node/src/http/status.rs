@@ -10,10 +10,10 @@ use inforce_api::{
 use inforce_log::{CachesSeen, Phase};
 use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
+use inforce_state::AppliedRights;
 
 use super::Api;
 use crate::leases::rivals;
-use crate::state::AppliedRights;
 use crate::upgrade;
 
 const CONTESTED: &str = "If the last restore or `init` made this cluster, stop the other history's \

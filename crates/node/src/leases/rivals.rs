@@ -10,11 +10,11 @@ use std::time::Duration;
 use inforce_index::boottime;
 use inforce_log::{Log, ProposeError, REDIAL_TIME};
 use inforce_protocol::{CacheName, Moment, Origin};
+use inforce_state::command::Command;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Leases;
-use crate::state::command::Command;
 
 /// A server repeats its report for as long as it refuses.
 const KEPT_FOR: Duration = Duration::from_secs(30);

@@ -11,13 +11,13 @@ use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
 use inforce_protocol::policy::Suppression;
 use inforce_rights::Actor;
+use inforce_state::command;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
 use crate::right_of_way::LONGEST_WAIT;
 use crate::runtimes::Runtimes;
-use crate::state::command;
 
 /// A node that grants leases. It has no roster, so nothing ever comes into force.
 struct Lone {

@@ -11,13 +11,13 @@ use inforce_log::{Body, Cost, Phase, ProposeError};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Revision};
+use inforce_state::command::{Command, FirstSent};
+use inforce_state::provision::Answer;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
 use super::*;
-use crate::state::command::{Command, FirstSent};
-use crate::state::provision::Answer;
 use crate::write::admission::{Demand, Purpose};
 use crate::write::{Proposal, WriteError};
 

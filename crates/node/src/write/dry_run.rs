@@ -6,7 +6,7 @@ use inforce_rights::Refusal;
 
 use super::{Proposal, WriteError, Writer, wait_until_in_force};
 use crate::read::StateReader;
-use crate::state::with_state;
+use crate::shared_state::with_state;
 
 /// What a write would do at a position that is in force, and includes every acknowledged write.
 pub(crate) struct Trial {

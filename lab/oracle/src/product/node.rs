@@ -9,10 +9,10 @@ use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteReques
 use inforce_audit::{Reader, SegmentStore, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Outcome, Pin, Request, Threads};
-use inforce_node::standalone::{Answer, Applied, Entry, Progress, Standalone};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Operation, Resource};
+use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
 use serde::de::DeserializeOwned;
 
 /// The state and the audit trail of a cluster of one.

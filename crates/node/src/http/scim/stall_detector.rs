@@ -13,7 +13,7 @@ use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::state::SharedRights;
+use crate::shared_state::SharedRights;
 
 const TICK: Duration = Duration::from_millis(50);
 

@@ -9,10 +9,10 @@ use axum::http::header::LOCATION;
 use axum::response::IntoResponse;
 use inforce_api::Problem;
 use inforce_scim::{Error, Id, Object, Operation, Revision};
+use inforce_state::provision::{Answer, Progress};
 
 use super::{Documents, Reply, Scim, Target, document};
 use crate::http::{Api, Shared};
-use crate::state::provision::{Answer, Progress};
 use crate::write::Proposal;
 
 /// SCIM: create a user or a group

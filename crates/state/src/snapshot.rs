@@ -22,7 +22,7 @@ use super::mode::Mode;
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Snapshot {
+pub struct Snapshot {
     version: Version,
     history: LogPrefix,
     replaced: Vec<Origin>,
@@ -41,7 +41,7 @@ pub(crate) struct Snapshot {
 
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
-    pub(crate) fn snapshot(
+    pub fn snapshot(
         &self,
         trail: impl FnOnce() -> io::Result<Trail> + Send + 'static,
     ) -> WriteSnapshot {
@@ -70,10 +70,7 @@ impl State {
     }
 
     /// Reads what [`snapshot`](Self::snapshot) wrote.
-    pub(crate) fn restore(
-        from: impl Read,
-        founding: Option<Founding>,
-    ) -> io::Result<(Self, Trail)> {
+    pub fn restore(from: impl Read, founding: Option<Founding>) -> io::Result<(Self, Trail)> {
         let mut from = BufReader::new(from);
         let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
         let trail = Trail::read(&mut from)?;

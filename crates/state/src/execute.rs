@@ -193,7 +193,7 @@ impl State {
             && self.ledger.dry_run(request, None) == Outcome::Applied
         {
             let baseline = || self.baseline(&request.changes);
-            receipts.begin(position, unix_ms, encoded, &request.changes, baseline);
+            receipts.begin(position, unix_ms, encoded, &request.changes, &baseline);
         }
         let meanwhile = || self.directory.note_groups(&request.changes);
         let applied = self.ledger.apply_on(*threads, position, unix_ms, request, meanwhile);
@@ -209,7 +209,7 @@ impl State {
     }
 
     /// The outcome that a write would have at the next position.
-    pub(crate) fn dry_run(
+    pub fn dry_run(
         &self,
         unix_ms: u64,
         credential: Credential,
@@ -239,7 +239,7 @@ impl State {
     }
 
     /// What the receipt of `changes` needs of this state.
-    pub(crate) fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
+    pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
         self.ledger.baseline(changes).with_people(changes, |it| self.is_person(it))
     }
 

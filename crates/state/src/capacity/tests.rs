@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::state::command::{self, Command};
-use crate::state::provision::Answer;
-use crate::state::{At, Consequences};
+use crate::command::{self, Command};
+use crate::provision::Answer;
+use crate::{At, Consequences};
 
 const HOUR_MS: u64 = 3_600_000;
 

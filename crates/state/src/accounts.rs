@@ -13,8 +13,9 @@ const MB: u64 = 1_000_000;
 
 /// A token bucket: this many bytes at once, and as many again in each period.
 #[derive(Clone, Copy)]
-pub(crate) struct Allowance {
-    pub(crate) bytes: u64,
+pub struct Allowance {
+    /// The most that may be taken at once.
+    pub bytes: u64,
     period_ms: u64,
 }
 
@@ -28,7 +29,7 @@ impl Allowance {
     }
 
     /// What an administrator may add to the log.
-    pub(crate) fn for_log(rights: &Rights) -> Self {
+    pub fn for_log(rights: &Rights) -> Self {
         if rights.change || rights.provision || rights.operate {
             // 60 million grants, or a provider's 3 million accounts, go in at once.
             Self::daily(24_000 * MB)
@@ -44,20 +45,22 @@ impl Allowance {
 
 /// What has been taken of an [`Allowance`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Used {
+pub struct Used {
     bytes: u64,
     as_of_ms: u64,
 }
 
 impl Used {
-    pub(crate) fn at(self, now_ms: u64, allowance: Allowance) -> u64 {
+    /// The bytes that have not been refilled by `now_ms`.
+    pub fn at(self, now_ms: u64, allowance: Allowance) -> u64 {
         // In either direction, so that a clock that was once ahead holds nobody back for long.
         let elapsed_ms = u128::from(now_ms.abs_diff(self.as_of_ms));
         let refilled = elapsed_ms * u128::from(allowance.bytes) / u128::from(allowance.period_ms);
         self.bytes.saturating_sub(refilled.try_into().unwrap_or(u64::MAX))
     }
 
-    pub(crate) fn left(self, now_ms: u64, allowance: Allowance) -> u64 {
+    /// The bytes that may be taken at `now_ms`.
+    pub fn left(self, now_ms: u64, allowance: Allowance) -> u64 {
         allowance.bytes.saturating_sub(self.at(now_ms, allowance))
     }
 
@@ -70,23 +73,24 @@ impl Used {
 
 /// One administrator's charges.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Account {
+pub struct Account {
     /// Their entries of the log, applied or refused, most of which the audit trail keeps.
-    pub(crate) logged: Used,
+    pub logged: Used,
     /// What their entries added to the size of the state, less what they removed.
-    pub(crate) stored: Used,
+    pub stored: Used,
     /// The lock-outs and blocks that the state, or their share of it, had no room for.
-    pub(crate) reserve: Used,
+    pub reserve: Used,
     /// What they added to the list of revoked certificates, which never shrinks.
-    pub(crate) revocations: usize,
+    pub revocations: usize,
 }
 
 /// The accounts of those who are appointed. A clone costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Accounts(OrdMap<Name, Account>);
+pub struct Accounts(OrdMap<Name, Account>);
 
 impl Accounts {
-    pub(crate) fn of(&self, name: &str) -> Account {
+    /// The account of `name`, which is empty if it was never charged.
+    pub fn of(&self, name: &str) -> Account {
         self.0.get(name).copied().unwrap_or_default()
     }
 

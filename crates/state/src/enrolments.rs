@@ -27,8 +27,9 @@ const DAY_MS: u64 = 86_400_000;
 /// A day longer than any token lasts, for a node whose clock is behind.
 const KEPT_MS: u64 = Token::MAX_LIFETIME.as_millis() as u64 + DAY_MS;
 
+/// The tokens that servers may enrol with, and the keys that they have enrolled.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Enrolments {
+pub struct Enrolments {
     /// For each token's id, the key that it was spent on, and when.
     spent: OrdMap<String, (String, u64)>,
     /// By the DNS name in their certificates.
@@ -83,7 +84,7 @@ impl Enrolments {
     }
 
     /// When the unused token expires that was issued for `server` at that position, if there is one.
-    pub(crate) fn expiry_ms(&self, server: &str, issued_at: Position) -> Option<u64> {
+    pub fn expiry_ms(&self, server: &str, issued_at: Position) -> Option<u64> {
         let unused = &self.servers.get(server)?.unused;
         unused.iter().find(|it| it.position == issued_at).map(|it| it.expires_ms)
     }

@@ -3,14 +3,16 @@
 mod costs;
 mod departures;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
-use inforce_ledger::{KEPT_SECONDS, Outcome, Triple};
+use inforce_ledger::{Baseline, KEPT_SECONDS, Op, Outcome, Triple};
 use inforce_link::Identity;
 use inforce_log::{Body, Committed, Cost, Stamp};
+use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Id, Kind, Operation, Revision};
 use serde::de::DeserializeOwned;
@@ -18,8 +20,7 @@ use serde_json::{Value, json};
 
 use super::command::{self, Command, FirstSent};
 use super::provision::Answer;
-use super::{Consequences, State};
-use crate::receipts::Receipts;
+use super::{Consequences, ReceiptSink, State};
 
 type Reply = Result<Outcome, Refusal>;
 
@@ -30,7 +31,7 @@ struct Node {
     now_ms: u64,
     /// What the next entries say of their first attempts.
     first_sent: Option<FirstSent>,
-    receipts: Option<Arc<Receipts>>,
+    receipts: Option<Arc<dyn ReceiptSink>>,
 }
 
 impl Node {
@@ -227,14 +228,20 @@ fn an_act_without_a_key_is_dropped_too_if_it_was_held_up_for_an_hour() {
     assert!(!node.state.administrators.contains("ana"));
 }
 
-#[tokio::test]
-async fn no_receipt_is_begun_for_a_repeat() {
+impl ReceiptSink for mpsc::Sender<Position> {
+    fn begin(&self, position: Position, _: u64, _: &Bytes, _: &[Op<'_>], _: &dyn Fn() -> Baseline) {
+        self.send(position).unwrap();
+    }
+}
+
+#[test]
+fn no_receipt_is_begun_for_a_repeat() {
     let mut node = Node::new();
-    let receipts = Receipts::start().unwrap();
-    node.receipts = Some(receipts.clone());
+    let (receipts, begun) = mpsc::channel();
+    node.receipts = Some(Arc::new(receipts));
     for has_receipt in [true, false] {
         node.write(&Actor::root(), "same", json!([on_ward("revoke", "ana")])).unwrap();
-        assert_eq!(receipts.get(node.state.ledger.position()).await.is_some(), has_receipt);
+        assert_eq!(begun.try_recv().ok(), has_receipt.then(|| node.state.ledger.position()));
     }
 }
 

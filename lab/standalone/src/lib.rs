@@ -15,10 +15,9 @@ use inforce_log::{Body, Committed, Stamp};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Administrators, Refusal};
 use inforce_scim::{Directory, Operation};
-
-use crate::state::command::{self, Command, Write};
-pub use crate::state::provision::{Answer, Progress};
-use crate::state::{Consequences, State};
+use inforce_state::command::{self, Command, Write};
+pub use inforce_state::provision::{Answer, Progress};
+use inforce_state::{Consequences, State};
 
 /// The state of a cluster of one. What would stop a node is a panic here.
 pub struct Standalone {

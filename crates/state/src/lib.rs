@@ -1,33 +1,31 @@
 //! The replicated state, and what each committed entry does to it. The code here is deterministic:
 //! it reads no clock and does no I/O.
 
-mod accounts;
+pub mod accounts;
+mod applied_rights;
 mod appointments;
 mod break_glass;
 mod capacity;
 mod certificates;
-pub(crate) mod command;
+pub mod command;
 mod cost;
-pub(crate) mod enrolments;
+pub mod enrolments;
 mod execute;
-pub(crate) mod mode;
-pub(crate) mod provision;
-mod shared_rights;
+pub mod mode;
+pub mod provision;
 mod skip;
-pub(crate) mod snapshot;
+pub mod snapshot;
 #[cfg(test)]
 mod trust_tests;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
-use inforce_ledger::{Ledger, Pin, Threads};
+use inforce_ledger::{Baseline, Ledger, Op, Pin, Threads};
 use inforce_log::{Body, Committed, Founding};
 use inforce_protocol::{
     Author, CertificateId, Head, Membership, NodeAddress, NodeName, Origin, Position, Roster,
@@ -35,31 +33,37 @@ use inforce_protocol::{
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
-use parking_lot::Mutex;
 
 use self::accounts::Accounts;
+pub use self::applied_rights::AppliedRights;
 use self::capacity::Ceiling;
 use self::enrolments::Enrolments;
 use self::mode::Mode;
-pub(crate) use self::shared_rights::{AppliedRights, SharedRights};
-use crate::receipts::Receipts;
 
 /// Everything that the log determines. It is the same on every node at the same position.
-pub(crate) struct State {
-    pub(crate) ledger: Ledger,
-    pub(crate) head: Head,
-    pub(crate) rosters: Rosters,
-    pub(crate) administrators: Arc<Administrators>,
-    pub(crate) directory: Directory,
+pub struct State {
+    /// The grants, groups and stores.
+    pub ledger: Ledger,
+    /// The log so far, and the members at its end.
+    pub head: Head,
+    /// The voters, and the changes to them that may not be in force yet (R1).
+    pub rosters: Rosters,
+    /// Their rights and tokens.
+    pub administrators: Arc<Administrators>,
+    /// The identity provider's users and groups.
+    pub directory: Directory,
     /// Sorted.
-    pub(crate) revoked_certificates: Vec<CertificateId>,
-    pub(crate) mode: Mode,
+    pub revoked_certificates: Vec<CertificateId>,
+    /// Whether the cluster is held or sealed.
+    pub mode: Mode,
     /// The nodes that have left, so that removing one again can be told from a misspelling.
-    pub(crate) former_members: BTreeSet<NodeName>,
+    pub former_members: BTreeSet<NodeName>,
     /// The cluster version (V1).
-    pub(crate) version: Version,
-    pub(crate) enrolments: Enrolments,
-    pub(crate) accounts: Accounts,
+    pub version: Version,
+    /// Servers' tokens and keys.
+    pub enrolments: Enrolments,
+    /// What each administrator has been charged.
+    pub accounts: Accounts,
     ceiling: Ceiling,
 }
 
@@ -84,19 +88,33 @@ impl At {
 
 /// What a batch of entries means for others.
 #[derive(Default)]
-pub(crate) struct Consequences {
+pub struct Consequences {
     /// For the caches.
-    pub(crate) delta: Delta,
+    pub delta: Delta,
     /// For the audit trail.
-    pub(crate) news: Vec<TrailInput>,
+    pub news: Vec<TrailInput>,
     /// Is told of each write before the write applies, so that its receipt is ready in time.
-    pub(crate) receipts: Option<Arc<Receipts>>,
+    pub receipts: Option<Arc<dyn ReceiptSink>>,
     /// How many threads apply a write. The state does not depend on that.
-    pub(crate) threads: Threads,
+    pub threads: Threads,
+}
+
+/// Works out receipts, which are no part of the replicated state.
+pub trait ReceiptSink: Send + Sync {
+    /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
+    fn begin(
+        &self,
+        position: Position,
+        unix_ms: u64,
+        request: &Bytes,
+        changes: &[Op<'_>],
+        baseline: &dyn Fn() -> Baseline,
+    );
 }
 
 impl Consequences {
-    pub(crate) fn last_event(&self) -> Option<Position> {
+    /// The position of the last entry that the audit trail is to record.
+    pub fn last_event(&self) -> Option<Position> {
         self.news.iter().rev().find_map(|news| match news {
             TrailInput::Event(event) => Some(event.position),
             TrailInput::InForceStamp(_) => None,
@@ -104,66 +122,9 @@ impl Consequences {
     }
 }
 
-/// Locked for as long as a batch takes to apply, so never lock it on an async thread.
-pub(crate) type SharedState = Arc<Mutex<State>>;
-
-/// Looks at the state as this node has applied it so far. The log waits meanwhile.
-pub(crate) async fn with_state<T: Send + 'static>(
-    state: SharedState,
-    look: impl FnOnce(&State) -> T + Send + 'static,
-) -> T {
-    tokio::task::spawn_blocking(move || look(&state.lock())).await.expect("a panic stops the node")
-}
-
-const NEVER: u64 = u64::MAX;
-
-/// The ledger's first expiry, in Unix milliseconds, and whether it needs a sweep, for those who
-/// cannot wait for its lock.
-#[derive(Clone)]
-pub(crate) struct NextExpiry {
-    unix_ms: Arc<AtomicU64>,
-    needs_sweep: Arc<AtomicBool>,
-    /// The end of the batch that is being applied, or else 0.
-    applying: Arc<AtomicU64>,
-}
-
-impl NextExpiry {
-    pub(crate) fn none() -> Self {
-        Self {
-            unix_ms: Arc::new(NEVER.into()),
-            needs_sweep: Arc::default(),
-            applying: Arc::default(),
-        }
-    }
-
-    /// The entries up to `upto` are about to be applied.
-    pub(crate) fn expect(&self, upto: Position) {
-        self.applying.store(upto.0, Relaxed);
-    }
-
-    /// The end of those entries, until the ledger is [followed](Self::follow) again.
-    pub(crate) fn applying(&self) -> Option<Position> {
-        Some(Position(self.applying.load(Relaxed))).filter(|&upto| upto != Position::ZERO)
-    }
-
-    pub(crate) fn follow(&self, ledger: &Ledger) {
-        self.unix_ms.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
-        self.needs_sweep.store(ledger.needs_sweep(), Relaxed);
-        self.applying.store(0, Relaxed);
-    }
-
-    pub(crate) fn needs_sweep(&self) -> bool {
-        self.needs_sweep.load(Relaxed)
-    }
-
-    /// For how long a grant has been due to expire at `now_ms`, if any is.
-    pub(crate) fn overdue(&self, now_ms: u64) -> Option<Duration> {
-        now_ms.checked_sub(self.unix_ms.load(Relaxed)).map(Duration::from_millis)
-    }
-}
-
 impl State {
-    pub(crate) fn empty() -> Result<Self, inforce_ledger::Error> {
+    /// The state before the first entry.
+    pub fn empty() -> Result<Self, inforce_ledger::Error> {
         Ok(Self {
             ledger: Ledger::new()?,
             head: Head::default(),
@@ -180,7 +141,8 @@ impl State {
         })
     }
 
-    pub(crate) fn applied_rights(&self) -> AppliedRights {
+    /// A cheap copy of what rights depend on.
+    pub fn applied_rights(&self) -> AppliedRights {
         AppliedRights {
             applied: self.ledger.position(),
             log_seconds: self.ledger.log_seconds(),
@@ -195,7 +157,7 @@ impl State {
     }
 
     /// The grants as they are now, to be read at leisure, and what they are the state of.
-    pub(crate) fn pin(&self) -> (Head, Pin) {
+    pub fn pin(&self) -> (Head, Pin) {
         (self.head.clone(), self.ledger.pin())
     }
 
@@ -211,7 +173,8 @@ impl State {
         self.set_membership(nodes, roster);
     }
 
-    pub(crate) fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
+    /// Sets the nodes and voters that the caches are told of.
+    pub fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
         let revoked = self.revoked_certificates.clone();
         let replaced = self.head.membership.replaced.clone();
         self.head.membership =
@@ -233,7 +196,7 @@ impl State {
     }
 
     /// Applies one entry, adds to the `consequences`, and returns the reply.
-    pub(crate) fn apply(
+    pub fn apply(
         &mut self,
         entry: &Committed,
         consequences: &mut Consequences,

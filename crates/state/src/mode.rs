@@ -11,19 +11,19 @@ use super::State;
 
 /// The restrictions that an operator has put on the cluster.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Mode {
+pub struct Mode {
     /// Reaches every cache with the membership. Only a release ends it, and no new history does.
-    pub(crate) held: bool,
+    pub held: bool,
     /// Only a restore ends it, and no other new history does.
-    pub(crate) sealed: bool,
+    pub sealed: bool,
     /// Whether this history has replaced another, in which its positions may mean other things.
-    pub(crate) refounded: bool,
+    pub refounded: bool,
 }
 
 impl Mode {
     /// A restore may have brought back anybody's rights, so a hold leaves only what a lock-out
     /// needs. Whether a change is one is for its position to tell.
-    pub(crate) fn admit_need(self, credential: Credential, need: Need) -> Result<(), Refusal> {
+    pub fn admit_need(self, credential: Credential, need: Need) -> Result<(), Refusal> {
         match need {
             Need::Nothing | Need::Change | Need::Provision => Ok(()),
             Need::Read | Need::Operate => self.admit_root(credential),
@@ -31,7 +31,7 @@ impl Mode {
     }
 
     /// Refuses all but root while the cluster is held.
-    pub(crate) fn admit_root(self, credential: Credential) -> Result<(), Refusal> {
+    pub fn admit_root(self, credential: Credential) -> Result<(), Refusal> {
         if self.held && credential != Credential::Root { Err(Refusal::Held) } else { Ok(()) }
     }
 

@@ -13,20 +13,21 @@ use serde::{Deserialize, Serialize};
 /// The rules by which an entry is judged, which every entry names first. A node that replays its log
 /// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Edition {
+pub enum Edition {
     /// The rules of release 0.1.
     First,
 }
 
 /// The content of a log entry, after its [`Edition`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     /// An administrator's changes, which follow this as a [`Write`].
     Write {
         /// How the request's actor proved their name.
         credential: Credential,
         /// For the audit trail.
         in_force: InForceStamp,
+        /// `None` if nothing can have held it up.
         first_sent: Option<FirstSent>,
     },
     /// Revokes the grants that have expired both by the leader's clock and by this time, in Unix
@@ -53,26 +54,29 @@ pub(crate) enum Command {
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FirstSent(pub(crate) u32);
+pub struct FirstSent(pub u32);
 
 impl FirstSent {
     /// Refuses the request if an earlier attempt can have been forgotten by `log_seconds`. This is
     /// judged at the request's position, so it does not matter where on the way it was held up.
-    pub(crate) fn admit(self, log_seconds: u32) -> Result<(), Refusal> {
+    pub fn admit(self, log_seconds: u32) -> Result<(), Refusal> {
         (log_seconds.saturating_sub(self.0) <= KEPT_SECONDS).then_some(()).ok_or(Refusal::HeldUp)
     }
 }
 
 /// An administrator's changes, as the log holds them.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Write<'a> {
+pub struct Write<'a> {
     #[serde(borrow)]
-    pub(crate) request: Request<'a>,
-    pub(crate) refuse: Vec<Safeguard>,
+    /// The changes, with their sender, key and preconditions.
+    pub request: Request<'a>,
+    /// The safeguards that apply.
+    pub refuse: Vec<Safeguard>,
 }
 
 impl<'a> Write<'a> {
-    pub(crate) fn new(actor: &'a Actor, request: &'a WriteRequest) -> Self {
+    /// Borrows from `request`.
+    pub fn new(actor: &'a Actor, request: &'a WriteRequest) -> Self {
         let refuse = request.refuse.iter().copied().collect();
         Self { request: Request::new(request, &actor.name), refuse }
     }
@@ -80,18 +84,20 @@ impl<'a> Write<'a> {
 
 /// Who sent an [`inforce_scim::Operation`], as the log holds it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Provision {
-    pub(crate) actor: Actor,
+pub struct Provision {
+    /// The provider.
+    pub actor: Actor,
     /// SCIM has no idempotency keys, so the node that takes the request makes one up.
-    pub(crate) id: RequestId,
-    pub(crate) in_force: InForceStamp,
+    pub id: RequestId,
+    /// For the audit trail.
+    pub in_force: InForceStamp,
     /// See [`inforce_scim::LogEntry::arrived`].
-    pub(crate) arrived: Position,
+    pub arrived: Position,
 }
 
 impl Command {
     /// How its sender proved their name, if it is a write or an act.
-    pub(crate) fn credential(&self) -> Option<Credential> {
+    pub fn credential(&self) -> Option<Credential> {
         match self {
             Self::Write { credential, .. } => Some(*credential),
             Self::Act(act, ..) => Some(act.actor.credential),
@@ -100,7 +106,7 @@ impl Command {
     }
 
     /// The administrator who is charged for it, given what follows it. A node's own command has none.
-    pub(crate) fn sender(&self, rest: &[u8]) -> Option<Name> {
+    pub fn sender(&self, rest: &[u8]) -> Option<Name> {
         match self {
             Self::Write { credential: Credential::Root, .. } => None,
             Self::Write { .. } => Name::new(Request::actor_of(rest).ok()?).ok(),
@@ -117,29 +123,30 @@ impl Command {
     }
 
     /// Reads an entry's command, and returns it with what follows it. An unknown edition is an error.
-    pub(crate) fn decode(entry: &[u8]) -> postcard::Result<(Self, &[u8])> {
+    pub fn decode(entry: &[u8]) -> postcard::Result<(Self, &[u8])> {
         let ((Edition::First, command), rest) = postcard::take_from_bytes(entry)?;
         Ok((command, rest))
     }
 
-    pub(crate) fn encode(&self) -> Bytes {
+    /// Encodes a command that nothing follows.
+    pub fn encode(&self) -> Bytes {
         self.encode_with(&())
     }
 
     /// Encodes the current edition, the command, and what follows the command.
-    pub(crate) fn encode_with(&self, rest: &impl Serialize) -> Bytes {
+    pub fn encode_with(&self, rest: &impl Serialize) -> Bytes {
         let entry = (Edition::First, self, rest);
         postcard::to_stdvec(&entry).expect("commands suit postcard").into()
     }
 }
 
 /// The entry for `actor`'s changes, which nothing can have held up.
-pub(crate) fn write(actor: &Actor, request: &WriteRequest, in_force: InForceStamp) -> Bytes {
+pub fn write(actor: &Actor, request: &WriteRequest, in_force: InForceStamp) -> Bytes {
     write_sent(actor, request, in_force, None)
 }
 
 /// The same, for changes that a client has sent.
-pub(crate) fn write_sent(
+pub fn write_sent(
     actor: &Actor,
     request: &WriteRequest,
     in_force: InForceStamp,
@@ -150,12 +157,12 @@ pub(crate) fn write_sent(
 }
 
 /// The entry that has `command` applied only if it costs no more than `cost`.
-pub(crate) fn within(cost: Cost, command: &[u8]) -> Bytes {
+pub fn within(cost: Cost, command: &[u8]) -> Bytes {
     [&Command::Within(cost).encode(), command].concat().into()
 }
 
 /// The entry for an identity provider's request, which `arrived` when the log was at that position.
-pub(crate) fn provision(
+pub fn provision(
     actor: &Actor,
     operation: &Operation,
     arrived: Position,

@@ -56,7 +56,8 @@ pub(super) struct Usage {
 }
 
 impl State {
-    pub(crate) fn size(&self) -> StateSize {
+    /// The size of the state, and its ceiling.
+    pub fn size(&self) -> StateSize {
         StateSize {
             bytes: self.ledger.size(),
             reserved_bytes: self.directory.reserved_bytes(),
@@ -243,7 +244,7 @@ impl AppliedRights {
     ///
     /// A protective request has as much again, so that an import never keeps its own sender from
     /// locking somebody out.
-    pub(crate) fn may_log(&self, sender: &str, is_protective: bool, now_ms: u64) -> bool {
+    pub fn may_log(&self, sender: &str, is_protective: bool, now_ms: u64) -> bool {
         let Some(rights) = self.administrators.rights(sender) else { return true };
         let allowance = Allowance::for_log(rights);
         let limit = if is_protective { 2 * allowance.bytes } else { allowance.bytes };
