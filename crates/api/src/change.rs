@@ -184,20 +184,6 @@ impl Change {
         )
     }
 
-    /// Whether it is about a store, its models or its tuples.
-    pub fn concerns_store(&self) -> bool {
-        matches!(
-            self,
-            Self::CreateStore { .. }
-                | Self::DeleteStore { .. }
-                | Self::WriteModel { .. }
-                | Self::RetireModel { .. }
-                | Self::WriteTuple { .. }
-                | Self::DeleteTuple { .. }
-                | Self::BindGroups { .. }
-        )
-    }
-
     pub(crate) fn listed_actions(&self) -> usize {
         if let Self::DefineRole { actions, .. } = self { actions.len() } else { 0 }
     }

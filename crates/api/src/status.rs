@@ -43,18 +43,11 @@ pub struct Status {
     /// nodes that it cannot reach. The version rises once there are none.
     pub upgrade_waits_for: Vec<String>,
     /// The API tokens that need replacing, soonest first. Without `operate`, only your own.
-    // Earlier builds do not say, and the benchmark must be able to drive them.
-    #[serde(default)]
-    #[schema(required)]
     pub token_warnings: Vec<TokenWarning>,
     /// The identity providers that are turned away, and so deactivate nobody. Needs `operate`.
-    #[serde(default)]
-    #[schema(required)]
     pub stopped_providers: Vec<StoppedProvider>,
     /// The administrators who could be any of the directory's users, and so have no rights from its
     /// first deactivation on. Needs `operate`.
-    #[serde(default)]
-    #[schema(required)]
     pub unidentified_administrators: Vec<Name>,
     /// The size of the state, and its ceiling.
     pub size: Option<crate::StateSize>,

@@ -2,7 +2,7 @@
 //!
 //! Postcard encodes by order: only append enum variants, and never add, remove or reorder a field.
 
-use inforce_protocol::{CacheName, NodeAddress, NodeName, Position, Version};
+use inforce_protocol::{CacheName, NodeAddress, NodeName, Position};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -109,17 +109,6 @@ impl Administration {
                 | Self::RevokeServer { .. }
                 | Self::BreakGlass { .. }
         )
-    }
-
-    /// The cluster version from which the log may hold it (V1).
-    pub fn since(&self) -> Version {
-        match self {
-            Self::IssueEnrolmentTokens { .. }
-            | Self::Enrol { .. }
-            | Self::RenewCertificate { .. }
-            | Self::RevokeServer { .. } => Version::ENROLMENT,
-            _ => Version::OLDEST,
-        }
     }
 }
 

@@ -17,9 +17,7 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_link::Credentials;
 use inforce_log::{Cost, Log, ProposeError, SHORT_COMMAND_BYTES};
 use inforce_protocol::node::InForce;
-use inforce_protocol::{
-    Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Position, Roster, Token, Version,
-};
+use inforce_protocol::{Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Position, Roster, Token};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use inforce_state::command::{self, Command, FirstSent, Write};
@@ -60,14 +58,11 @@ pub(crate) struct Proposal {
     repeatable: bool,
     /// Whether its sender may count on this node's having applied it, once it has returned.
     awaits_this_node: bool,
-    /// The cluster version that it needs (V1).
-    since: Version,
 }
 
 impl Proposal {
     fn new(command: Bytes, demand: Demand) -> Self {
         let most = demand.cost;
-        let since = Version::OLDEST;
         // The permit of a long command is what keeps more such from a node that lags.
         let awaits_this_node = command.len() > SHORT_COMMAND_BYTES;
         Self {
@@ -78,7 +73,6 @@ impl Proposal {
             may_restrict: false,
             repeatable: false,
             awaits_this_node,
-            since,
         }
     }
 
@@ -135,7 +129,6 @@ impl Proposal {
 
     /// Encodes a request about the service itself. One with an idempotency key needs `first_sent`.
     pub(crate) fn act(writer: &Writer, act: Act, first_sent: Option<FirstSent>) -> Self {
-        let since = act.action.since();
         let purpose =
             if act.action.is_protective() { Purpose::Emergency } else { Purpose::Ordinary };
         let command = Command::Act(Box::new(act), writer.stamp(), first_sent)
@@ -143,7 +136,7 @@ impl Proposal {
         let bytes = command.len();
         let demand = Demand { purpose, changes: 0, bytes, limited: None, cost: Cost::Usual };
         let awaits_this_node = purpose == Purpose::Ordinary;
-        Self { awaits_this_node, since, ..Self::new(command, demand) }
+        Self { awaits_this_node, ..Self::new(command, demand) }
     }
 
     /// The same, for an act that is idempotent and whose sender may have few rights. It always waits
@@ -224,9 +217,6 @@ pub(crate) enum WriteError {
     /// Nothing was applied. A node that is leaving would never learn that the write is in force.
     #[error("this node is joining the cluster or has left it; use another")]
     OffTheRoster,
-    /// Nothing was applied, since some member might not understand it.
-    #[error("this needs cluster version {0}: `inforce status` says who has yet to be upgraded")]
-    TooNew(Version),
     /// Nothing was applied, since old nodes may still be feeding servers (H4).
     #[error(
         "a new cluster takes no request until all its running nodes have served for {} s: \
@@ -332,7 +322,7 @@ impl Writer {
         committed: impl FnOnce(&Reply, Position) -> bool,
     ) -> Result<(Reply, Position, Census), WriteError> {
         let patient_until = Instant::now() + PATIENCE;
-        self.check_readiness(&proposal).await?;
+        self.await_start().await?;
         let proposed = self.decide(&mut proposal).await?;
         let (position, reply) = decode((proposed.position, proposed.reply))?;
         if !committed(&reply, position) {
@@ -414,14 +404,6 @@ impl Writer {
         if !self.leases.is_granting() {
             sleep(START_TIMEOUT).await;
             self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
-        }
-        Ok(())
-    }
-
-    async fn check_readiness(&self, Proposal { since, .. }: &Proposal) -> Result<(), WriteError> {
-        self.await_start().await?;
-        if *since > self.credentials.cluster_version() {
-            return Err(WriteError::TooNew(*since));
         }
         Ok(())
     }

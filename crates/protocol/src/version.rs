@@ -13,14 +13,12 @@ use serde::{Deserialize, Serialize};
 pub struct Version(u32);
 
 impl Version {
-    /// The oldest that this release speaks. Lower numbers belong to builds that were never released.
-    pub const OLDEST: Self = Self(7);
-    /// Adds enrolment.
-    pub const ENROLMENT: Self = Self(8);
-    /// Adds stores, models and tuples. It came in the same release.
-    pub const STORES: Self = Self::ENROLMENT;
-    /// The newest that this release speaks.
-    pub const NEWEST: Self = Self::ENROLMENT;
+    /// The oldest that this release speaks. Release 0.1 spoke 7 and 8: its logs and snapshots are
+    /// still read, but its members are turned away.
+    pub const OLDEST: Self = Self(9);
+    /// The newest that this release speaks. It adds nothing to the oldest, and is there so that
+    /// negotiation and the rise of the cluster version run before a later release depends on them.
+    pub const NEWEST: Self = Self(10);
 
     /// This version, and each earlier one that this release speaks.
     pub fn and_older(self) -> impl Iterator<Item = Self> {

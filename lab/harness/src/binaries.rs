@@ -1,10 +1,8 @@
 //! Finds the programs of the build under test.
 
 use std::path::{self, Path, PathBuf};
-use std::process::Command;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use inforce_local::Config;
 
 /// The programs of one build of inforce.
@@ -28,21 +26,13 @@ impl Build {
         };
         let inforce = path::absolute(binary)?;
         let sibling = inforce.with_file_name("inforce-lab");
-        let worker = if contains_workers(&inforce)? {
-            inforce.clone()
-        } else if sibling.is_file() {
+        let worker = if sibling.is_file() {
             sibling
         } else {
             eprintln!("{} does not exist, so this build runs the workers", sibling.display());
             this
         };
         Ok(Self { inforce, worker })
-    }
-
-    /// The lease to ask for when the run fixes none. Builds that contain their workers predate
-    /// adaptive leases: their agents defaulted to this length, and their workers had no default.
-    pub(crate) fn default_lease(&self) -> Option<Duration> {
-        (self.worker == self.inforce).then_some(Duration::from_millis(500))
     }
 }
 
@@ -52,10 +42,4 @@ pub(crate) fn cluster_config(inforce: impl Into<PathBuf>, dir: impl Into<PathBuf
     let inforce = inforce.into();
     let is_own = std::env::current_exe().is_ok_and(|it| it.with_file_name("inforce") == inforce);
     Config { skips_founding_wait: is_own, ..Config::new(inforce, dir) }
-}
-
-/// Builds from before `inforce-lab` existed have the workers as hidden subcommands.
-fn contains_workers(inforce: &Path) -> Result<bool> {
-    let help = Command::new(inforce).args(["bench", "worker", "--help"]).output();
-    Ok(help.with_context(|| format!("cannot run {}", inforce.display()))?.status.success())
 }

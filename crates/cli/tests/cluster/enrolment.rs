@@ -24,7 +24,6 @@ use crate::expiry::{
 };
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, http, reader, reply};
-use crate::upgrades::{start_older, upgrade};
 
 impl Cluster {
     async fn make_tokens(&self, names: &str) {
@@ -241,20 +240,6 @@ async fn renewals_refuse_nothing_while_certificates_expire_and_nodes_restart() {
     });
     assert_eq!(refused.await, 0);
     cluster.enrol("server-1", "first", 0).await.ended(1, "Expired");
-}
-
-#[tokio::test]
-async fn enrolment_waits_until_every_member_has_been_upgraded() {
-    let cluster = start_older().await;
-    cluster.servers().iter().for_each(|server| server.kill());
-    for (index, node) in cluster.nodes().iter().enumerate() {
-        let early = cluster.inforce("cert tokens web-1 --out tokens --timeout 5s").run().await;
-        early.ended(75, "needs cluster version 8");
-        upgrade(node).await;
-        cluster.wait_for_node(index).await.unwrap();
-    }
-    cluster.make_tokens("web-1").await;
-    cluster.enrol("web-1", "web-1", 0).await.succeeded();
 }
 
 /// Fills `dir` with what a thief can sign with the issuer in `home`: a certificate for any `names`.

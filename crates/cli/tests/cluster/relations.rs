@@ -197,13 +197,3 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
         assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
     }
 }
-
-#[tokio::test]
-async fn a_store_is_refused_while_a_member_could_not_read_it() {
-    let cluster = crate::upgrades::start_older().await;
-    let request = json!({"id": "1", "changes": [{"op": "create_store", "name": "hospital"}]});
-    let (status, problem) =
-        reply(cluster.http(0, Method::POST, "/v1/changes").json(&request)).await;
-    assert_eq!((status, &problem["outcome"]), (503, &json!("not_applied")));
-    assert!(problem["detail"].as_str().unwrap().contains("upgraded"), "{problem}");
-}

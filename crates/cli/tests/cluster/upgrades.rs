@@ -1,9 +1,14 @@
 //! Neighbouring versions work side by side (V1).
 
 use std::fs;
+use std::sync::Arc;
 
 use inforce_local::Process;
 use inforce_protocol::Version;
+use rustls::AlertDescription::NoApplicationProtocol;
+use rustls::{ClientConfig, RootCertStore};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, eventually, reader};
@@ -13,7 +18,7 @@ fn oldest_only() -> String {
 }
 
 /// Three nodes and two servers, as if of the release before this one.
-pub(crate) async fn start_older() -> Cluster {
+async fn start_older() -> Cluster {
     Cluster::start_with(|config| {
         config.node_args = vec![oldest_only(), "--snapshot-every=200".into()];
         config.servers = 2;
@@ -22,7 +27,7 @@ pub(crate) async fn start_older() -> Cluster {
     .await
 }
 
-pub(crate) async fn upgrade(member: &Process) {
+async fn upgrade(member: &Process) {
     member.stop().await;
     member.edit_argv(|argv| argv.retain(|it| *it != oldest_only()));
     member.start().unwrap();
@@ -108,4 +113,20 @@ async fn a_node_that_is_down_holds_the_version_back_and_no_older_member_returns_
     upgrade(&cluster.server(0)).await;
     cluster.wait_for_node(2).await.unwrap();
     assert_eq!(cluster.worker(0).check_waiting(&reader("bo")).await, Allow);
+}
+
+/// Release 0.1 reports this alert as "no wire version in common".
+#[tokio::test]
+async fn a_member_of_release_0_1_is_turned_away_at_the_handshake() {
+    let cluster = Cluster::start(0).await;
+    for purpose in ["raft", "vouch", "lease", "feed", "operate"] {
+        let config = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+        let mut config = config.with_no_client_auth();
+        config.alpn_protocols = [8, 7].map(|it| format!("inforce/{it}/{purpose}").into()).into();
+        let socket = TcpStream::connect(&cluster.nodes()[0].address.address).await.unwrap();
+        let name = "node-1.node.inforce".try_into().unwrap();
+        let error = TlsConnector::from(Arc::new(config)).connect(name, socket).await.unwrap_err();
+        let error = error.downcast::<rustls::Error>().unwrap();
+        assert_eq!(error, rustls::Error::AlertReceived(NoApplicationProtocol));
+    }
 }

@@ -9,7 +9,7 @@ use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteReque
 use inforce_http::Failures;
 use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
-use inforce_protocol::{Census, Position, Token, Version};
+use inforce_protocol::{Census, Position, Token};
 use inforce_rights::{Need, Refusal};
 use inforce_state::command::FirstSent;
 use serde::{Deserialize, Deserializer};
@@ -130,11 +130,7 @@ impl Api {
         let rights = self.admit(caller, Need::Change).await?;
         let writer = self.node.writer.clone();
         let actor = caller.0.clone();
-        let has_stores = self.node.credentials.cluster_version() >= Version::STORES;
         Ok(move |request: &WriteRequest| {
-            if !has_stores && request.changes.iter().any(Change::concerns_store) {
-                return Err(unavailable("stores need every node and server to be upgraded first"));
-            }
             // The log refuses a model that does not come alone.
             let model = match &request.changes[..] {
                 [model @ Change::WriteModel { .. }] => Some(model.clone()),

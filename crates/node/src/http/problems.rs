@@ -12,7 +12,6 @@ impl From<WriteError> for Problem {
                 Self::new(ProblemKind::Overloaded, error)
             }
             WriteError::OffTheRoster
-            | WriteError::TooNew(_)
             | WriteError::JustFounded
             | WriteError::Log(ProposeError::NotApplied) => {
                 Self::new(ProblemKind::Unavailable, error)

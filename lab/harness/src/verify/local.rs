@@ -6,15 +6,10 @@ use anyhow::{Result, ensure};
 use inforce_checker::{RECOVERY_TIME, history::Event};
 use tokio::time::sleep;
 
-use crate::binaries::Build;
 use crate::chance;
 use crate::verify::{flags::Args, nemesis, testbed::Testbed};
 
-pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
-    if args.lease.is_none() {
-        let fixed = Build::find(args.binary.as_deref())?.default_lease();
-        args.lease = fixed.map(TryInto::try_into).transpose()?;
-    }
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
     ensure!(args.servers >= 2 && args.workers >= 1, "it takes two servers, with a worker each");
     let dir = match &args.dir {

@@ -48,8 +48,7 @@ impl Server {
         let proxies = dialled.filter(|_| proxied).map(proxy).collect::<Result<Vec<_>>>()?;
 
         let mut leasing = vec![format!("--tls={}", tls.display())];
-        let lease = size.lease.or(site.build.default_lease());
-        leasing.extend(lease.map(|it| format!("--lease={}", humantime::format_duration(it))));
+        leasing.extend(size.lease.map(|it| format!("--lease={}", humantime::format_duration(it))));
         leasing.extend(site.nodes.iter().map(|node| format!("--node={node}")));
         let routes = site.nodes.iter().zip(&proxies);
         leasing
