@@ -323,6 +323,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
 - [The fix for clocks that are before the certificates](changed-tests/certificates.md)
 - [Tests that were added for earlier fixes](changed-tests/added.md)
+- [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 
 ## Adding a page
 

@@ -12,10 +12,22 @@ use serde::{Deserialize, Serialize};
 
 /// The rules by which an entry is judged, which every entry names first. A node that replays its log
 /// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Edition {
     /// The rules of release 0.1.
     First,
+    /// The rules of release 0.2.
+    Second,
+}
+
+impl Edition {
+    /// The edition of the entries that this release writes.
+    pub const CURRENT: Self = Self::Second;
+
+    /// The edition that an encoded entry names.
+    pub fn of(entry: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(entry)
+    }
 }
 
 /// The content of a log entry, after its [`Edition`].
@@ -124,7 +136,7 @@ impl Command {
 
     /// Reads an entry's command, and returns it with what follows it. An unknown edition is an error.
     pub fn decode(entry: &[u8]) -> postcard::Result<(Self, &[u8])> {
-        let ((Edition::First, command), rest) = postcard::take_from_bytes(entry)?;
+        let ((_, command), rest) = postcard::take_from_bytes::<(Edition, _)>(entry)?;
         Ok((command, rest))
     }
 
@@ -135,7 +147,7 @@ impl Command {
 
     /// Encodes the current edition, the command, and what follows the command.
     pub fn encode_with(&self, rest: &impl Serialize) -> Bytes {
-        let entry = (Edition::First, self, rest);
+        let entry = (Edition::CURRENT, self, rest);
         postcard::to_stdvec(&entry).expect("commands suit postcard").into()
     }
 }

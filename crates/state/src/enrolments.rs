@@ -199,7 +199,7 @@ mod tests {
         let revoke = Administration::RevokeServer { server: "web".parse().unwrap() };
         all.note(
             &Act::new(Actor::root(), revoke, None),
-            At { position: Position(1), unix_ms: 0, lead_ms: 0 },
+            At { position: Position(1), unix_ms: 0, lead_ms: 0, edition: crate::Edition::CURRENT },
         );
         all.spend(web, token, "key", 0, |_, _| true).unwrap_err();
         all.spend(web, ("unused", Position(0)), "key", 0, |_, _| true).unwrap_err();

@@ -37,7 +37,9 @@ use inforce_scim::Directory;
 use self::accounts::Accounts;
 pub use self::applied_rights::AppliedRights;
 use self::capacity::Ceiling;
+use self::command::Edition;
 use self::enrolments::Enrolments;
+use self::execute::unreadable;
 use self::mode::Mode;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -69,11 +71,13 @@ pub struct State {
 
 /// Where an entry is in the log, and when the leader appended it.
 #[derive(Clone, Copy)]
-pub(crate) struct At {
+pub struct At {
     pub(crate) position: Position,
     pub(crate) unix_ms: u64,
     /// See [`inforce_log::Stamp::lead_ms`].
     pub(crate) lead_ms: u64,
+    /// The rules by which it is judged.
+    pub edition: Edition,
 }
 
 impl At {
@@ -226,7 +230,9 @@ impl State {
                 self.head.history.date(stamp.unix_ms.max(term));
                 self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
-                    let at = At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms };
+                    let edition = Edition::of(command).map_err(|it| unreadable(position, it))?;
+                    let at =
+                        At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms, edition };
                     reply = self.execute(at, command, consequences)?;
                 }
             }

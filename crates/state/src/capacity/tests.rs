@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::command::{self, Command};
+use crate::command::{self, Command, Edition};
 use crate::provision::Answer;
 use crate::{At, Consequences};
 
@@ -32,7 +32,7 @@ impl Node {
     fn run<T: DeserializeOwned>(&mut self, entry: &[u8]) -> T {
         let position = self.state.ledger.position().next();
         let entry = entry.to_vec().into();
-        let at = At { position, unix_ms: self.now_ms, lead_ms: 0 };
+        let at = At { position, unix_ms: self.now_ms, lead_ms: 0, edition: Edition::CURRENT };
         let reply = self.state.execute(at, &entry, &mut Consequences::default());
         if self.state.ledger.position() < position {
             self.state.ledger.pass(position);
