@@ -120,7 +120,10 @@ async fn a_node_that_is_down_holds_the_version_back_and_no_older_member_returns_
 async fn a_member_of_release_0_1_is_turned_away_at_the_handshake() {
     let cluster = Cluster::start(0).await;
     for purpose in ["raft", "vouch", "lease", "feed", "operate"] {
-        let config = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+        let provider = rustls::crypto::CryptoProvider::get_default().unwrap().clone();
+        let config =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let config = config.unwrap().with_root_certificates(RootCertStore::empty());
         let mut config = config.with_no_client_auth();
         config.alpn_protocols = [8, 7].map(|it| format!("inforce/{it}/{purpose}").into()).into();
         let socket = TcpStream::connect(&cluster.nodes()[0].address.address).await.unwrap();
