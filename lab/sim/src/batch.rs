@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{panic, thread};
 
-use crate::{Tally, Violation, world};
+use crate::tally::Count;
+use crate::{Scene, Tally, Violation, world};
 
 /// About half a second's work: worth starting a process for, and soon over after a failure.
 const SEEDS_A_PIECE: u64 = 50;
@@ -15,11 +16,13 @@ const SEEDS_A_PIECE: u64 = 50;
 pub enum Failure {
     /// A run broke a promise.
     #[error(
-        "seed {seed}: {violation}\nreplay it with: cargo run -p inforce-sim -- --seed {seed} | less"
+        "seed {seed}: {violation}\nreplay it with: cargo run -p inforce-sim -- --scene {scene} --seed {seed} | less"
     )]
     Seed {
         /// Together with the commit, it reproduces the run.
         seed: u64,
+        /// Which of its runs it was.
+        scene: Scene,
         /// What went wrong.
         violation: Violation,
     },
@@ -29,20 +32,24 @@ pub enum Failure {
 }
 
 /// Runs one seed and prints every step.
-pub fn replay(seed: u64) -> Result<Tally, Failure> {
-    run_seed(seed, true)
+pub fn replay(seed: u64, scenes: &[Scene]) -> Result<Tally, Failure> {
+    run_seed(seed, scenes, true)
 }
 
 /// Runs `seeds` until one fails. Between them they must exercise everything that is counted.
-pub fn run_seeds(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Tally, Failure> {
-    share_out(seeds, threads, run_piece)
+pub fn run_seeds(
+    seeds: Range<u64>,
+    scenes: &[Scene],
+    threads: NonZero<usize>,
+) -> Result<Tally, Failure> {
+    share_out(seeds, scenes, threads, |seeds| run_piece(seeds, scenes))
 }
 
 /// Runs a few seeds, one after another.
-pub(crate) fn run_piece(seeds: Range<u64>) -> Result<Tally, Failure> {
+pub(crate) fn run_piece(seeds: Range<u64>, scenes: &[Scene]) -> Result<Tally, Failure> {
     let mut tally = Tally::default();
     for seed in seeds {
-        tally += run_seed(seed, false)?;
+        tally += run_seed(seed, scenes, false)?;
     }
     Ok(tally)
 }
@@ -50,6 +57,7 @@ pub(crate) fn run_piece(seeds: Range<u64>) -> Result<Tally, Failure> {
 /// As [`run_seeds`], but each piece of the batch is left to `run`.
 pub(crate) fn share_out<E: From<Failure> + Send>(
     seeds: Range<u64>,
+    scenes: &[Scene],
     threads: NonZero<usize>,
     run: impl Fn(Range<u64>) -> Result<Tally, E> + Sync,
 ) -> Result<Tally, E> {
@@ -73,16 +81,26 @@ pub(crate) fn share_out<E: From<Failure> + Send>(
             Ok(())
         })
     })?;
-    match total.never_seen().as_slice() {
+    match total.never_seen(scenes).as_slice() {
         [] => Ok(total),
         missing => Err(Failure::ProvedNothing(missing.join(", no ")).into()),
     }
 }
 
-fn run_seed(seed: u64, traced: bool) -> Result<Tally, Failure> {
-    panic::catch_unwind(|| world::run(seed, traced))
-        .unwrap_or(Err(Violation::Panic))
-        .map_err(|violation| Failure::Seed { seed, violation })
+/// Runs every one of `seeds`, and returns the failures.
+pub(crate) fn failures(seeds: Range<u64>, scenes: &[Scene]) -> impl Iterator<Item = Failure> {
+    seeds.filter_map(|seed| run_seed(seed, scenes, false).err())
+}
+
+fn run_seed(seed: u64, scenes: &[Scene], traced: bool) -> Result<Tally, Failure> {
+    let mut tally = Tally::default();
+    for &scene in scenes {
+        tally += panic::catch_unwind(|| world::run(seed, scene, traced))
+            .unwrap_or(Err(Violation::Panic))
+            .map_err(|violation| Failure::Seed { seed, scene, violation })?;
+    }
+    tally.count(Count::Seeds);
+    Ok(tally)
 }
 
 #[cfg(test)]
@@ -91,14 +109,18 @@ mod tests {
 
     #[test]
     fn a_seed_always_gives_the_same_run() {
+        let scenes = Scene::USUAL;
         for seed in 0..32 {
-            assert_eq!(run_seed(seed, false).unwrap(), run_seed(seed, false).unwrap());
+            assert_eq!(
+                run_seed(seed, scenes, false).unwrap(),
+                run_seed(seed, scenes, false).unwrap()
+            );
         }
     }
 
     #[test]
     fn a_batch_that_proves_too_little_fails() {
-        let outcome = run_seeds(1..2, NonZero::<usize>::MIN);
+        let outcome = run_seeds(1..2, Scene::USUAL, NonZero::<usize>::MIN);
         assert!(matches!(outcome, Err(Failure::ProvedNothing(_))), "{outcome:?}");
     }
 }

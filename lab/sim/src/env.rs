@@ -1,4 +1,4 @@
-//! What surrounds every party: time, chance, the network, the committed log and the judge.
+//! What surrounds every party: time, chance, the network, the committed logs and the judge.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,9 +10,10 @@ use crate::agenda::Agenda;
 use crate::clock::Time;
 use crate::dice::Dice;
 use crate::event::{Event, ToNode, ToServer};
-use crate::judge::Judge;
-use crate::log::Log;
+use crate::judge::{Judge, Knowledge};
+use crate::log::{Entry, HistoryId, Log};
 use crate::network::{Lane, Network};
+use crate::node::Disk;
 use crate::party::{NodeId, Party, ServerId};
 use crate::plan::{LONGEST_FAULT, Regime, Weather};
 use crate::tally::{Count, Tally};
@@ -34,13 +35,36 @@ pub(crate) struct Env {
     pub(crate) network: Network,
     /// Each server's newest incarnation, which owns that server's end of every wire.
     pub(crate) newest: BTreeMap<ServerId, Incarnation>,
-    pub(crate) log: Log,
+    /// By [`HistoryId`].
+    pub(crate) logs: Vec<Log>,
+    /// The history that the operator means the servers to follow.
+    pub(crate) current: HistoryId,
+    /// By [`NodeId`].
+    pub(crate) disks: [Disk; NodeId::COUNT],
     pub(crate) judge: Judge,
     pub(crate) tally: Tally,
     pub(crate) traced: bool,
 }
 
 impl Env {
+    /// The current history's.
+    pub(crate) fn log(&self) -> &Log {
+        &self.logs[self.current.0]
+    }
+
+    pub(crate) fn log_mut(&mut self) -> &mut Log {
+        &mut self.logs[self.current.0]
+    }
+
+    /// What `entry` says of its own history and of others. A rehearsal's says nothing.
+    pub(crate) fn knowledge_in(&self, entry: &Entry) -> Knowledge {
+        if self.logs[entry.history.0].is_rehearsal {
+            return Knowledge::default();
+        }
+        let is_replaced = |log: &&Log| entry.head.membership.replaced.contains(&log.origin());
+        Knowledge::of(entry.history, self.logs.iter().filter(is_replaced).map(|log| log.id))
+    }
+
     /// Adds a line to the trace.
     pub(crate) fn note(&self, line: fmt::Arguments<'_>) {
         if self.traced {
@@ -66,7 +90,7 @@ impl Env {
     }
 
     pub(crate) fn any_member(&mut self) -> NodeId {
-        self.dice.pick(&Vec::from_iter(self.log.last().members.iter().copied()))
+        self.dice.pick(&Vec::from_iter(self.log().last().members.iter().copied()))
     }
 
     pub(crate) fn tell_node(&mut self, from: Party, to: NodeId, message: ToNode) {
@@ -95,6 +119,7 @@ impl Env {
         let latency = self.latency();
         let arrival = self.network.wire(from, to, lane).carry(self.now, latency);
         let Some(mut arrival) = arrival.filter(|_| !self.dice.chance(self.weather.loss)) else {
+            self.network.wire(from, to, lane).disturb(self.now);
             return self.tally.count(Count::MessagesLost);
         };
         if self.dice.chance(self.weather.duplication) {
@@ -105,6 +130,7 @@ impl Env {
         if self.dice.chance(self.weather.straggling) {
             self.tally.count(Count::MessagesHeldBack);
             arrival += self.outage();
+            self.network.wire(from, to, lane).disturb(arrival);
         }
         self.agenda.add(arrival, message);
     }

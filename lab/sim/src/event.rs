@@ -7,7 +7,8 @@ use inforce_protocol::{
     Gossip, Incarnation, LeaseReply, NodeReply, Position, Range, ToFeeder, ToGrantor,
 };
 
-use crate::log::{Entry, Snapshot};
+use crate::log::{Entry, HistoryId, Snapshot};
+use crate::node::Shown;
 use crate::party::{NodeId, Nodes, ServerId};
 
 /// One step of a run.
@@ -18,9 +19,11 @@ pub(crate) enum Event {
     /// A server's worker takes the next step of a check.
     Worker(ServerId),
     /// Consensus commits this.
-    Commit(Proposal),
+    Commit(HistoryId, Proposal),
     /// The administrator makes a change.
     Write,
+    /// The judge notes who has had time to hear from whom.
+    Contacts,
 }
 
 /// Numbers the starts of one party, so that a timer dies with the process that set it.
@@ -59,11 +62,11 @@ pub(crate) enum NodeTimer {
 pub(crate) enum ToServer {
     Start,
     Timer(RunId, CacheTimer),
-    Reply(NodeId, LeaseReply),
+    Reply(NodeId, Shown, LeaseReply),
     LeaseLinkClosed(NodeId),
     Grants(NodeId, Vec<NodeReply>),
     Range(NodeId, TrueRange),
-    Snapshot(Snapshot),
+    Snapshot(Shown, Snapshot),
     Compacted(NodeId),
     FeedLinkClosed(NodeId),
 }

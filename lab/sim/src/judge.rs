@@ -3,6 +3,8 @@
 //! Of durability the simulation can say little, since its consensus is given: only that nothing is
 //! acknowledged before a majority holds it.
 
+mod knowledge;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,8 +12,9 @@ use std::time::Duration;
 use inforce_protocol::node::Collector;
 use inforce_protocol::{Incarnation, Position, Vouch};
 
+pub(crate) use self::knowledge::Knowledge;
 use crate::clock::Time;
-use crate::log::{Entry, Log};
+use crate::log::{Entry, HistoryId, Log};
 use crate::party::{NodeId, ServerId};
 
 /// A broken promise.
@@ -62,25 +65,59 @@ pub(crate) struct Lease {
 /// Watches what the parties say and do.
 #[derive(Default)]
 pub(crate) struct Judge {
-    /// The last entry that any node could have acknowledged.
+    /// The last entry that any node could have acknowledged, in the newest history that has been put to use.
     pub(crate) acknowledged: Rc<Entry>,
-    /// Hears each vouch as it is made, and so acknowledges sooner than the luckiest node could.
-    eavesdropper: Collector,
-    /// The most that each node has applied: of the first history, and of the restored one.
-    held: [[Position; 2]; NodeId::COUNT],
+    /// A node that has granted a lease that it knew better than to, and in which history.
+    wrongful_grant: Option<(NodeId, HistoryId)>,
+    histories: [Progress; HistoryId::MAX_COUNT],
     leases: BTreeMap<Incarnation, Vec<Lease>>,
 }
 
+/// How far one history has come.
+#[derive(Default)]
+struct Progress {
+    acknowledged: Option<Rc<Entry>>,
+    /// Hears each vouch as it is made, and so acknowledges sooner than the luckiest node could.
+    eavesdropper: Collector,
+    /// The most that each node has applied: before the log was rolled back, and after.
+    held: [[Position; 2]; NodeId::COUNT],
+}
+
 impl Judge {
+    /// What a check must reflect that begins now, on a cache of `log`'s history that `knows` this much.
+    pub(crate) fn required(&self, log: &Log, knows: Knowledge) -> Option<&Rc<Entry>> {
+        let is_outdated = log.id < self.acknowledged.history && knows.rules_out(log.id);
+        if is_outdated || log.is_rehearsal {
+            return Some(&self.acknowledged);
+        }
+        self.histories[log.id.0].acknowledged.as_ref()
+    }
+
     pub(crate) fn applied(&mut self, node: NodeId, entry: &Entry) {
-        let held = &mut self.held[node.0][usize::from(entry.after_restore)];
+        let held =
+            &mut self.histories[entry.history.0].held[node.0][usize::from(entry.after_restore)];
         *held = entry.position().max(*held);
     }
 
     /// The most that `node` has ever applied of a history that has `entry` in it.
     pub(crate) fn held_by(&self, node: NodeId, entry: &Entry) -> Position {
-        let [first, restored] = self.held[node.0];
+        let [first, restored] = self.histories[entry.history.0].held[node.0];
         if entry.after_restore { restored } else { first.max(restored) }
+    }
+
+    /// `node`, which `knows` this much, grants a lease in `history`.
+    pub(crate) fn check_grantor(&mut self, node: NodeId, history: HistoryId, knows: Knowledge) {
+        if history < self.acknowledged.history && knows.replaces(history) {
+            self.wrongful_grant = Some((node, history));
+        }
+    }
+
+    /// Promise 2, for the caches that have heard nothing: only the old nodes can stop those.
+    pub(crate) fn check_grants(&self) -> Verdict {
+        let Some((node, history)) = self.wrongful_grant else { return Ok(()) };
+        Err(Violation::Stale(format!(
+            "{node} grants leases in {history}, and could know that it is replaced"
+        )))
     }
 
     pub(crate) fn granted(&mut self, now: Time, to: Incarnation, lease: Lease) {
@@ -90,14 +127,16 @@ impl Judge {
     }
 
     pub(crate) fn vouched(&mut self, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
-        self.eavesdropper.hear(node.name(), vouch);
-        let in_force = self.eavesdropper.in_force(&log.last().head.history, &log.last().rosters);
+        let eavesdropper = &mut self.histories[log.id.0].eavesdropper;
+        eavesdropper.hear(node.name(), vouch);
+        let in_force = eavesdropper.in_force(&log.last().head.history, &log.last().rosters);
         self.acknowledge(log, in_force.position)
     }
 
     /// Promise 1: somebody has found `position` to be in force.
     pub(crate) fn acknowledge(&mut self, log: &Log, position: Position) -> Verdict {
-        if position > self.acknowledged.position() {
+        let known = self.histories[log.id.0].acknowledged.as_ref();
+        if position > known.unwrap_or(log.at(Position::ZERO)).position() {
             // The first roster replaces none, so it answers for its own entry.
             let roster = &log.at(position.previous().max(Position(1))).roster;
             let entry = log.at(position);
@@ -107,7 +146,12 @@ impl Judge {
                 NotOnMajority,
                 "{position} is acknowledged, and only {holders} of {roster:?} have had it"
             );
-            self.acknowledged = Rc::clone(entry);
+            self.histories[log.id.0].acknowledged = Some(Rc::clone(entry));
+            let in_use = self.acknowledged.history;
+            let is_released = !log.is_rehearsal && !entry.head.membership.held;
+            if log.id == in_use || log.id > in_use && is_released {
+                self.acknowledged = Rc::clone(entry);
+            }
         }
         Ok(())
     }
@@ -131,19 +175,20 @@ impl Judge {
     pub(crate) fn restored(&mut self, log: &Log) {
         let end = log.last().position();
         self.acknowledged = Rc::clone(log.at(self.acknowledged.position().min(end)));
-        self.eavesdropper = Collector::default();
+        let progress = &mut self.histories[log.id.0];
+        progress.acknowledged = Some(Rc::clone(&self.acknowledged));
+        progress.eavesdropper = Collector::default();
     }
 }
 
 /// Promise 2: `server` answers from `state`, in a check that began once `required` was acknowledged.
 /// A check may be paused for so long that the cluster is restored before it reads the state.
-pub(crate) fn fresh(server: ServerId, state: &Entry, required: &Entry) -> Verdict {
+pub(crate) fn fresh(server: ServerId, state: &Entry, required: Option<&Rc<Entry>>) -> Verdict {
+    let Some(required) = required else { return Ok(()) };
     require!(
         state.reflects(required) || state.supersedes(required),
         Stale,
-        "{server} answers from {}, which lacks the acknowledged change at {}",
-        state.position(),
-        required.position()
+        "{server} answers from {state}, which lacks the acknowledged change at {required}"
     );
     Ok(())
 }

@@ -7,7 +7,7 @@
 //!
 //! A run has a storm of faults, then calm, in which the cluster must recover by itself, and
 //! sometimes a drill with one misbehaving member. The promises are checked at every step of all three.
-//! Each seed is run once in each [`Regime`](plan::Regime).
+//! Each seed plays every [`Scene`], and the first of them once in each [`Regime`](plan::Regime).
 
 mod agenda;
 mod batch;
@@ -37,6 +37,7 @@ use anyhow::{Context, ensure};
 
 pub use batch::{Failure, replay, run_seeds};
 pub use judge::Violation;
+pub use plan::Scene;
 pub use tally::Tally;
 
 /// Which seeds to run.
@@ -54,6 +55,12 @@ pub struct Args {
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Which scenes of each seed to run
+    #[arg(long = "scene", value_delimiter = ',', default_values_t = Scene::USUAL.to_vec())]
+    scenes: Vec<Scene>,
+    /// Go on after a violation, on one core, and say how many seeds fail
+    #[arg(long, conflicts_with_all = ["seed", "threads"])]
+    keep_going: bool,
     /// Run them here, and print only the counts
     #[arg(long, hide = true, conflicts_with_all = ["seed", "threads"])]
     piece: bool,
@@ -63,15 +70,21 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let started = Instant::now();
     let seeds = args.first..args.first.saturating_add(args.seeds);
+    let scenes = &args.scenes;
+    if args.keep_going {
+        let failed = batch::failures(seeds, scenes).inspect(|it| println!("{it}")).count();
+        println!("{failed} of {} seeds failed", args.seeds);
+        return Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
     if args.piece {
-        print!("{}", batch::run_piece(seeds)?);
+        print!("{}", batch::run_piece(seeds, scenes)?);
         return Ok(ExitCode::SUCCESS);
     }
     let tally = match args.seed {
-        Some(seed) => replay(seed)?,
+        Some(seed) => replay(seed, scenes)?,
         None => {
             let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-            batch::share_out(seeds, threads, run_in_a_process)?
+            batch::share_out(seeds, scenes, threads, |seeds| run_in_a_process(seeds, scenes))?
         }
     };
     println!("{tally}\nno violation, in {:.1?}", started.elapsed());
@@ -80,11 +93,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// The real index maps and unmaps a region at every load. Threads of one process would queue for
 /// its address space, and interrupt each other with every change to it.
-fn run_in_a_process(seeds: Range<u64>) -> anyhow::Result<Tally> {
+fn run_in_a_process(seeds: Range<u64>, scenes: &[Scene]) -> anyhow::Result<Tally> {
     // Unlike its path, this still names the same program after a rebuild.
     let output = Command::new("/proc/self/exe")
         .arg("--piece")
         .args([format!("--first={}", seeds.start), format!("--seeds={}", seeds.end - seeds.start)])
+        .args(scenes.iter().map(|scene| format!("--scene={scene}")))
         .stderr(Stdio::inherit())
         .output()?;
     ensure!(output.status.success(), "seeds {seeds:?} ended with {}", output.status);

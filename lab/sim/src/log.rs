@@ -1,14 +1,29 @@
-//! Consensus, reduced to what the lease protocol relies on: one committed sequence of entries.
+//! Consensus, reduced to what the lease protocol relies on: for each history, one committed sequence of entries.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_protocol::{Author, Head, Membership, NodeAddress, Position, Rosters};
+use inforce_protocol::{Author, Head, Membership, NodeAddress, Origin, Position, Rosters};
 
 use crate::party::{Nodes, roster_of};
 use crate::store::Answers;
+
+/// Numbers the histories in the order of their founding, which only the judge and the operator know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct HistoryId(pub(crate) usize);
+
+impl HistoryId {
+    pub(crate) const MAX_COUNT: usize = 8;
+}
+
+impl fmt::Display for HistoryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "h{}", self.0)
+    }
+}
 
 /// The whole state after an entry.
 #[derive(Clone)]
@@ -20,6 +35,7 @@ pub(crate) struct Snapshot {
 /// A committed entry, and the truth about the state after it.
 #[derive(Clone, Default)]
 pub(crate) struct Entry {
+    pub(crate) history: HistoryId,
     pub(crate) head: Head,
     pub(crate) rosters: Rosters,
     /// The roster and the learners.
@@ -27,8 +43,8 @@ pub(crate) struct Entry {
     pub(crate) roster: Nodes,
     pub(crate) command: Option<Bytes>,
     pub(crate) answers: Answers,
-    /// Whether it was written after the cluster was restored, which happens at most once. This is
-    /// how the judge tells histories apart without the hashes that are under test.
+    /// Whether it was written after the log was rolled back, which happens at most once. This is
+    /// how the judge tells the two logs apart without the hashes that are under test.
     pub(crate) after_restore: bool,
     /// Spelled out. It settles the content, given the entries before.
     author: String,
@@ -41,7 +57,21 @@ impl Entry {
 
     /// Whether the state after this entry reflects `other`, which is in the present log.
     pub(crate) fn reflects(&self, other: &Self) -> bool {
-        self.position() >= other.position() && self.after_restore >= other.after_restore
+        self.history == other.history
+            && self.position() >= other.position()
+            && self.after_restore >= other.after_restore
+    }
+
+    fn set_members(&mut self, members: Nodes, roster: Nodes) {
+        self.rosters.change(self.position(), roster_of(&roster));
+        let nodes = members.iter().map(|node| node.name());
+        self.head.membership = Arc::new(Membership {
+            nodes: nodes.map(|name| NodeAddress { name, address: String::new() }).collect(),
+            roster: roster_of(&roster),
+            ..Membership::clone(&self.head.membership)
+        });
+        self.members = members;
+        self.roster = roster;
     }
 
     /// Whether it was written after a restore, which has undone `other` on purpose if not kept it.
@@ -50,9 +80,19 @@ impl Entry {
     }
 }
 
-/// The committed entries, from the empty state at position zero.
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {}", self.position(), self.history)
+    }
+}
+
+/// One history's committed entries, from the empty state at position zero.
 #[derive(Default)]
 pub(crate) struct Log {
+    pub(crate) id: HistoryId,
+    pub(crate) is_rehearsal: bool,
+    /// The state that it was restored from. One entry then stands for every position up to there.
+    pub(crate) backup: Option<Bytes>,
     entries: Vec<Rc<Entry>>,
     /// What nodes have saved. A node may start from any of them: its own, an old one, or a peer's.
     pub(crate) snapshots: Vec<Snapshot>,
@@ -69,6 +109,34 @@ impl Log {
         let mut log = Self { entries: vec![Rc::default()], ..Self::default() };
         log.set_members(roster.clone(), roster.clone());
         log
+    }
+
+    /// A history that is founded on `backup`, and held (H2). `random` decides its origin.
+    pub(crate) fn restored(
+        id: HistoryId,
+        backup: Snapshot,
+        random: u64,
+        roster: &Nodes,
+        replaced: Vec<Origin>,
+    ) -> Self {
+        let membership = Membership { held: true, replaced, ..Membership::default() };
+        let history = backup.entry.head.history.restored(random, 0);
+        let head = Head { history, membership: Arc::new(membership) };
+        let mut first =
+            Entry { history: id, head, answers: backup.entry.answers, ..Entry::default() };
+        first.set_members(roster.clone(), roster.clone());
+        let first = Rc::new(first);
+        let entries = vec![first; backup.entry.position().0 as usize + 1];
+        Self { id, backup: Some(backup.bytes), entries, ..Self::default() }
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        self.last().head.history.origin()
+    }
+
+    /// H1: the operator says that this history replaces those too.
+    pub(crate) fn amend(&mut self, replaced: Vec<Origin>) {
+        self.append(self.leader(), |it| Arc::make_mut(&mut it.head.membership).replace(replaced));
     }
 
     pub(crate) fn last(&self) -> &Rc<Entry> {
@@ -107,17 +175,7 @@ impl Log {
     pub(crate) fn set_members(&mut self, members: Nodes, roster: Nodes) {
         let content = format!("{members:?} {roster:?}");
         let author = Author::Consensus { term: self.term, content: content.as_bytes() };
-        self.append(author, |entry| {
-            entry.rosters.change(entry.position(), roster_of(&roster));
-            let nodes = members.iter().map(|node| node.name());
-            entry.head.membership = Arc::new(Membership {
-                nodes: nodes.map(|name| NodeAddress { name, address: String::new() }).collect(),
-                roster: roster_of(&roster),
-                ..Membership::clone(&entry.head.membership)
-            });
-            entry.members = members;
-            entry.roster = roster;
-        });
+        self.append(author, |entry| entry.set_members(members, roster));
     }
 
     /// H2.

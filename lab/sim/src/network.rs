@@ -26,6 +26,8 @@ pub(crate) struct Wire {
     last_arrival: Time,
     cut: Cut,
     cut_until: Time,
+    /// Since then it has carried every message promptly.
+    pub(crate) disturbed_until: Time,
     /// Added to the latency of every message.
     pub(crate) delay: Time,
 }
@@ -44,6 +46,11 @@ impl Wire {
     pub(crate) fn cut(&mut self, cut: Cut, until: Time) {
         self.cut = cut;
         self.cut_until = until.max(self.cut_until);
+        self.disturb(until);
+    }
+
+    pub(crate) fn disturb(&mut self, until: Time) {
+        self.disturbed_until = until.max(self.disturbed_until);
     }
 
     pub(crate) fn is_cut(&self, now: Time) -> bool {

@@ -1,9 +1,12 @@
 //! A machine that may run a node: its clock, its starts and its crashes.
 
+mod disk;
 mod feed;
 mod process;
 
-use inforce_protocol::Position;
+pub(crate) use disk::{Disk, Shown};
+use inforce_protocol::node::Grantor;
+use inforce_protocol::{Position, ToGrantor};
 use process::Process;
 
 use crate::clock::{Clock, Time};
@@ -11,7 +14,7 @@ use crate::dice::Dice;
 use crate::env::Env;
 use crate::event::{NodeTimer, RunId, ToNode, ToServer};
 use crate::judge::Verdict;
-use crate::party::NodeId;
+use crate::party::{NodeId, ServerId};
 use crate::store::Model;
 
 pub(crate) struct Node<M: Model> {
@@ -21,6 +24,9 @@ pub(crate) struct Node<M: Model> {
     /// Until then it learns of no commit, as if consensus had lost touch with it.
     pub(crate) stalled_until: Time,
     run_id: RunId,
+    /// When it started, if it is running.
+    pub(crate) up_since: Option<Time>,
+    /// A node that waits to be founded has none.
     process: Option<Process<M::Ledger>>,
 }
 
@@ -32,6 +38,7 @@ impl<M: Model> Node<M> {
             paused_until: Time::ZERO,
             stalled_until: Time::ZERO,
             run_id: RunId::default(),
+            up_since: None,
             process: None,
         }
     }
@@ -51,14 +58,20 @@ impl<M: Model> Node<M> {
         self.process.as_ref().is_some_and(|process| process.is_vouching(now))
     }
 
+    /// Whether its state names `peer` as a member.
+    pub(crate) fn knows_of(&self, peer: NodeId) -> bool {
+        self.process.as_ref().is_some_and(|process| process.knows_of(peer))
+    }
+
     pub(crate) fn crash(&mut self) {
         self.process = None;
+        self.up_since = None;
         self.paused_until = Time::ZERO;
     }
 
     pub(crate) fn handle(&mut self, env: &mut Env, event: ToNode) -> Verdict {
         let Some(process) = &mut self.process else {
-            self.handle_while_down(env, &event);
+            self.handle_without_log(env, &event);
             return Ok(());
         };
         match event {
@@ -90,11 +103,28 @@ impl<M: Model> Node<M> {
         }
     }
 
-    fn handle_while_down(&mut self, env: &mut Env, event: &ToNode) {
+    /// A node that waits to be founded says that it is starting, and notes what servers know.
+    fn turn_away(&self, env: &mut Env, server: ServerId, message: &ToGrantor) {
+        env.disks[self.id.0].hear(message);
+        if let &ToGrantor::Request(request) = message {
+            let now = self.clock.read(env.now);
+            let reply = Grantor::new(now).request(now, server.name(), request);
+            let shown = env.disks[self.id.0].show();
+            env.tell_server(self.id, server, ToServer::Reply(self.id, shown, reply));
+        }
+    }
+
+    fn handle_without_log(&mut self, env: &mut Env, event: &ToNode) {
         match *event {
             ToNode::Start => {
                 self.run_id.0 += 1;
-                self.process = Some(Process::start(env, self.id, self.run_id, self.clock));
+                self.up_since.get_or_insert(env.now);
+                let history = env.disks[self.id.0].history;
+                self.process =
+                    history.map(|it| Process::start(env, it, self.id, self.run_id, self.clock));
+            }
+            ToNode::Lease(from, ref message) if self.up_since.is_some() => {
+                self.turn_away(env, from, message)
             }
             ToNode::Lease(to, _) => {
                 env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))

@@ -17,12 +17,27 @@ pub(crate) const LONGEST_FAULT: Duration = ms(3_000);
 
 const LEASES_MS: [u64; 7] = [100, 250, 500, 500, 1_000, 2_000, 2_000];
 
+/// What a run is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Scene {
+    /// Faults of processes and links, in one cluster.
+    Storm,
+    /// The same, while operators restore and rehearse, and old nodes run on.
+    Foundings,
+}
+
+impl Scene {
+    /// Those that a seed runs, unless told otherwise.
+    pub const USUAL: &[Self] = &[Self::Storm];
+}
+
 /// How leases are decided in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub(crate) enum Regime {
     /// Each server asks for a length of its own, and the nodes have the product's policy.
     Fixed,
-    /// Most servers' leases ride on the feed, and adapt.
+    /// Most servers' leases come with the feed, and adapt.
     Adaptive,
     /// Fixed leases, but the nodes grant any length, or withhold, at random. Nothing need make
     /// progress, but every promise must hold: that shows that none of them rests on the policy.
@@ -44,6 +59,7 @@ impl Regime {
 /// One run's cluster and faults.
 #[derive(Debug)]
 pub(crate) struct Plan {
+    pub(crate) scene: Scene,
     pub(crate) regime: Regime,
     pub(crate) nodes: usize,
     /// For each server, its fixed lease if it has one.
@@ -114,7 +130,7 @@ pub(crate) enum Drill {
 }
 
 impl Plan {
-    pub(crate) fn draw(regime: Regime, dice: &mut Dice) -> Self {
+    pub(crate) fn draw(scene: Scene, regime: Regime, dice: &mut Dice) -> Self {
         let servers = dice.within(1..ServerId::MAX_COUNT + 1);
         let usual = dice.pick(&LEASES_MS);
         let mixed = dice.chance(0.3);
@@ -129,6 +145,7 @@ impl Plan {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 1, 4])));
         }
         Self {
+            scene,
             regime,
             nodes: dice.pick(&[3, 3, 5]),
             leases,

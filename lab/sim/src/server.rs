@@ -7,6 +7,7 @@ mod worker;
 use std::rc::Rc;
 use std::time::Duration;
 
+use inforce_protocol::cache::Histories;
 use inforce_protocol::{Incarnation, LeaseLength, Moment, ToFeeder, ToGrantor};
 use process::{Ending, Process};
 use region::Region;
@@ -16,9 +17,9 @@ use crate::clock::{Clock, Time, ms};
 use crate::dice::Dice;
 use crate::env::Env;
 use crate::event::{CacheTimer, Event, RunId, ToNode, ToServer};
-use crate::judge::{self, Verdict};
+use crate::judge::{self, Knowledge, Verdict};
 use crate::log::{Entry, Snapshot};
-use crate::party::{NodeId, Party, ServerId};
+use crate::party::{NodeId, Nodes, Party, ServerId};
 use crate::store::Model;
 use crate::tally::Count;
 
@@ -42,6 +43,14 @@ pub(crate) struct Host {
     /// Workers may go on reading a region after its writer has died. The last is the current one.
     regions: Vec<Rc<Region>>,
     checkpoints: Vec<Snapshot>,
+    /// The nodes that its operator has listed. Without a list, the operator keeps up with the roster.
+    pub(crate) seeds: Option<Nodes>,
+    /// The nodes that the last incarnation of this process was linked to.
+    last_linked: Nodes,
+    /// What it has heard since its disk was last emptied.
+    pub(crate) knows: Knowledge,
+    /// What it may load. The disk keeps this until the next checkpoint.
+    histories: Histories,
 }
 
 enum Cache<M: Model> {
@@ -69,6 +78,10 @@ impl<M: Model> Server<M> {
             last_pause: None,
             regions: Vec::new(),
             checkpoints: Vec::new(),
+            seeds: None,
+            last_linked: Nodes::new(),
+            knows: Knowledge::default(),
+            histories: Histories::default(),
         };
         Self { host, cache: Cache::Down, worker: Worker::Idle }
     }
@@ -76,6 +89,16 @@ impl<M: Model> Server<M> {
     pub(crate) fn feeder(&self) -> Option<NodeId> {
         let Cache::Running(process) = &self.cache else { return None };
         process.feeder()
+    }
+
+    /// Since when its process has been running without a pause, if it is, and has `node`'s address.
+    pub(crate) fn seeks_since(&self, node: NodeId) -> Option<Time> {
+        let has_address = match &self.cache {
+            Cache::Down => false,
+            Cache::Loading => self.host.seeds.as_ref().is_some_and(|it| it.contains(&node)),
+            Cache::Running(process) => process.linked().contains(&node),
+        };
+        has_address.then(|| self.host.clock.reaches(self.host.started).max(self.host.paused_until))
     }
 
     /// Kills the cache. Its region stays as it is, deadline and all.
@@ -94,7 +117,10 @@ impl<M: Model> Server<M> {
             (_, ToServer::Timer(run_id, _)) if run_id != self.host.run_id => {}
             (Cache::Down, ToServer::Start) => self.start(env)?,
             (Cache::Loading, ToServer::Timer(_, CacheTimer::Load)) => self.load(env),
-            (Cache::Loading, ToServer::Snapshot(snapshot)) => self.follow(env, &snapshot)?,
+            (Cache::Loading, ToServer::Snapshot(shown, snapshot)) => {
+                self.host.knows.add(shown.knows);
+                self.take_snapshot(env, snapshot)?;
+            }
             (Cache::Down | Cache::Loading, _) => {}
             (Cache::Running(process), event) => match process.handle(env, &mut self.host, event)? {
                 Some(Ending::Exit) => {
@@ -103,6 +129,8 @@ impl<M: Model> Server<M> {
                 }
                 Some(Ending::Reload) => {
                     self.host.last_pause = process.last_pause();
+                    self.host.histories = process.histories().clone();
+                    self.host.last_linked = process.linked().clone();
                     self.crash();
                     self.host.checkpoints.clear();
                     self.load(env);
@@ -117,6 +145,7 @@ impl<M: Model> Server<M> {
     fn start(&mut self, env: &mut Env) -> Verdict {
         self.host.started = self.host.clock.read(env.now);
         self.host.last_pause = None;
+        self.host.last_linked.clear();
         if env.dice.chance(0.5) {
             self.host.leave_for_predecessor(env);
         }
@@ -131,9 +160,38 @@ impl<M: Model> Server<M> {
 
     fn load(&mut self, env: &mut Env) {
         self.cache = Cache::Loading;
-        let node = env.any_member();
+        let node = match &self.host.seeds {
+            None => env.any_member(),
+            Some(seeds) => {
+                let nodes = Vec::from_iter(seeds | &self.host.last_linked);
+                for &node in &nodes {
+                    for &origin in self.host.histories.heard() {
+                        self.host.tell(
+                            env,
+                            node,
+                            ToNode::Lease(self.host.id, ToGrantor::Heard(origin)),
+                        );
+                    }
+                }
+                env.dice.pick(&nodes)
+            }
+        };
         self.host.tell(env, node, ToNode::Feed(self.host.id, Incarnation([0; 16]), ToFeeder::Load));
         self.host.set_timer(env, LOAD_TIMEOUT, CacheTimer::Load);
+    }
+
+    /// H1. A cache writes its first checkpoint at once.
+    fn take_snapshot(&mut self, env: &mut Env, snapshot: Snapshot) -> Verdict {
+        if self.host.seeds.is_some() {
+            let head = &snapshot.entry.head;
+            self.host.histories.hear(head.history.origin());
+            if !self.host.histories.admit(head) {
+                return Ok(());
+            }
+            self.host.histories = Histories::default();
+            self.host.checkpoints = vec![snapshot.clone()];
+        }
+        self.follow(env, &snapshot)
     }
 
     fn follow(&mut self, env: &mut Env, snapshot: &Snapshot) -> Verdict {
@@ -150,10 +208,17 @@ impl Host {
     }
 
     /// Promise 2, for a check that began now in any region, without waiting for a worker to try.
-    pub(crate) fn check_fresh(&self, now: Time, required: &Entry) -> Verdict {
-        let now = self.clock.read(now);
+    pub(crate) fn check_fresh(&self, env: &Env) -> Verdict {
+        let now = self.clock.read(env.now);
         let mut open = self.regions.iter().filter(|region| now < region.deadline());
-        open.try_for_each(|region| judge::fresh(self.id, &region.state(), required))
+        open.try_for_each(|region| judge::fresh(self.id, &region.state(), region.required(env)))
+    }
+
+    /// Its cache must be down.
+    pub(crate) fn empty_disk(&mut self) {
+        self.checkpoints.clear();
+        self.histories = Histories::default();
+        self.knows = Knowledge::default();
     }
 
     pub(crate) fn start_after(&self, env: &mut Env, delay: Duration) {
@@ -173,7 +238,7 @@ impl Host {
         let Some(region) = self.regions.last() else { return };
         env.tally.count(Count::PredecessorsClosed);
         region.set_deadline(Moment::ZERO);
-        for node in env.log.last().members.clone() {
+        for node in env.log().last().members.clone() {
             self.tell(env, node, ToNode::Lease(self.id, ToGrantor::Left(region.incarnation)));
         }
     }

@@ -5,8 +5,10 @@ use std::ops::AddAssign;
 
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
+use crate::Scene;
+
 /// Something that happens in a run.
-#[derive(Clone, Copy, Debug, EnumCount, IntoStaticStr, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, EnumCount, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "kebab-case")]
 pub(crate) enum Count {
     Seeds,
@@ -64,6 +66,23 @@ pub(crate) enum Count {
     DeafCachesSuppressedAndReadmitted,
     LaggingFeedersLeft,
     SlowFeedersShunned,
+    HistoriesRestored,
+    RestoresInterrupted,
+    ForcedInits,
+    Rehearsals,
+    FoundingsOnLearners,
+    FoundingsOnVoters,
+    DisksPutBack,
+    ServerDisksLost,
+    PartitionsBetweenHistories,
+    StaleAnswersThatNobodyCouldPrevent,
+}
+
+impl Count {
+    /// The scene that must exercise it. The counts are listed in the order of the scenes.
+    fn scene(self) -> Scene {
+        if self < Self::HistoriesRestored { Scene::Storm } else { Scene::Foundings }
+    }
 }
 
 /// How often each thing happened.
@@ -79,8 +98,11 @@ impl Tally {
         self.0[what as usize] += times;
     }
 
-    pub(crate) fn never_seen(&self) -> Vec<String> {
-        self.rows().filter(|&(_, times)| times == 0).map(|(what, _)| what).collect()
+    pub(crate) fn never_seen(&self, scenes: &[Scene]) -> Vec<String> {
+        let rows = self.rows().zip(Count::VARIANTS);
+        let missing =
+            rows.filter(|((_, times), count)| *times == 0 && scenes.contains(&count.scene()));
+        missing.map(|((what, _), _)| what).collect()
     }
 
     /// Reads what was displayed.

@@ -14,6 +14,7 @@ impl Event {
         matches!(
             self,
             Self::Worker(_)
+                | Self::Contacts
                 | Self::Node(
                     _,
                     ToNode::Probe(..) | ToNode::Echo(_) | ToNode::Timer(_, NodeTimer::Probe)
@@ -34,11 +35,20 @@ impl Display for Event {
             Self::Server(server, event) => write!(f, "{server} {event}"),
             Self::Worker(server) => write!(f, "{server}'s worker runs"),
             Self::Write => write!(f, "log: a write"),
-            Self::Commit(Proposal::ReadIndex(node, _)) => write!(f, "log: {node}'s read index"),
-            Self::Commit(Proposal::Roster(roster)) => write!(f, "log: the roster is {roster:?}"),
-            Self::Commit(Proposal::Settle(it)) => write!(f, "log: {} is in force", it.position()),
-            Self::Commit(Proposal::Retire) => write!(f, "log: the learners retire"),
-            Self::Commit(Proposal::Release) => write!(f, "log: the hold is released"),
+            Self::Contacts => write!(f, "the judge looks at the links"),
+            Self::Commit(history, proposal) => write!(f, "{history}: {proposal}"),
+        }
+    }
+}
+
+impl Display for Proposal {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ReadIndex(node, _) => write!(f, "{node}'s read index"),
+            Self::Roster(roster) => write!(f, "the roster is {roster:?}"),
+            Self::Settle(it) => write!(f, "{} is in force", it.position()),
+            Self::Retire => write!(f, "the learners retire"),
+            Self::Release => write!(f, "the hold is released"),
         }
     }
 }
@@ -77,7 +87,7 @@ impl Display for ToServer {
         match self {
             Self::Start => write!(f, "is started"),
             Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
-            Self::Reply(from, it) => write!(f, "<- {from}: {}", reply(it)),
+            Self::Reply(from, _, it) => write!(f, "<- {from}: {}", reply(it)),
             Self::Grants(from, grants) => {
                 write!(f, "<- {from} relays")?;
                 grants.iter().try_for_each(|it| write!(f, "; {}: {}", it.node, reply(&it.reply)))
@@ -87,7 +97,7 @@ impl Display for ToServer {
             Self::Range(from, it) => {
                 write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position())
             }
-            Self::Snapshot(it) => write!(f, "<- a snapshot at {}", it.entry.position()),
+            Self::Snapshot(_, it) => write!(f, "<- a snapshot at {}", it.entry),
             Self::Compacted(from) => write!(f, "<- {from}: compacted"),
         }
     }

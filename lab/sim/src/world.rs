@@ -1,7 +1,9 @@
 //! One run: the parties, and the loop that moves them one step at a time.
 
 mod consensus;
+mod contacts;
 mod drills;
+mod foundings;
 mod recovery;
 mod storm;
 
@@ -15,20 +17,28 @@ use crate::dice::Dice;
 use crate::env::Env;
 use crate::event::{CacheTimer, Event, ToServer};
 use crate::judge::{Verdict, Violation};
-use crate::log::Log;
-use crate::node::Node;
+use crate::log::{HistoryId, Log};
+use crate::node::{Disk, Node};
 use crate::party::{NodeId, ServerId};
-use crate::plan::{Plan, Regime};
+use crate::plan::{Plan, Regime, Scene};
 use crate::server::Server;
 use crate::store::{Bits, Hospital, Model};
 use crate::tally::{Count, Tally};
 
-/// Runs one seed from beginning to end.
-pub(crate) fn run(seed: u64, traced: bool) -> Result<Tally, Violation> {
+/// Runs one scene of one seed from beginning to end.
+pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violation> {
+    if scene != Scene::Storm {
+        // These are longer, so a seed gets one regime. Half of all seeds get the one that users do.
+        let mut dice = Dice::new(seed ^ (scene as u64) << 56);
+        let regime =
+            if dice.chance(1.0 / 3.0) { Regime::Adaptive } else { dice.pick(Regime::VARIANTS) };
+        let plan = Plan::draw(scene, regime, &mut dice);
+        return World::<Bits>::new(&plan, dice, traced).run(&plan);
+    }
     let mut tally = Tally::default();
     for &regime in Regime::VARIANTS {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(regime, &mut dice);
+        let plan = Plan::draw(scene, regime, &mut dice);
         // The index knows nothing of leases, and costs the most, so one regime is enough for it.
         let real_index = plan.real_index && regime == Regime::Fixed;
         tally.add(Count::SeedsWithTheRealLedgerAndIndex, real_index.into());
@@ -38,7 +48,6 @@ pub(crate) fn run(seed: u64, traced: bool) -> Result<Tally, Violation> {
             World::<Bits>::new(&plan, dice, traced).run(&plan)?
         };
     }
-    tally.count(Count::Seeds);
     Ok(tally)
 }
 
@@ -46,11 +55,15 @@ struct World<M: Model> {
     env: Env,
     nodes: Vec<Node<M>>,
     servers: Vec<Server<M>>,
-    /// Every write so far, oldest first.
-    writes: Vec<Write<M>>,
+    /// Each history's writes, oldest first.
+    writes: Vec<Vec<Write<M>>>,
+    contacts: contacts::Contacts,
+    /// The disks that operators have taken out of machines.
+    old_disks: Vec<(NodeId, Disk)>,
     writing: bool,
 }
 
+#[derive(Clone)]
 struct Write<M> {
     position: Position,
     committed_at: Time,
@@ -72,12 +85,22 @@ impl<M: Model> World<M> {
             window: plan.window,
             agenda: Default::default(),
             network: Default::default(),
-            log: Log::new(&NodeId::all().take(plan.nodes).collect()),
+            logs: vec![Log::new(&NodeId::all().take(plan.nodes).collect())],
+            current: HistoryId::default(),
+            disks: std::array::from_fn(|_| Disk::joining(HistoryId::default())),
             judge: Default::default(),
             tally: Tally::default(),
             traced,
         };
-        Self { env, nodes, servers, writes: Vec::new(), writing: true }
+        Self {
+            env,
+            nodes,
+            servers,
+            writes: vec![Vec::new()],
+            contacts: Default::default(),
+            old_disks: Vec::new(),
+            writing: true,
+        }
     }
 
     fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
@@ -90,12 +113,17 @@ impl<M: Model> World<M> {
         }
         self.env.after(Duration::ZERO, Event::Write);
 
-        self.storm(plan)?;
+        match plan.scene {
+            Scene::Storm => self.storm(plan)?,
+            Scene::Foundings => self.foundings(plan)?,
+        }
         if plan.regime.has_random_policy() {
             self.env.tally.count(Count::StormsWithARandomPolicy);
         } else {
             self.recover(plan)?;
-            plan.drill.map_or(Ok(()), |drill| self.drill(drill))?;
+            plan.drill
+                .filter(|_| plan.scene == Scene::Storm)
+                .map_or(Ok(()), |drill| self.drill(drill))?;
         }
         self.env.tally.add(Count::SimulatedSeconds, self.env.now.as_secs());
         Ok(self.env.tally)
@@ -132,7 +160,7 @@ impl<M: Model> World<M> {
             Event::Node(node, _) => Some(self.nodes[node.0].paused_until),
             Event::Server(_, ToServer::Timer(_, CacheTimer::Publish)) => None,
             Event::Server(server, _) => Some(self.servers[server.0].host.paused_until),
-            Event::Worker(_) | Event::Commit(_) | Event::Write => None,
+            Event::Worker(_) | Event::Commit(..) | Event::Write | Event::Contacts => None,
         }
     }
 
@@ -145,10 +173,11 @@ impl<M: Model> World<M> {
             Event::Node(node, event) => self.nodes[node.0].handle(&mut self.env, event)?,
             Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,
             Event::Worker(server) => self.servers[server.0].run_worker(&mut self.env)?,
-            Event::Commit(proposal) => self.commit(proposal),
+            Event::Commit(history, proposal) => self.commit(history, proposal),
+            Event::Contacts => self.follow_contacts(),
             Event::Write => self.keep_writing(),
         }
-        let Env { now, judge, .. } = &self.env;
-        self.servers.iter().try_for_each(|it| it.host.check_fresh(*now, &judge.acknowledged))
+        self.env.judge.check_grants()?;
+        self.servers.iter().try_for_each(|it| it.host.check_fresh(&self.env))
     }
 }

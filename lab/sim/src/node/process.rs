@@ -16,7 +16,7 @@ use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
 use crate::event::{Event, NodeTimer, Proposal, RunId, ToNode, ToServer, TrueRange};
 use crate::judge::{Lease, Verdict, require};
-use crate::log::{Entry, Snapshot};
+use crate::log::{Entry, HistoryId, Log, Snapshot};
 use crate::party::{NodeId, Party, ServerId};
 use crate::plan::Weather;
 use crate::policy::SimPolicy;
@@ -54,14 +54,21 @@ pub(super) struct Process<L> {
 
 impl<L: Ledger> Process<L> {
     /// Starts from any disk at all: empty, old or fresh.
-    pub(super) fn start(env: &mut Env, id: NodeId, run_id: RunId, clock: Clock) -> Self {
-        let disk = env.log.snapshots.get(env.dice.within(0..env.log.snapshots.len() + 1)).cloned();
-        let applied = disk.as_ref().map_or(env.log.at(Position::ZERO), |disk| &disk.entry).clone();
+    pub(super) fn start(
+        env: &mut Env,
+        history: HistoryId,
+        id: NodeId,
+        run_id: RunId,
+        clock: Clock,
+    ) -> Self {
+        let log = &env.logs[history.0];
+        let disk = log.snapshots.get(env.dice.within(0..log.snapshots.len() + 1));
+        let applied = disk.map_or(log.at(Position::ZERO), |disk| &disk.entry).clone();
         let mut process = Self {
             id,
             run_id,
             clock,
-            ledger: L::restore(disk.as_ref().map(|disk| &*disk.bytes)),
+            ledger: L::restore(disk.map(|disk| &*disk.bytes).or(log.backup.as_deref())),
             feed: Feed::new(env, id, clock, applied.position()),
             applied,
             grantor: Grantor::with_policy(clock.read(env.now), SimPolicy::new(env)),
@@ -76,7 +83,7 @@ impl<L: Ledger> Process<L> {
             next_heartbeat: env.now,
             unvouched: VecDeque::new(),
         };
-        if env.judge.held_by(id, env.log.last()) > process.applied.position() {
+        if env.judge.held_by(id, process.log(env).last()) > process.applied.position() {
             env.tally.count(Count::OldDisks);
         }
         process.advance(env);
@@ -85,8 +92,16 @@ impl<L: Ledger> Process<L> {
         let survey = env.lag();
         let barrier = env.lag();
         process.set_timer(env, survey, NodeTimer::Survey);
-        env.after(barrier, Event::Commit(Proposal::ReadIndex(id, run_id)));
+        env.after(barrier, Event::Commit(history, Proposal::ReadIndex(id, run_id)));
         process
+    }
+
+    pub(super) fn knows_of(&self, peer: NodeId) -> bool {
+        self.applied.members.contains(&peer)
+    }
+
+    fn log<'a>(&self, env: &'a Env) -> &'a Log {
+        &env.logs[self.applied.history.0]
     }
 
     pub(super) fn in_force(&self) -> Position {
@@ -100,7 +115,10 @@ impl<L: Ledger> Process<L> {
     pub(super) fn timer(&mut self, env: &mut Env, timer: NodeTimer) -> Verdict {
         match timer {
             NodeTimer::Learn(upto) => self.learn(env, upto)?,
-            NodeTimer::ReadIndex(position) => self.grantor.confirm_read_index(position),
+            NodeTimer::ReadIndex(position) => {
+                self.grantor.confirm_read_index(position);
+                self.note_own_history(env);
+            }
             NodeTimer::Vouch => self.wake_at = None,
             NodeTimer::Deliver => {
                 self.deliver_at.take_if(|at| *at <= self.clock.read(env.now));
@@ -121,7 +139,11 @@ impl<L: Ledger> Process<L> {
         match message {
             ToGrantor::Request(request) => {
                 let reply = self.grant(env, from, self.feed.load().lengthen(request));
-                env.tell_server(self.id, from, ToServer::Reply(self.id, reply));
+                env.tell_server(
+                    self.id,
+                    from,
+                    ToServer::Reply(self.id, env.disks[self.id.0].show(), reply),
+                );
             }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
             ToGrantor::Heard(_) => {}
@@ -143,7 +165,11 @@ impl<L: Ledger> Process<L> {
                 self.feed.unfollow(from);
                 let entry = Rc::clone(&self.applied);
                 let snapshot = Snapshot { entry, bytes: self.ledger.snapshot() };
-                env.tell_server(self.id, from, ToServer::Snapshot(snapshot));
+                env.tell_server(
+                    self.id,
+                    from,
+                    ToServer::Snapshot(env.disks[self.id.0].show(), snapshot),
+                );
             }
             ToFeeder::Follow { incarnation, applied, relayed } => {
                 self.report(env, Report::Applied(incarnation, applied));
@@ -213,10 +239,11 @@ impl<L: Ledger> Process<L> {
         let reply = self.grantor.request(now, to.name(), request);
         if let Ok(floor) = reply.floor {
             env.tally.count(Count::Leases);
+            env.judge.check_grantor(self.id, self.applied.history, env.disks[self.id.0].knows);
             let first = (floor, reply.floor_rises_after.unwrap_or(reply.length));
             let second = reply.floor_rises_after.map(|_| (reply.latest, reply.length));
             for (floor, length) in [first].into_iter().chain(second) {
-                let floor = Rc::clone(env.log.at(floor.position));
+                let floor = Rc::clone(self.log(env).at(floor.position));
                 let expiry = self.clock.reaches(now + length.get());
                 let lease = Lease { node: self.id, floor, expiry };
                 env.judge.granted(env.now, request.incarnation, lease);
@@ -257,7 +284,7 @@ impl<L: Ledger> Process<L> {
     fn learn(&mut self, env: &mut Env, upto: Position) -> Verdict {
         let from = self.applied.position();
         let far_ahead = |it: &&Snapshot| it.entry.position().0 > from.0 + FAR_BEHIND;
-        if let Some(snapshot) = env.log.snapshots.last().filter(far_ahead).cloned()
+        if let Some(snapshot) = self.log(env).snapshots.last().filter(far_ahead).cloned()
             && env.dice.chance(0.5)
         {
             env.tally.count(Count::SnapshotsInstalled);
@@ -276,12 +303,15 @@ impl<L: Ledger> Process<L> {
     fn apply(&mut self, env: &mut Env, upto: Position) {
         self.vary_load(env, upto);
         let positions = (self.applied.position().0 + 1..=upto.0).map(Position);
-        let delta = self.ledger.apply(positions.map(|at| (at, env.log.at(at).command.as_deref())));
-        let end = Rc::clone(env.log.at(upto));
+        let log = self.log(env);
+        let delta = self.ledger.apply(positions.map(|at| (at, log.at(at).command.as_deref())));
+        let end = Rc::clone(self.log(env).at(upto));
         let range = end.head.range_since(&self.applied.head, delta);
         self.applied = Rc::clone(&end);
         if env.dice.chance(0.03) {
-            env.log.snapshots.push(Snapshot { entry: Rc::clone(&end), bytes: self.ledger.save() });
+            env.logs[end.history.0]
+                .snapshots
+                .push(Snapshot { entry: Rc::clone(&end), bytes: self.ledger.save() });
         }
         self.feed.push(env, TrueRange { range, end });
     }
@@ -292,6 +322,15 @@ impl<L: Ledger> Process<L> {
         self.grantor.advance(now, self.applied.head.history.clone());
         self.unvouched.push_back((now, position));
         env.judge.applied(self.id, &self.applied);
+        self.note_own_history(env);
+    }
+
+    /// A node that grants has caught up, so it knows what its history replaces.
+    fn note_own_history(&self, env: &mut Env) {
+        if self.grantor.is_granting() {
+            let knows = env.knowledge_in(&self.applied);
+            env.disks[self.id.0].knows.add(knows);
+        }
     }
 
     fn vouch(&mut self, env: &mut Env) -> Verdict {
@@ -299,7 +338,7 @@ impl<L: Ledger> Process<L> {
         if let Some(vouch) = self.grantor.vouch(now) {
             env.note(format_args!("    {} vouches for {}", self.id, vouch.position()));
             env.tally.count(Count::Vouches);
-            env.judge.vouched(&env.log, self.id, vouch)?;
+            env.judge.vouched(&env.logs[self.applied.history.0], self.id, vouch)?;
             self.collector.hear(self.id.name(), vouch);
             self.collect(env)?;
             self.news.vouch = vouch;
@@ -325,7 +364,7 @@ impl<L: Ledger> Process<L> {
         let Entry { head, rosters, .. } = &*self.applied;
         self.in_force = self.collector.in_force(&head.history, rosters).position;
         self.feed.burst = self.in_force < self.burst_upto;
-        env.judge.acknowledge(&env.log, self.in_force)
+        env.judge.acknowledge(&env.logs[self.applied.history.0], self.in_force)
     }
 
     fn survey(&mut self, env: &mut Env) -> Verdict {
@@ -341,16 +380,16 @@ impl<L: Ledger> Process<L> {
 
     fn heartbeat(&mut self, env: &mut Env) {
         self.spread_news(env);
-        let last = env.log.last();
+        let last = self.log(env).last();
         if last.members.contains(&self.id) && last.position() > self.applied.position() {
             let upto = last.position();
             let lag = env.lag();
             self.set_timer(env, lag, NodeTimer::Learn(upto));
         }
         if self.applied.rosters.unsettled().is_some_and(|change| change <= self.in_force) {
-            let entry = Rc::clone(env.log.at(self.in_force));
+            let entry = Rc::clone(self.log(env).at(self.in_force));
             let lag = env.lag();
-            env.after(lag, Event::Commit(Proposal::Settle(entry)));
+            env.after(lag, Event::Commit(entry.history, Proposal::Settle(entry)));
         }
     }
 
@@ -380,9 +419,20 @@ impl<L: Ledger> Process<L> {
     }
 
     fn spread_news(&mut self, env: &mut Env) {
-        let last = Rc::clone(env.log.last());
-        for &peer in self.applied.members.union(&last.members).filter(|&&peer| peer != self.id) {
-            env.tell_node(Party::Node(self.id), peer, ToNode::Gossip(self.id, self.news.clone()));
+        for peer in NodeId::all().filter(|&peer| peer != self.id) {
+            // Another history's nodes listen too, if they have a member at this address.
+            let listens = |log: &Log| {
+                let members = &log.last().members;
+                members.contains(&peer)
+                    && (log.id == self.applied.history || members.contains(&self.id))
+            };
+            if self.knows_of(peer) || env.logs.iter().any(listens) {
+                env.tell_node(
+                    Party::Node(self.id),
+                    peer,
+                    ToNode::Gossip(self.id, self.news.clone()),
+                );
+            }
         }
         self.news.reports.clear();
         self.news.requests.clear();

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Reload, Replica};
+use inforce_protocol::cache::{Effect, Histories, Reload, Replica};
 use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
 
 use super::Host;
@@ -13,7 +13,7 @@ use super::region::Region;
 use crate::clock::{Time, ms};
 use crate::env::Env;
 use crate::event::{CacheTimer, ToNode, ToServer, TrueRange};
-use crate::judge::{Verdict, Violation, require};
+use crate::judge::{Knowledge, Verdict, Violation, require};
 use crate::log::{Entry, Snapshot};
 use crate::network::Lane;
 use crate::party::{NodeId, Nodes, Party};
@@ -49,6 +49,8 @@ pub(super) struct Process<I> {
     busy: bool,
     applying: Option<(Bytes, Position)>,
     leaving: bool,
+    /// What it has heard of histories. That counts against it once it has carried out its effects.
+    heard: Knowledge,
     /// When the round timer is set for.
     tick_at: Time,
 }
@@ -69,7 +71,7 @@ impl<I: Index> Process<I> {
             replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone())
                 .after_pause(host.last_pause.clone()),
             index: I::load(&from.bytes, entry.position()),
-            region: Rc::new(Region::new(incarnation, Rc::clone(entry))),
+            region: Rc::new(Region::new(incarnation, Rc::clone(entry), host.knows)),
             earlier: Rc::clone(entry),
             dialed: Nodes::new(),
             dialing: Nodes::new(),
@@ -79,6 +81,7 @@ impl<I: Index> Process<I> {
             busy: false,
             applying: None,
             leaving: false,
+            heard: host.knows,
             tick_at: env.now,
         };
         process.check_state(env, host, entry)?;
@@ -91,6 +94,15 @@ impl<I: Index> Process<I> {
 
     pub(super) fn feeder(&self) -> Option<NodeId> {
         self.feeder
+    }
+
+    pub(super) fn histories(&self) -> &Histories {
+        self.replica.histories()
+    }
+
+    /// The nodes that it keeps links to.
+    pub(super) fn linked(&self) -> &Nodes {
+        &self.dialed
     }
 
     pub(super) fn last_pause(&self) -> Option<std::ops::Range<Moment>> {
@@ -110,7 +122,12 @@ impl<I: Index> Process<I> {
                 return self.publish(env, host).map(|()| None);
             }
             ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
-            ToServer::Reply(from, reply) => self.replica.lease_reply(now, from.name(), reply),
+            ToServer::Reply(from, shown, reply)
+                if host.seeds.is_none() || self.dialed.contains(&from) =>
+            {
+                self.heard.add(shown.knows);
+                self.replica.lease_reply(now, from.name(), reply);
+            }
             ToServer::LeaseLinkClosed(node) => {
                 self.replica.disconnected(node.name());
                 self.dial(env, host, node, REDIAL_BACKOFF);
@@ -135,7 +152,12 @@ impl<I: Index> Process<I> {
         if self.next_tick(env, host) < self.tick_at {
             self.set_round_timer(env, host);
         }
-        self.work(env, host)
+        let ending = self.work(env, host)?;
+        if ending.is_some() || env.now >= host.paused_until && !self.leaving {
+            host.knows.add(self.heard);
+            self.region.knows.set(host.knows);
+        }
+        Ok(ending)
     }
 
     fn next_tick(&self, env: &Env, host: &Host) -> Time {
@@ -327,11 +349,17 @@ impl<I: Index> Process<I> {
         }
     }
 
-    /// Dials the nodes that its state names, and those that its operator does: the present roster.
+    /// Dials the nodes that its state names, and those that its operator does.
     fn dial_members(&mut self, env: &mut Env, host: &Host) {
         let state = self.region.state();
-        let last = Rc::clone(env.log.last());
-        for &node in state.members.union(&last.roster) {
+        let last = Rc::clone(env.log().last());
+        if let Some(seeds) = &host.seeds {
+            let is_dropped = |node: &NodeId| !seeds.contains(node) && !state.members.contains(node);
+            for node in self.dialed.extract_if(.., is_dropped) {
+                self.replica.disconnected(node.name());
+            }
+        }
+        for &node in state.members.union(host.seeds.as_ref().unwrap_or(&last.roster)) {
             if self.dialed.insert(node) {
                 self.dial(env, host, node, Duration::ZERO);
             }
@@ -348,6 +376,9 @@ impl<I: Index> Process<I> {
     /// A handshake needs both directions.
     fn dialed(&mut self, env: &mut Env, host: &Host, now: Moment, node: NodeId) {
         self.dialing.remove(&node);
+        if host.seeds.is_some() && !self.dialed.contains(&node) {
+            return;
+        }
         let here = Party::Server(host.id);
         let there = Party::Node(node);
         let mut is_cut = |from, to| env.network.wire(from, to, Lane::Control).is_cut(env.now);

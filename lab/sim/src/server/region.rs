@@ -5,6 +5,8 @@ use std::rc::Rc;
 
 use inforce_protocol::{Incarnation, Moment};
 
+use crate::env::Env;
+use crate::judge::Knowledge;
 use crate::log::Entry;
 
 /// Two words of shared memory, which are stored and loaded separately.
@@ -13,11 +15,23 @@ pub(super) struct Region {
     /// The entry after which the published state was found to be the true one.
     state: RefCell<Rc<Entry>>,
     deadline: Cell<Moment>,
+    /// What its cache has heard, and has had the time to act on.
+    pub(super) knows: Cell<Knowledge>,
 }
 
 impl Region {
-    pub(super) fn new(incarnation: Incarnation, state: Rc<Entry>) -> Self {
-        Self { incarnation, state: RefCell::new(state), deadline: Cell::new(Moment::ZERO) }
+    pub(super) fn new(incarnation: Incarnation, state: Rc<Entry>, knows: Knowledge) -> Self {
+        Self {
+            incarnation,
+            state: RefCell::new(state),
+            deadline: Cell::new(Moment::ZERO),
+            knows: Cell::new(knows),
+        }
+    }
+
+    /// What a check that begins now must reflect.
+    pub(super) fn required<'a>(&self, env: &'a Env) -> Option<&'a Rc<Entry>> {
+        env.judge.required(&env.logs[self.state.borrow().history.0], self.knows.get())
     }
 
     pub(super) fn state(&self) -> Rc<Entry> {

@@ -30,7 +30,7 @@ pub(super) enum Worker {
 pub(super) struct Check {
     region: Rc<Region>,
     /// What had been acknowledged when it began.
-    required: Rc<Entry>,
+    required: Option<Rc<Entry>>,
 }
 
 impl Worker {
@@ -54,7 +54,7 @@ impl Worker {
     fn step(self, env: &mut Env, host: &Host) -> Result<Self, crate::Violation> {
         Ok(match self {
             Self::Idle => host.regions.last().map_or(Self::Idle, |region| {
-                let required = Rc::clone(&env.judge.acknowledged);
+                let required = region.required(env).cloned();
                 Self::Began(Check { region: Rc::clone(region), required })
             }),
             Self::Began(check) => Self::ReadClock(check, host.clock.read(env.now)),
@@ -75,11 +75,14 @@ impl Check {
         let state = self.region.state();
         if !answered {
             env.tally.count(Count::ChecksRefused);
-            env.tally.add(Count::ChecksRefusedWhileStale, (!state.reflects(&self.required)).into());
+            let is_stale = self.required.is_some_and(|it| !state.reflects(&it));
+            env.tally.add(Count::ChecksRefusedWhileStale, is_stale.into());
             return Ok(());
         }
         env.tally.count(Count::ChecksAnswered);
-        env.tally.add(Count::ChecksRacingAChange, (!state.reflects(env.log.last())).into());
-        judge::fresh(host.id, &state, &self.required)
+        env.tally.add(Count::ChecksRacingAChange, (!state.reflects(env.log().last())).into());
+        let is_outdated = state.history < env.judge.acknowledged.history;
+        env.tally.add(Count::StaleAnswersThatNobodyCouldPrevent, is_outdated.into());
+        judge::fresh(host.id, &state, self.required.as_ref())
     }
 }

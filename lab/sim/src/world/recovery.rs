@@ -48,9 +48,12 @@ impl<M: Model> World<M> {
 
     fn ailment(&self) -> Option<&'static str> {
         let now = self.env.now;
-        let last = self.env.log.last();
-        if self.servers.iter().any(|server| server.host.answers_from(now).is_none()) {
+        let last = self.env.log().last();
+        let states = || self.servers.iter().map(|server| server.host.answers_from(now));
+        if states().any(|state| state.is_none()) {
             Some("a cache refuses")
+        } else if states().flatten().any(|state| state.history != last.history) {
+            Some("a cache follows another history")
         } else if self.longest_wait() > PROMPT {
             Some("a write is waiting")
         } else if !last.members.iter().all(|node| self.nodes[node.0].is_vouching(now)) {
@@ -62,13 +65,16 @@ impl<M: Model> World<M> {
 
     /// The age of the oldest write that some node of the roster would not yet acknowledge.
     fn longest_wait(&self) -> Duration {
-        let roster = self.env.log.last().roster.iter();
+        let roster = self.env.log().last().roster.iter();
         self.wait_beyond(roster.map(|node| self.nodes[node.0].in_force()).min().unwrap_or_default())
     }
 
     /// The age of the oldest write after `position`.
     pub(super) fn wait_beyond(&self, position: inforce_protocol::Position) -> Duration {
-        let waiting = self.writes.iter().rev().take_while(|write| write.position > position);
+        let waiting = self.writes[self.env.current.0]
+            .iter()
+            .rev()
+            .take_while(|write| write.position > position);
         waiting.last().map_or(Duration::ZERO, |oldest| self.env.now - oldest.committed_at)
     }
 }

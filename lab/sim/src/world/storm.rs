@@ -12,7 +12,7 @@ use crate::plan::{Fault, Plan};
 use crate::store::Model;
 use crate::tally::Count;
 
-const BOTH_LANES: &[Lane] = &[Lane::Control, Lane::Feed];
+pub(super) const BOTH_LANES: &[Lane] = &[Lane::Control, Lane::Feed];
 
 impl<M: Model> World<M> {
     pub(super) fn storm(&mut self, plan: &Plan) -> Verdict {
@@ -29,7 +29,7 @@ impl<M: Model> World<M> {
         Ok(())
     }
 
-    fn strike(&mut self, fault: Fault) {
+    pub(super) fn strike(&mut self, fault: Fault) {
         let node = self.env.any_member();
         let server = self.any_server();
         let span = self.env.outage();
@@ -68,7 +68,7 @@ impl<M: Model> World<M> {
                 return host.set_timer(&mut self.env, Duration::ZERO, CacheTimer::Stop);
             }
             Fault::PowerCut => {
-                for node in self.env.log.last().members.clone() {
+                for node in self.env.log().last().members.clone() {
                     self.crash_node(node);
                 }
                 Count::PowerCuts
@@ -138,7 +138,7 @@ impl<M: Model> World<M> {
         Count::Partitions
     }
 
-    fn cut(&mut self, from: &[Party], to: &[Party], lanes: &[Lane], span: Duration) {
+    pub(super) fn cut(&mut self, from: &[Party], to: &[Party], lanes: &[Lane], span: Duration) {
         let cut = self.env.dice.pick(&[Cut::Drops, Cut::Holds]);
         self.env.note(format_args!("    {from:?} -> {to:?} {lanes:?}: {cut:?}"));
         for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
