@@ -47,7 +47,7 @@ pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, OldCondition, Preconditi
 pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
-pub use grants_file::{BadRow, GrantsReader, GrantsWriter};
+pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use jiff::Timestamp;
 pub use name::{BadText, Name, Reason, RequestId, StoreName};

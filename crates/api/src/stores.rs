@@ -191,6 +191,9 @@ pub struct ExportQuery {
     /// one change to a line, between the lines `{"export":"begin"}` and `{"export":"end"}`.
     #[serde(default)]
     pub for_import: bool,
+    /// In a report of the grants, put `'` before each name that a spreadsheet would run as a formula.
+    #[serde(default)]
+    pub for_spreadsheet: bool,
 }
 
 impl ExportQuery {
@@ -198,6 +201,8 @@ impl ExportQuery {
     pub const BEGIN: &str = r#"{"export":"begin"}"#;
     /// Their last line.
     pub const END: &str = r#"{"export":"end"}"#;
+    /// The first line of a store that was not exported for an import. It is no valid change.
+    pub const REPORT: &str = r#"{"op":"report"}"#;
 }
 
 /// `GET /v1/model`.

@@ -160,7 +160,7 @@ proptest! {
 
     #[test]
     fn grants_survive_a_file(grants in vec(grant(), 0..6)) {
-        let mut file = GrantsWriter::new(Vec::new()).unwrap();
+        let mut file = GrantsWriter::export(Vec::new());
         for grant in &grants {
             file.write(&grant.subject, &grant.action, &grant.resource).unwrap();
         }

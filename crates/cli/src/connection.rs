@@ -1,6 +1,5 @@
 //! The flags that say which cluster a command talks to, and as whom.
 
-use std::fs;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -91,5 +90,5 @@ impl Connection {
 }
 
 pub(crate) fn read(path: &PathBuf) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    inforce_files::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -7,17 +7,15 @@ use anyhow::{Context, Result};
 use inforce_api::client::Export;
 use inforce_files::AtomicFile;
 
-/// Writes `head` and the download to a file that only its owner can read, and that appears once it
+/// Writes the download to a file that only its owner can read, and that appears once it
 /// has passed `check`.
 pub(crate) async fn save(
-    head: &[u8],
     mut export: Export,
     path: &Path,
     check: impl FnOnce(&Path) -> Result<()>,
 ) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
     let mut file = AtomicFile::create(path).with_context(cannot_write)?;
-    file.write_all(head).with_context(cannot_write)?;
     copy(&mut export, &mut file).await?;
     check(file.draft_path())?;
     file.commit().with_context(cannot_write)

@@ -11,6 +11,7 @@ mod connection;
 mod download;
 mod failure;
 mod https;
+mod json_file;
 mod key;
 mod member;
 mod operator;

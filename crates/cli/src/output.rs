@@ -5,9 +5,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is the one module that prints")]
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io::{self, IsTerminal, LineWriter, Write};
-use std::os::fd::AsFd;
 
 use anyhow::Result;
 use clap::builder::styling::{AnsiColor, Style};
@@ -60,12 +58,6 @@ pub(crate) fn data() -> Box<dyn Write> {
     } else {
         Box::new(stdout)
     }
-}
-
-/// The same file or pipe, for a caller that decides where each write ends. None for a terminal.
-pub(crate) fn unbuffered_data() -> io::Result<Option<File>> {
-    let stdout = io::stdout();
-    (!stdout.is_terminal()).then(|| stdout.as_fd().try_clone_to_owned().map(File::from)).transpose()
 }
 
 struct Escaping<W>(W);

@@ -23,7 +23,7 @@ pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
         return matches(extend(grammar, &Table::new()), env::args_os().collect());
     };
     let read = || {
-        let file: Table = std::fs::read_to_string(&path)?.parse()?;
+        let file: Table = inforce_files::read_text(&path)?.parse()?;
         reject_unknown_keys(&grammar, &file)?;
         anyhow::Ok(file)
     };

@@ -1,4 +1,4 @@
-//! Private directories with one owner, and files that are replaced atomically. Every call blocks.
+//! Private directories with one owner, files that are replaced atomically, and reading text. Every call blocks.
 //!
 //! Nearly all that inforce stores names people, so a directory is made with mode 0700 and a file
 //! with 0600, whatever the umask.
@@ -7,11 +7,13 @@ mod atomic;
 mod directory;
 mod format;
 mod pending;
+mod text;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
 pub use directory::{create_dir, lock_dir, sync_dir};
 pub use format::{other_format, refuse_other_version};
 pub use pending::{overdue, timed};
+pub use text::{decoded, read_text, text_of};
 
 /// Raises this process's soft limit on open files to its hard limit.
 pub fn raise_open_file_limit() -> std::io::Result<()> {

@@ -94,8 +94,9 @@ impl Bodies {
                 return Err(Problem::new(ProblemKind::TooLarge, detail));
             }
             Charge::hold(values * value_bytes)?;
-            let value =
-                serde_json::from_slice(&bytes).map_err(|it| ModelJson::advise(&bytes, it))?;
+            // A file that Windows saved has this mark, which RFC 8259 lets a parser ignore.
+            let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+            let value = serde_json::from_slice(json).map_err(|it| ModelJson::advise(json, it))?;
             drop(bytes);
             prepare(value)
         };

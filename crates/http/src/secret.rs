@@ -1,7 +1,7 @@
 //! Bearer tokens, kept only as hashes so that no dump or log line can give one away.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
@@ -27,12 +27,13 @@ pub enum BadSecret {
 impl Secret {
     /// Reads the token in `file`, without the white space around it.
     pub fn load(file: &Path) -> Result<Self, BadSecret> {
-        let text = fs::read(file).map_err(|error| BadSecret::Unreadable(file.into(), error))?;
+        let text = inforce_files::read_text(file)
+            .map_err(|error| BadSecret::Unreadable(file.into(), error))?;
         let token = text.trim_ascii();
         if token.len() < MIN_TOKEN_BYTES {
             return Err(BadSecret::Short(file.into()));
         }
-        Ok(Self(blake3::hash(token)))
+        Ok(Self(blake3::hash(token.as_bytes())))
     }
 
     /// Compares in constant time.

@@ -17,6 +17,16 @@ impl Pin {
             && view.all_edges(Relation::Grants).all(|grant| view.expiry(grant).is_none())
     }
 
+    /// Whether any subject, action or resource has a name that passes `test`.
+    pub fn has_name(&self, test: impl Fn(&[u8]) -> bool) -> bool {
+        let view = self.index.view();
+        let mut buffer = Vec::new();
+        [Space::Subject, Space::Action, Space::Resource].into_iter().any(|space| {
+            let mut ids = (0..view.id_limit(space)).map(Id);
+            ids.any(|id| view.name_in(space, id, &mut buffer).is_some_and(&test))
+        })
+    }
+
     /// The lock-outs, and then every grant with its expiry.
     pub fn copy_of_grants(&self) -> impl Iterator<Item = Change> {
         let view = self.index.view();

@@ -46,7 +46,14 @@ impl Client {
 
     /// Starts to download the grants or a store, with all that denies access to them.
     pub async fn export_for_import(&self, store: Option<StoreName>) -> Result<Export, Error> {
-        self.download("/v1/export", &ExportQuery { store, for_import: true }).await
+        let query = ExportQuery { store, for_import: true, for_spreadsheet: false };
+        self.download("/v1/export", &query).await
+    }
+
+    /// Starts to download a report of every grant, in which no name is a formula.
+    pub async fn export_for_spreadsheet(&self) -> Result<Export, Error> {
+        let query = ExportQuery { store: None, for_import: false, for_spreadsheet: true };
+        self.download("/v1/export", &query).await
     }
 
     /// Starts to download a backup.

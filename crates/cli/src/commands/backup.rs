@@ -66,7 +66,7 @@ pub(super) async fn take(
     let download = client.backup().await?;
     let position = download.position;
     // First, since no trouble with the trail may cost the state: it has the latest revocations.
-    save(b"", download, file, |draft| open(draft).map(drop)).await?;
+    save(download, file, |draft| open(draft).map(drop)).await?;
     let wrote = format!("wrote {} as of position {position}", file.display());
 
     let saved = save_segments(client, &dir, check_for).await.with_context(|| {

@@ -191,7 +191,7 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     let mut worker = Worker { cache, scope, at_least, wait, answered: Position::ZERO };
     let (Some(subject), Some(action), Some(resource)) = (args.subject, args.action, args.resource)
     else {
-        return worker.serve(io::stdin().lock()).map(|()| ExitCode::SUCCESS);
+        return worker.serve(questions()?).map(|()| ExitCode::SUCCESS);
     };
     let context = args.context.unwrap_or_default();
     let contextual_tuples = args.contextual_tuples;
@@ -205,6 +205,16 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
         Verdict::Refused => TRY_AGAIN.into(),
         Verdict::Error => NO_ANSWER.into(),
     })
+}
+
+/// Standard input, as text. The decoder reads ahead for a byte order mark, and would keep a caller
+/// waiting whose first line is short. No mark begins with ASCII, so such input goes without it.
+fn questions() -> io::Result<Box<dyn BufRead>> {
+    let mut input = io::stdin().lock();
+    if input.fill_buf()?.first().is_none_or(u8::is_ascii) {
+        return Ok(Box::new(input));
+    }
+    Ok(Box::new(io::BufReader::new(inforce_files::decoded(input))))
 }
 
 impl Worker<'_> {

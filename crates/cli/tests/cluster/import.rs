@@ -25,7 +25,7 @@ use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, Inforce, Ran, eventually, inforce, reader};
 
 fn file(grants: impl IntoIterator<Item = Grant>) -> String {
-    let mut file = GrantsWriter::new(Vec::new()).unwrap();
+    let mut file = GrantsWriter::new(Vec::new());
     for Grant { subject, action, resource } in grants {
         file.write(&subject, &action, &resource).unwrap();
     }
@@ -233,8 +233,8 @@ async fn an_import_does_not_go_on_in_a_history_that_may_lack_its_start() {
     }
 }
 
-const HEADER: &str = "subject,action,resource";
-const HALF: &str = "subject,action,resource\nana,read,ward";
+const HEADER: &str = "\"subject\",action,resource";
+const HALF: &str = "\"subject\",action,resource\nana,read,ward";
 
 /// An export from a stand-in that sends `start`, and then whatever the sender is given.
 async fn stalled_export(start: &'static str) -> (Inforce, Sender<io::Result<&'static str>>) {
@@ -282,7 +282,7 @@ async fn half_a_row_from_an_export_that_broke_off_is_never_imported() {
 
 #[tokio::test]
 async fn a_pipe_whose_export_was_killed_between_rows_is_not_imported() {
-    let (export, _chunks) = stalled_export("subject,action,resource\nana,read,ward/4\n").await;
+    let (export, _chunks) = stalled_export("\"subject\",action,resource\nana,read,ward/4\n").await;
     let file = printed(export, async |export| export.kill().await.unwrap()).await;
     unheard_import("-", &file).await.ended(2, "bad input");
 }
@@ -315,7 +315,7 @@ async fn standard_output_may_be_any_file() {
         file.write_all(b"earlier\n").unwrap();
         cluster.inforce("export").stdout(file).run().await.succeeded();
         let written = fs::read_to_string(&path).unwrap();
-        assert_eq!(written, format!("earlier\n{HEADER}\nana,read,ward/4\n"));
+        assert_eq!(written, format!("earlier\n{HEADER}\nana,read,ward/4\n\n"));
     }
 }
 

@@ -45,6 +45,7 @@ mod relations;
 mod releases;
 mod rights;
 mod roster;
+mod saved_files;
 mod scim;
 mod sharing;
 mod slow_nodes;

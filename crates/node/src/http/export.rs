@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{
     Change, ExportQuery, GrantsWriter, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind,
+    as_text, is_formula,
 };
 use inforce_http::{Charge, Failures, Query};
 use inforce_ledger::{Pin, Store};
@@ -24,8 +25,9 @@ const JSON_LINES: &str = "application/x-ndjson";
 /// Download every grant, or one store, at one position
 ///
 /// Needs the right `read`. A store comes as `application/x-ndjson`: the changes that would make it
-/// again, one to a line. Neither has the lock-outs, and the CSV has no expiries, so ask `for_import`
-/// to fill another cluster. The grants then come as `text/plain`, since they may take either form.
+/// again, one to a line. By default the reply is a report, which no import takes: it lacks the
+/// lock-outs, and the CSV has no expiries. A store's report begins with the line `{"op":"report"}`.
+/// Ask `for_import` to fill another cluster. The grants then come as `text/plain`, in either form.
 #[utoipa::path(
     get,
     path = "/v1/export",
@@ -33,7 +35,7 @@ const JSON_LINES: &str = "application/x-ndjson";
     responses(
         (
             status = OK,
-            description = "By default, CSV under the header `subject,action,resource`.",
+            description = "By default, CSV under the header `reported_subject,action,resource`.",
             content((String = "text/csv"), (String = "text/plain"), (String = "application/x-ndjson")),
             headers(
                 ("Inforce-Position" = u64, description = "The position."),
@@ -46,7 +48,7 @@ const JSON_LINES: &str = "application/x-ndjson";
 pub(super) async fn export(
     State(api): Shared,
     caller: Caller,
-    Query(ExportQuery { store, for_import }): Query<ExportQuery>,
+    Query(ExportQuery { store, for_import, for_spreadsheet }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
     let pin = api.read(&caller).await?;
     let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin);
@@ -54,12 +56,16 @@ pub(super) async fn export(
     let position = [(POSITION_HEADER, pin.position().to_string()), (ORIGIN_HEADER, origin)];
     let store = store.map(|store| pin.store(&store).cloned()).transpose()?;
     let (content_type, file) = match (store, for_import) {
-        (None, false) => ("text/csv; charset=utf-8", download.start(move |it| write_csv(&pin, it))),
+        (None, false) => {
+            let write =
+                move |it: &mut Pipe| write_csv(&pin, GrantsWriter::report(it), for_spreadsheet);
+            ("text/csv; charset=utf-8", download.start(write))
+        }
         (None, true) => {
             ("text/plain; charset=utf-8", download.start(move |it| write_grants(&pin, it)))
         }
         (Some(store), false) => {
-            (JSON_LINES, download.start(move |it| write_changes(pin.export(&store), it)))
+            (JSON_LINES, download.start(move |it| write_report(pin.export(&store), it)))
         }
         (Some(store), true) => {
             ensure_copy_is_safe(pin.clone(), store.clone()).await?;
@@ -80,18 +86,33 @@ async fn ensure_copy_is_safe(pin: Pin, store: Store) -> Result<(), Problem> {
     Err(Problem::new(ProblemKind::Conflict, detail))
 }
 
+/// People open CSV in spreadsheets, and an import needs exact names. So a formula calls for JSON.
 fn write_grants(pin: &Pin, pipe: &mut Pipe) -> io::Result<()> {
-    if pin.has_only_plain_grants() {
-        write_csv(pin, pipe)
+    if pin.has_only_plain_grants() && !pin.has_name(is_formula) {
+        write_csv(pin, GrantsWriter::export(pipe), false)
     } else {
         write_copy(pin.copy_of_grants(), pipe)
     }
 }
 
-fn write_csv(pin: &Pin, pipe: &mut Pipe) -> io::Result<()> {
-    let mut file = GrantsWriter::new(pipe)?;
-    pin.each_grant(|subject, action, resource| file.write(subject, action, resource))?;
+fn write_csv(
+    pin: &Pin,
+    mut file: GrantsWriter<&mut Pipe>,
+    for_spreadsheet: bool,
+) -> io::Result<()> {
+    pin.each_grant(|subject, action, resource| {
+        if for_spreadsheet {
+            file.write(&as_text(subject), &as_text(action), &as_text(resource))
+        } else {
+            file.write(subject, action, resource)
+        }
+    })?;
     file.finish().map(drop)
+}
+
+fn write_report(changes: impl Iterator<Item = Change>, pipe: &mut Pipe) -> io::Result<()> {
+    writeln!(pipe, "{}", ExportQuery::REPORT)?;
+    write_changes(changes, pipe)
 }
 
 fn write_copy(changes: impl Iterator<Item = Change>, pipe: &mut Pipe) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
-use inforce_api::{AuditEntry, AuditOutcome, Effect};
+use inforce_api::{AuditEntry, AuditOutcome, Effect, as_text};
 use inforce_model::Tuple;
 
 use crate::output::{count, harmless, word};
@@ -52,6 +52,7 @@ pub(crate) fn describe(entry: &AuditEntry, most: usize) -> String {
 }
 
 pub(super) fn write_rows(file: &mut csv::Writer<impl Write>, entry: &AuditEntry) -> Result<()> {
+    let inert = |cell: &str| as_text(cell).into_owned();
     let mut row = [
         entry.position.to_string(),
         entry.time.to_string(),
@@ -71,12 +72,6 @@ pub(super) fn write_rows(file: &mut csv::Writer<impl Write>, entry: &AuditEntry)
         file.write_record(&row)?;
     }
     Ok(())
-}
-
-/// A cell that a spreadsheet will not run as a formula.
-fn inert(text: &str) -> String {
-    let quote = if text.starts_with(['=', '+', '-', '@', '\t', '\r']) { "'" } else { "" };
-    format!("{quote}{text}")
 }
 
 fn asked(entry: &AuditEntry) -> impl Iterator<Item = String> {

@@ -1,17 +1,18 @@
 //! Validates a grants file or a file of changes, and splits it into batches.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::io::{self, BufReader, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use inforce_api::{Change, ExportQuery, GrantsReader, MAX_REQUEST_BYTES};
+use inforce_files::decoded;
 use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
-use crate::commands::export::REPORT;
+use crate::json_file::{self, Line};
 
 /// Far below what a request may hold, so that a revocation never waits long behind a batch.
 const BATCH_GRANTS: usize = 20_000;
@@ -48,22 +49,17 @@ impl Source {
     pub(super) fn check(path: &Path, bar: &ProgressBar) -> Result<Self> {
         let mut file = open_seekable(path)?;
         bar.set_length(file.metadata()?.len());
-        let start = BufReader::new(&file).fill_buf()?.to_vec();
-        ensure!(!start.starts_with(b"\0"), "the export is incomplete");
-        ensure!(
-            !start.starts_with(REPORT),
-            "it is a report, which lacks expiries and lock-outs: export without --csv"
-        );
-        let has_changes = start.starts_with(b"{");
-        file.rewind()?;
+        let has_changes = is_json(&file)?;
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
         let mut is_export = false;
         let grants = if has_changes {
-            let mut lines = BufReader::new(&mut digesting);
-            is_export = lines.fill_buf()?.starts_with(ExportQuery::BEGIN.as_bytes());
+            let mut lines = json_file::lines(decoded(&mut digesting)).peekable();
+            let begins =
+                |it: &Result<Line>| it.as_ref().is_ok_and(|it| it.text == ExportQuery::BEGIN);
+            is_export = lines.next_if(begins).is_some();
             check_changes(lines, is_export)?
         } else {
-            GrantsReader::new(&mut digesting)?.pass_over(u64::MAX)?
+            GrantsReader::new(decoded(&mut digesting))?.pass_over(u64::MAX)?
         };
         let digest = digesting.1.finalize();
         file.rewind()?;
@@ -85,11 +81,11 @@ impl Source {
 
     fn rows(self, skipped: u64) -> Result<Box<dyn Iterator<Item = Row>>> {
         if self.has_changes {
-            let lines = BufReader::new(self.file).lines();
+            let lines = json_file::lines(decoded(self.file));
             let lines = lines.skip(self.is_export.into()).take(self.grants.try_into()?);
             return Ok(Box::new(lines.skip(skipped.try_into()?).map(|line| change(&line?))));
         }
-        let mut grants = GrantsReader::new(self.file)?;
+        let mut grants = GrantsReader::new(decoded(self.file))?;
         grants.pass_over(skipped)?;
         Ok(Box::new(grants.map(|grant| {
             let grant = grant?;
@@ -99,18 +95,26 @@ impl Source {
     }
 }
 
+/// Whether the file has changes, and not CSV. It is left at its start.
+fn is_json(mut file: &File) -> Result<bool> {
+    file.rewind()?;
+    let mut bytes = BufReader::new(decoded(file)).bytes();
+    let first = bytes.find(|it| !it.as_ref().is_ok_and(u8::is_ascii_whitespace)).transpose()?;
+    ensure!(first != Some(b'['), "a list is for `inforce apply`: put one change on each line");
+    file.rewind()?;
+    Ok(first == Some(b'{'))
+}
+
 /// Says how many changes there are.
-fn check_changes(file: impl BufRead, is_export: bool) -> Result<u64> {
-    let mut lines = (1_u64..).zip(file.lines()).skip(is_export.into());
+fn check_changes(mut lines: impl Iterator<Item = Result<Line>>, is_export: bool) -> Result<u64> {
     let mut changes = 0;
-    while let Some((number, line)) = lines.next() {
-        let line = line?;
-        if is_export && line == ExportQuery::END {
-            ensure!(lines.next().is_none(), "line {}: the export has ended", number + 1);
-            return Ok(changes);
+    while let Some(line) = lines.next().transpose()? {
+        if is_export && line.text == ExportQuery::END {
+            let Some(more) = lines.next().transpose()? else { return Ok(changes) };
+            bail!("line {}: the export has ended", more.number);
         }
-        let checked = change(&line).and_then(|(change, _)| may_import(&change, is_export));
-        checked.with_context(|| format!("line {number}"))?;
+        may_import(&change(&line)?.0, is_export)
+            .with_context(|| format!("line {}", line.number))?;
         changes += 1;
     }
     ensure!(!is_export, "the export is incomplete");
@@ -133,13 +137,13 @@ fn may_import(change: &Change, is_export: bool) -> Result<()> {
     }
 }
 
-fn change(line: &str) -> Row {
-    let change = serde_json::from_str(line)?;
+fn change(line: &Line) -> Row {
+    let change = json_file::change(&line.text, || line.number)?;
     let context = match &change {
         Change::WriteTuple { condition: Some(it), .. } => condition_bytes(&it.context),
         _ => 0,
     };
-    Ok((change, line.len() + CONTEXT_WEIGHT * context))
+    Ok((change, line.text.len() + CONTEXT_WEIGHT * context))
 }
 
 fn cut(
@@ -166,7 +170,7 @@ fn cut(
 
 /// The file is read twice, so a pipe is first copied to disk.
 fn open_seekable(path: &Path) -> Result<File> {
-    let mut pipe: Box<dyn Read> = if path == "-" {
+    let pipe: Box<dyn Read> = if path == "-" {
         Box::new(io::stdin())
     } else if path.metadata()?.is_file() {
         return Ok(File::open(path)?);
@@ -175,11 +179,12 @@ fn open_seekable(path: &Path) -> Result<File> {
     };
     let mut copy = tempfile::tempfile()?;
     let mut last = [b'\n'];
-    if let Some(offset) = io::copy(&mut pipe, &mut copy)?.checked_sub(1) {
+    if let Some(offset) = io::copy(&mut decoded(pipe), &mut copy)?.checked_sub(1) {
         copy.read_exact_at(&mut last, offset)?;
     }
     // Whoever wrote to the pipe may have died in the middle of a name, and half a name is another.
-    ensure!(last == *b"\n", "the last line has no line break, so it may have been cut short");
+    let is_whole = matches!(&last, b"\n" | b"\r") || is_json(&copy)?;
+    ensure!(is_whole, "the last line has no line break, so it may have been cut short");
     copy.rewind()?;
     Ok(copy)
 }

@@ -42,7 +42,7 @@ impl<'a> Phases<'a> {
     }
 
     pub(super) fn write_file(&self, shuffled: bool) -> Result<()> {
-        let mut file = GrantsWriter::new(BufWriter::new(File::create(&self.file)?))?;
+        let mut file = GrantsWriter::new(BufWriter::new(File::create(&self.file)?));
         let mut names = Names::default();
         for row in 0..self.data.grants() {
             let key = if shuffled { row * SHUFFLE % self.data.grants() } else { row };

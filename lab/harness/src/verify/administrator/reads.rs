@@ -82,7 +82,8 @@ impl Administrator {
 
 fn read_export(told: Position, position: Position, csv: &[u8]) -> Result<Export> {
     let mut export = Export { told, position, grants: Vec::new(), strangers: Vec::new() };
-    for row in GrantsReader::new(csv)? {
+    // The reader refuses a report's header.
+    for row in GrantsReader::new(csv.strip_prefix(b"reported_").unwrap_or_default())? {
         match row.as_ref().ok().and_then(names::recognise) {
             Some(grant) => export.grants.push(grant),
             None => export.strangers.push(format!("{row:?}")),

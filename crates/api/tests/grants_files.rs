@@ -1,0 +1,73 @@
+//! Grants files as people save them, and exports that were cut.
+
+use inforce_api::{Grant, GrantsReader, GrantsWriter};
+
+const CLEAN: &str = "subject,action,resource\nana,read,ward/4\nzoë,read,ward/5\n";
+
+fn read(file: impl AsRef<[u8]>) -> Result<Vec<Grant>, String> {
+    GrantsReader::new(file.as_ref()).and_then(Iterator::collect).map_err(|bad| bad.to_string())
+}
+
+#[test]
+fn a_saved_file_gives_the_grants_of_the_clean_one() {
+    let before_zoe = |text: &str| CLEAN.replace("zoë", &format!("{text}zoë"));
+    let clean = [("ana", "ward/4"), ("zoë", "ward/5")];
+    let clean = clean.map(|(subject, ward)| Grant::new(subject, "read", ward).unwrap());
+    for file in [
+        CLEAN.trim_end().into(),
+        CLEAN.replace(',', ";"),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', " | "),
+        CLEAN.replace(',', ", "),
+        CLEAN.replace('\n', "\r"),
+        CLEAN.replace('\n', "\r\r\n"),
+        CLEAN.replace('\n', ",,\r\n"),
+        format!("sep=;\n{}", CLEAN.replace(',', ";")),
+        format!("\n,,\n{CLEAN},,\n\"\",\"\",\"\"\n  \n"),
+        format!("\"{}\"", CLEAN.trim_end().replace(',', "\",\"").replace('\n', "\"\n\"")),
+        CLEAN.replace("subject,action,resource", "Subject,ACTION,Resource"),
+        before_zoe("subject,action,resource\n"),
+        before_zoe("\u{feff}\"Subject\",\"Action\",\"Resource\"\n"),
+        "resource,subject,action\nward/4,ana,read\naction,resource,subject\nread,ward/5,zoë".into(),
+    ] {
+        assert_eq!(read(&file), Ok(clean.to_vec()), "{file:?}");
+    }
+}
+
+#[test]
+fn a_file_that_needs_a_guess_is_refused_by_line_and_cause() {
+    for (file, message) in [
+        (CLEAN.replace("ana,", "ana, "), "line 2: action: \" read\" has a space"),
+        (CLEAN.replace("zoë", "zoë\u{a0}"), "line 3: subject: \"zoë\\u{a0}\" has a space"),
+        (CLEAN.replace("zoë", "\u{feff}zoë").replace('\n', "\r"), "line 3: subject:"),
+        (CLEAN.replace("resource", "resource,until"), "line 1: the column \"until\""),
+        (CLEAN.replace("resource", "resource,subject"), "line 1: the column \"subject\""),
+        (CLEAN.replace("ward/5", "ward/5,2020"), "line 3: a row must have exactly 3"),
+        (format!("Night shift\n{CLEAN}"), "line 1: the header must be"),
+        (format!("reported_{CLEAN}"), "line 1: it is a report"),
+        (format!("{CLEAN}reported_{CLEAN}"), "line 4: it is a report"),
+    ] {
+        let error = read(&file).unwrap_err();
+        assert!(error.starts_with(message), "{file:?}: {error}");
+    }
+}
+
+#[test]
+fn an_export_that_is_cut_anywhere_grants_nothing() {
+    let rows = [
+        ["ana", "read", "ward/41"],
+        ["subject", "action", "resource"],
+        [" ", " ", " "],
+        ["bo", "read", "two\n\nlines"],
+    ];
+    let mut export = GrantsWriter::export(Vec::new());
+    rows.iter().for_each(|[s, a, r]| export.write(s, a, r).unwrap());
+    let export = export.finish().unwrap();
+    assert_eq!(read(&export).unwrap(), rows.map(|[s, a, r]| Grant::new(s, a, r).unwrap()));
+    assert_eq!(read(export.repeat(2)).unwrap().len(), 2 * rows.len());
+    for length in 0..export.len() {
+        assert!(read(&export[..length]).is_err(), "cut at {length}");
+        let joined = [&export[..length], &export].concat();
+        assert!(length == 0 || read(joined).is_err(), "cut at {length}, and joined to another");
+    }
+}
