@@ -1,15 +1,19 @@
 //! The directory that holds a shared region. Its mode and group decide which workers can read.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, DirBuilder, Permissions};
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use inforce_index::check_directory;
 use tokio::time::sleep;
 
 /// For a directory that was never there: like the region, it is open to the agent's group.
 const DEFAULT_MODE: u32 = 0o750;
+
+/// For the directories above it, which the workers only pass through.
+const PARENT_MODE: u32 = 0o755;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -21,37 +25,48 @@ pub(crate) struct RegionDir {
 }
 
 impl RegionDir {
+    /// Makes the directory if need be. Fails if another user could replace the region.
     pub(crate) fn of(region: &Path) -> io::Result<Self> {
         let path = std::path::absolute(region)?.with_file_name("");
-        let dir = Self { path, mode: DEFAULT_MODE, group: None };
-        if !dir.path.exists() {
-            dir.create()?;
-        }
+        let mut dir = Self { path, mode: DEFAULT_MODE, group: None };
+        dir.prepare()?;
         Ok(dir)
     }
 
     /// Returns once the directory is there. If it cannot be made as it was, an operator must make
     /// it: with another mode or group, the agent would be ready and its workers locked out.
     pub(crate) async fn ensure(&mut self) {
-        loop {
-            if let Ok(found) = fs::metadata(&self.path) {
-                self.mode = found.mode();
-                self.group = Some(found.gid());
-                return;
-            }
-            if let Err(error) = self.create() {
-                let Self { path, mode, group } = self;
-                let mode = format!("{:o}", *mode & 0o7777);
-                tracing::error!(%error, ?path, mode, group, "make the region's directory again");
-                sleep(RETRY_INTERVAL).await;
-            }
+        while let Err(error) = self.prepare() {
+            let Self { path, mode, group } = self;
+            let mode = format!("{:o}", *mode & 0o7777);
+            tracing::error!(%error, ?path, mode, group, "make the region's directory again");
+            sleep(RETRY_INTERVAL).await;
         }
     }
 
-    fn create(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
-        chown(&self.path, None, self.group)
-            .and_then(|()| fs::set_permissions(&self.path, Permissions::from_mode(self.mode)))
-            .inspect_err(|_| _ = fs::remove_dir(&self.path))
+    fn prepare(&mut self) -> io::Result<()> {
+        match check_directory(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                create(&self.path, self.mode, self.group)?;
+                check_directory(&self.path)?;
+            }
+            checked => checked?,
+        }
+        let found = fs::metadata(&self.path)?;
+        self.mode = found.mode();
+        self.group = Some(found.gid());
+        Ok(())
     }
+}
+
+/// Makes a directory and its missing parents. Each is private until it has its mode, whatever the
+/// umask, and one that somebody else makes meanwhile is an error.
+fn create(path: &Path, mode: u32, group: Option<u32>) -> io::Result<()> {
+    if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
+        create(parent, PARENT_MODE, None)?;
+    }
+    DirBuilder::new().mode(0o700).create(path)?;
+    chown(path, None, group)
+        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode)))
+        .inspect_err(|_| _ = fs::remove_dir(path))
 }

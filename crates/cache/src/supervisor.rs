@@ -46,6 +46,7 @@ impl Supervisor {
     pub(crate) async fn run(self) -> Result<(), CacheError> {
         let _tell_owner = self.stop.drop_guard_ref();
         let started = boottime();
+        let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         if let Some(path) = self.config.layout.path() {
             self.leave_for_predecessor(path).await?;
         }
@@ -53,7 +54,6 @@ impl Supervisor {
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds).await?;
         let mut handover = Handover::new(self.config.nodes.clone());
         handover.follow(&checkpoints.histories().await);
-        let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {

@@ -3,6 +3,8 @@
 //! An *in-process* region has no file and no lease. It serves the fake, on any system.
 
 pub(crate) mod clock;
+#[cfg(target_os = "linux")]
+pub(crate) mod custody;
 pub(crate) mod header;
 #[cfg_attr(test, path = "interleavings/mapping.rs")]
 pub(crate) mod mapping;

@@ -35,7 +35,10 @@ pub struct Scratch {
 impl Scratch {
     /// Makes the directory in `parent`.
     pub fn new(parent: &Path) -> io::Result<Self> {
-        let path = path::absolute(tempfile::TempDir::with_prefix_in("inforce-", parent)?.keep())?;
+        // It may hold regions, so the umask must not let others write to it.
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        let made = tempfile::Builder::new().prefix("inforce-").permissions(mode).tempdir_in(parent);
+        let path = path::absolute(made?.keep())?;
         // Tethered children that are being killed may write there for a moment yet.
         let mut remove = shell(r#"rm -rf -- "$0" || { sleep 2; rm -rf -- "$0"; }"#);
         let _watchdog = Watchdog(remove.arg(&path).stdout(Stdio::null()).spawn()?);

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -54,7 +55,8 @@ impl Directory {
         if path.join(ClusterFile::NAME).exists() {
             fs::remove_file(path.join(ClusterFile::NAME))?;
         }
-        fs::create_dir_all(&memory.regions).context("cannot use shared memory")?;
+        let made = fs::DirBuilder::new().recursive(true).mode(0o755).create(&memory.regions);
+        made.context("cannot use shared memory")?;
         let _regions = Watchdog::remove(&memory.regions, lock)?;
         let ca = path.join("ca");
         let open = if ca.join(CA_FILE).exists() { Authority::open } else { Authority::create };

@@ -83,6 +83,7 @@ async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_i
     let old = server.cache.to_str().unwrap();
     let region = dir.join("cache");
     server.stop().await;
+    fs::set_permissions(cluster.dir(), fs::Permissions::from_mode(0o755)).unwrap();
     fs::create_dir(&dir).unwrap();
     fs::set_permissions(&dir, fs::Permissions::from_mode(0o2710)).unwrap();
     server.edit_argv(|argv| {

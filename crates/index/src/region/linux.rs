@@ -1,10 +1,10 @@
 //! All that a region needs from Linux. `elsewhere.rs` takes this file's place on other systems.
 
 use std::ffi::{OsString, c_int};
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::FileId;
 use super::clock::Clock;
+use super::custody::{Custody, check_directory, directory_of};
 use crate::OpenError;
 
 /// Reads `CLOCK_BOOTTIME`. The ordinary monotonic clock stops while a machine is suspended, and
@@ -54,6 +55,7 @@ fn digest(path: &str, seed: u64) -> io::Result<u64> {
 
 /// The agent writes, and the workers in its group read.
 const MODE: u32 = 0o640;
+const DIRECTORY_MODE: u32 = 0o750;
 
 /// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing
 /// behind.
@@ -61,9 +63,9 @@ pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     let Some(place) = place else {
         return Ok(memfd_create("inforce", MemfdFlags::CLOEXEC)?.into());
     };
-    let folder = place.parent().filter(|folder| !folder.as_os_str().is_empty());
-    let folder = folder.unwrap_or(Path::new("."));
-    fs::create_dir_all(folder)?;
+    let folder = directory_of(place);
+    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(folder)?;
+    check_directory(folder)?;
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
     file.set_permissions(Permissions::from_mode(MODE))?;
@@ -97,6 +99,7 @@ fn lock_command(file: &File, command: c_int, kind: c_int) -> io::Result<c_int> {
 
 /// Gives a file from [`new_file`] its name, in one step that replaces any file of that name.
 pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
+    check_directory(directory_of(place))?;
     // A link cannot replace a file and a rename cannot name a nameless one, so it takes both.
     let mut staged = OsString::from(place);
     staged.push(".new");
@@ -106,11 +109,13 @@ pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
     fs::rename(staged, place)
 }
 
-/// Opens the file at `place` for reading.
+/// Opens the file at `place` for reading, unless a stranger could have put it there.
 pub(crate) fn open(place: &Path) -> Result<File, OpenError> {
+    let custody = Custody::of_region(place)?;
     // Without NONBLOCK, a FIFO at that path would hang the caller.
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
-    Ok(rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?.into())
+    let file = File::from(rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?);
+    if custody.is_sound_for(&file.metadata()?) { Ok(file) } else { Err(OpenError::Replaceable) }
 }
 
 pub(crate) fn file_id(metadata: &Metadata) -> FileId {

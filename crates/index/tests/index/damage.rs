@@ -26,7 +26,7 @@ impl Victim {
     }
 
     fn after(seed: u64, last_step: fn(&mut History) -> Delta) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = crate::region_dir();
         let place = folder.path().join("cache");
         let mut history = History::new(seed);
         let mut writer = open_writer(Some(&place));

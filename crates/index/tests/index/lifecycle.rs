@@ -79,7 +79,7 @@ fn a_failed_load_publishes_nothing_then_or_later() {
 
 #[test]
 fn a_region_appears_only_when_installed_and_only_to_its_group() {
-    let folder = tempfile::tempdir().unwrap();
+    let folder = crate::region_dir();
     let place = folder.path().join("cache");
     let writer = Writer::create(Some(&place), Origin(1), INCARNATION).unwrap();
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
@@ -92,7 +92,7 @@ fn a_region_appears_only_when_installed_and_only_to_its_group() {
 
 #[test]
 fn a_region_is_abandoned_only_when_its_writer_and_gates_are_gone() {
-    let folder = tempfile::tempdir().unwrap();
+    let folder = crate::region_dir();
     let place = folder.path().join("cache");
     assert_eq!(close_abandoned(&place).unwrap(), None);
     let writer = open_writer(Some(&place));
@@ -108,7 +108,7 @@ fn a_region_is_abandoned_only_when_its_writer_and_gates_are_gone() {
 
 #[test]
 fn a_copy_of_a_region_neither_answers_nor_speaks_for_its_writer() {
-    let folder = tempfile::tempdir().unwrap();
+    let folder = crate::region_dir();
     let [place, copy] = ["cache", "copy"].map(|name| folder.path().join(name));
     let writer = open_writer(Some(&place));
     std::fs::copy(&place, &copy).unwrap();
@@ -120,7 +120,7 @@ fn a_copy_of_a_region_neither_answers_nor_speaks_for_its_writer() {
 #[test]
 fn a_reader_that_idles_keeps_no_memory_of_a_closed_region() {
     for closed_by_its_writer in [true, false] {
-        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = crate::region_dir();
         let place = folder.path().join("cache");
         let mut writer = open_writer(Some(&place));
         let mut delta = ana_reads_chart(true);
@@ -147,7 +147,7 @@ fn a_reader_that_idles_keeps_no_memory_of_a_closed_region() {
 
 #[test]
 fn no_lock_that_a_worker_can_take_keeps_the_next_writer_out() {
-    let folder = tempfile::tempdir().unwrap();
+    let folder = crate::region_dir();
     let place = folder.path().join("cache");
     drop(open_writer(Some(&place)));
     let worker = std::fs::File::open(&place).unwrap();

@@ -11,6 +11,8 @@ mod model;
 mod reference;
 mod walks;
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use inforce_index::{Delta, Edge, Id, Pinned, Question, ReadError, Reader, Space, Writer};
@@ -18,6 +20,12 @@ use inforce_protocol::{Incarnation, Moment, Origin};
 
 const FOREVER: Moment = Moment(u64::MAX);
 const INCARNATION: Incarnation = Incarnation([7; 16]);
+
+/// A directory in shared memory that is fit for a region, whatever the umask.
+fn region_dir() -> tempfile::TempDir {
+    let private = Permissions::from_mode(0o700);
+    tempfile::Builder::new().permissions(private).tempdir_in("/dev/shm").unwrap()
+}
 
 /// An empty region that answers for ever.
 fn open_writer(place: Option<&Path>) -> Writer {

@@ -39,7 +39,8 @@ fn set_grant(writer: &mut Writer, position: u64, granted: bool) {
 
 /// A path for a cache, which is free until the directory is dropped.
 fn temp_path() -> (PathBuf, tempfile::TempDir) {
-    let directory = tempfile::tempdir().unwrap();
+    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    let directory = tempfile::Builder::new().permissions(private).tempdir().unwrap();
     (directory.path().join("cache"), directory)
 }
 

@@ -1,0 +1,162 @@
+//! Who can decide which file is at a region's path. Whoever can, decides every answer.
+//!
+//! The path is walked from `/` as the kernel would, through symbolic links. Each directory and link
+//! on the way can be changed by its owner, so the walk collects those owners. A directory that its
+//! group or everybody may write to ends the walk, unless it has the sticky bit and only holds the
+//! next directory, as `/dev/shm` does. Since each step is secured before the next is looked at,
+//! only the collected owners can make the path lead elsewhere afterwards.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+
+use rustix::io::Errno;
+use rustix::process::{getegid, geteuid, getgroups};
+
+use crate::OpenError;
+
+/// As many as the kernel follows.
+const MAX_LINKS: usize = 40;
+
+const OTHERS_WRITE: u32 = 0o022;
+const STICKY: u32 = 0o1000;
+
+/// Fails unless only root and this process's user can change the region's directory, or the way to it.
+/// A directory that does not exist yet gives `NotFound`, if the rest of the way is sound.
+pub fn check_directory(directory: &Path) -> io::Result<()> {
+    let mut custody = Custody::new()?;
+    let walked = custody.enter(directory).and_then(|()| refuse_shared(&custody.at));
+    let fault = match (custody.keepers.first(), walked) {
+        (Some(Keeper { path, user, .. }), _) => {
+            format!("{} belongs to user {user}", path.display())
+        }
+        (None, Err(Fault::Shared(path))) => format!("other users may write to {}", path.display()),
+        (None, Err(Fault::Io(error))) => return Err(error),
+        (None, Ok(())) => return Ok(()),
+    };
+    let message = format!(
+        "{fault}, so the cache could be replaced. Give it a directory of its own that only \
+         the agent's user and root can change, such as /dev/shm/inforce with mode 750"
+    );
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
+}
+
+/// What a walk along a path has found.
+pub(super) struct Custody {
+    /// Where the walk is. It holds no link.
+    at: PathBuf,
+    /// Root, this process's user, and the owner of `/`, which is how a user namespace shows root.
+    trusted: [u32; 3],
+    keepers: Vec<Keeper>,
+    links: usize,
+}
+
+/// A user who is not trusted as such, and owns a step of the way.
+struct Keeper {
+    path: PathBuf,
+    user: u32,
+    /// The step is in a directory such as `/dev/shm`, where any user could have made it.
+    is_self_appointed: bool,
+}
+
+enum Fault {
+    Shared(PathBuf),
+    Io(io::Error),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl Custody {
+    /// Walks to the region at `place`, for a worker. Open it only afterwards.
+    pub(super) fn of_region(place: &Path) -> Result<Self, OpenError> {
+        let mut custody = Self::new()?;
+        let walked = custody.enter(place).and_then(|()| {
+            // The two differ if `place` is a link.
+            refuse_shared(directory_of(place))?;
+            refuse_shared(directory_of(&custody.at))
+        });
+        match walked {
+            Ok(()) => Ok(custody),
+            Err(Fault::Shared(_)) => Err(OpenError::Replaceable),
+            Err(Fault::Io(error)) => Err(error.into()),
+        }
+    }
+
+    /// Whether a worker may believe the `region` that it found at the end of the way.
+    ///
+    /// A worker is not told which user runs the agent, so that may be any one user who owns the file
+    /// and all that leads to it. One who merely came first to `/dev/shm` must also have given the
+    /// region one of the worker's groups, which takes a member of that group, or root. A worker
+    /// that is root needs no group, and so cannot tell.
+    pub(super) fn is_sound_for(&self, region: &Metadata) -> bool {
+        let is_for_this_worker = || {
+            let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
+            geteuid().is_root() || groups.any(|group| group.as_raw() == region.gid())
+        };
+        self.keepers.iter().all(|keeper| {
+            keeper.user == region.uid() && (!keeper.is_self_appointed || is_for_this_worker())
+        })
+    }
+
+    fn new() -> io::Result<Self> {
+        let trusted = [0, geteuid().as_raw(), fs::metadata("/")?.uid()];
+        Ok(Self { at: PathBuf::new(), trusted, keepers: Vec::new(), links: 0 })
+    }
+
+    fn enter(&mut self, path: &Path) -> Result<(), Fault> {
+        self.follow(&std::path::absolute(path)?)
+    }
+
+    fn follow(&mut self, path: &Path) -> Result<(), Fault> {
+        for component in path.components() {
+            match component {
+                Component::CurDir => {}
+                Component::ParentDir => _ = self.at.pop(),
+                _ => self.step(self.at.join(component))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, path: PathBuf) -> Result<(), Fault> {
+        let found = fs::symlink_metadata(&path)?;
+        if !self.trusted.contains(&found.uid()) {
+            let is_self_appointed = is_shared(&fs::metadata(&self.at)?);
+            self.keepers.push(Keeper { path: path.clone(), user: found.uid(), is_self_appointed });
+        }
+        if found.is_symlink() {
+            self.links += 1;
+            if self.links > MAX_LINKS {
+                return Err(Fault::Io(Errno::LOOP.into()));
+            }
+            return self.follow(&fs::read_link(path)?);
+        }
+        if is_shared(&found) && !(found.is_dir() && found.mode() & STICKY != 0) {
+            return Err(Fault::Shared(path));
+        }
+        self.at = path;
+        Ok(())
+    }
+}
+
+/// For the region's own directory the sticky bit will not do, since anybody could take a free name.
+fn refuse_shared(directory: &Path) -> Result<(), Fault> {
+    if is_shared(&fs::metadata(directory)?) {
+        return Err(Fault::Shared(directory.to_owned()));
+    }
+    Ok(())
+}
+
+/// With an access control list, the group's bits are the most that any entry gives.
+fn is_shared(found: &Metadata) -> bool {
+    found.mode() & OTHERS_WRITE != 0
+}
+
+pub(super) fn directory_of(place: &Path) -> &Path {
+    place.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
