@@ -1,5 +1,6 @@
 # Envoy in front of an application that knows nothing of permissions.
 #   envoy -c envoy.yaml
+# Its user must be in the cache's group.
 static_resources:
   listeners:
   - address: {socket_address: {address: 127.0.0.1, port_value: 8080}}
@@ -58,7 +59,8 @@ static_resources:
                 patterns:
                 - prefix: inforce-
               http_service:
-                server_uri: {uri: "http://agent", cluster: agent, timeout: 0.5s}
+                # Longer than the 1 s for which the agent may wait for a lease.
+                server_uri: {uri: "http://agent", cluster: agent, timeout: 2s}
                 path_override: /v1/forward-auth
           - name: envoy.filters.http.router
             typed_config:

@@ -1,14 +1,13 @@
-//! The state that the agent's HTTP routes share, and the check of a client's bearer token.
+//! The state that the agent's HTTP routes share.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use inforce_api::{Problem, ProblemKind};
+use inforce_api::Problem;
 use inforce_cache::Progress;
-use inforce_http::{Bodies, ConnectionId, Payer, Secret};
+use inforce_http::Bodies;
 use inforce_link::Credentials;
 use inforce_worker::{Cache, Decisions, Refusal};
 use prometheus_client::metrics::counter::Counter;
@@ -16,6 +15,7 @@ use prometheus_client::metrics::family::Family;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Http;
+use crate::door::Door;
 
 /// Fits a request with the maximum number of checks, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -38,7 +38,7 @@ pub(crate) struct Api {
     pub(crate) waited: Counter,
     pub(crate) search_url: Option<String>,
     pub(crate) probe_report: Option<PathBuf>,
-    token: Option<Secret>,
+    pub(crate) door: Door,
 }
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
@@ -53,6 +53,7 @@ impl Api {
         Self {
             cache: Cache::open(&place).with_decision_log(None),
             decisions: decision_log.map(Decisions::new),
+            door: Door::new(token, place.clone()),
             place,
             progress,
             credentials,
@@ -62,21 +63,6 @@ impl Api {
             waited: Counter::default(),
             search_url,
             probe_report,
-            token,
-        }
-    }
-
-    /// The workers all have the same token, and one that hoards must not cost the others a check.
-    pub(crate) fn payer(&self, headers: &HeaderMap, connection: ConnectionId) -> Payer {
-        self.authenticate(headers).map_or(Payer::Stranger, |()| Payer::Connection(connection))
-    }
-
-    fn authenticate(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        match &self.token {
-            Some(token) if !token.matches(inforce_http::bearer(headers)?) => {
-                Err(Problem::new(ProblemKind::Unauthenticated, "the token is wrong"))
-            }
-            _ => Ok(()),
         }
     }
 
@@ -88,13 +74,13 @@ impl Api {
     }
 }
 
-/// A client that has the agent's token, if the agent requires one.
+/// A client that may ask for checks.
 pub(crate) struct Caller;
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
-        api.authenticate(&request.headers).map(|()| Self)
+        api.door.admit(request).await.map(|()| Self)
     }
 }

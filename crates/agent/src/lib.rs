@@ -7,6 +7,7 @@ mod api;
 mod authzen;
 mod batches;
 mod checks;
+mod door;
 mod forward_auth;
 mod health;
 mod openfga;
@@ -51,7 +52,7 @@ pub struct Http {
     pub endpoint: Endpoint,
     /// The port's TLS certificate.
     pub tls: Option<TlsFiles>,
-    /// What a check must carry as its bearer token.
+    /// What a check must carry as its bearer token. With none, its user must be able to read the region.
     pub token: Option<Secret>,
     /// The URL of the nodes, which AuthZEN's discovery gives for the searches.
     pub search_url: Option<String>,

@@ -28,7 +28,8 @@ const POOL_BYTES: usize = 512 << 20;
 
 pub(crate) async fn serve(listener: Listener, api: Arc<Api>) -> Infallible {
     let router = router().with_state(api.clone());
-    listener.serve(router, Budget::new(POOL_BYTES, move |headers, id| api.payer(headers, id))).await
+    let budget = Budget::new(POOL_BYTES, move |headers, peer| api.door.payer(headers, peer));
+    listener.serve(router, budget).await
 }
 
 /// The router as it describes itself. Unlike the OpenAPI document, this cannot leave a route out.

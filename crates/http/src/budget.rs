@@ -22,6 +22,7 @@ pub use self::charge::Charge;
 pub(crate) use self::charge::WeakCharge;
 use self::memory::Memory;
 use self::places::Places;
+use crate::Peer;
 
 /// The time that a new connection has to finish its handshake and its first request's headers.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -52,7 +53,7 @@ pub struct Budget {
     payer: Box<FindPayer>,
 }
 
-type FindPayer = dyn Fn(&HeaderMap, ConnectionId) -> Payer + Send + Sync;
+type FindPayer = dyn Fn(&HeaderMap, &Peer) -> Payer + Send + Sync;
 
 impl Budget {
     /// Callers share `pool_bytes`, operators as much again, and strangers a sixteenth of that.
@@ -61,13 +62,13 @@ impl Budget {
     /// out more calls [`Charge::transfer`].
     pub fn new(
         pool_bytes: usize,
-        payer: impl Fn(&HeaderMap, ConnectionId) -> Payer + Send + Sync + 'static,
+        payer: impl Fn(&HeaderMap, &Peer) -> Payer + Send + Sync + 'static,
     ) -> Self {
         Self { pool_bytes, payer: Box::new(payer) }
     }
 
-    pub(crate) fn payer(&self, headers: &HeaderMap, connection: &Connection) -> Payer {
-        (self.payer)(headers, connection.id)
+    pub(crate) fn payer(&self, headers: &HeaderMap, peer: &Peer) -> Payer {
+        (self.payer)(headers, peer)
     }
 }
 
@@ -91,7 +92,7 @@ struct Books {
 /// An open connection. It keeps its place until it is evicted, or [closed](Self::close).
 pub(crate) struct Connection {
     accounts: Arc<Accounts>,
-    id: ConnectionId,
+    pub(crate) id: ConnectionId,
     pub(crate) evicted: CancellationToken,
     /// The charge for its HTTP/2 receive window, while any request could fill that.
     pub(crate) window: Mutex<WeakCharge>,

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 use inforce_link::FileBudget;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
 use tokio_util::either::Either;
 
 use crate::tls::{Tls, TlsFiles};
@@ -137,7 +137,9 @@ fn bind_unix(path: &Path) -> io::Result<UnixListener> {
         // The socket file was left by a process that is gone.
         fs::remove_file(path)?;
     }
-    let socket = UnixListener::bind(path)?;
+    let socket = UnixSocket::new_stream()?;
+    socket.bind(path)?;
+    // Before it listens, so that the umask lets nobody in.
     fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
-    Ok(socket)
+    socket.listen(BACKLOG)
 }

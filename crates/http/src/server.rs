@@ -1,9 +1,8 @@
 //! Accepts connections, and serves HTTP/1.1 and HTTP/2 on each until it is idle or evicted.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::ConnectInfo;
@@ -23,12 +22,12 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use crate::Listener;
 use crate::base_url::OverTls;
 use crate::budget::{Accounts, Budget, Connection};
 use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
 use crate::lobby::Lobby;
 use crate::tls::Tls;
+use crate::{Listener, Peer, TcpEnds};
 
 /// Enough for an identity provider's token that lists many groups.
 const MAX_HEADER_BYTES: u32 = 32 << 10;
@@ -110,7 +109,16 @@ impl Server {
         connection: &Arc<Connection>,
         lobby: &Arc<Lobby>,
     ) {
-        let peer = if let Either::Left(tcp) = &stream { tcp.peer_addr().ok() } else { None };
+        let tcp = match &stream {
+            Either::Left(tcp) => {
+                // A connection that was reset has no addresses, and must not pass for a Unix socket's.
+                let (Ok(client), Ok(server)) = (tcp.peer_addr(), tcp.local_addr()) else { return };
+                Some(TcpEnds { client, server })
+            }
+            Either::Right(_) => None,
+        };
+        let is_over_tls = tls.is_some();
+        let peer = Arc::new(Peer { id: connection.id, tcp, is_over_tls, verdict: OnceLock::new() });
         let stream = lobby.meter(stream);
         let Some(tls) = tls else { return self.serve_http(stream, peer, connection, lobby).await };
         let stream = tokio::select! {
@@ -126,18 +134,19 @@ impl Server {
     async fn serve_http<S>(
         self: Arc<Self>,
         stream: S,
-        peer: Option<SocketAddr>,
+        peer: Arc<Peer>,
         connection: &Arc<Connection>,
         lobby: &Arc<Lobby>,
     ) where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|mut request: Request<Incoming>| {
-            if let Some(peer) = peer {
-                request.extensions_mut().insert(ConnectInfo(peer));
+            if let Some(ends) = peer.tcp {
+                request.extensions_mut().insert(ConnectInfo(ends.client));
             }
+            request.extensions_mut().insert(Arc::clone(&peer));
             let admitted = lobby.admit(request.uri().path());
-            let payer = self.budget.payer(request.headers(), connection);
+            let payer = self.budget.payer(request.headers(), &peer);
             let exchange = Exchange::begin(connection, payer, request);
             let server = Arc::clone(&self);
             let connection = Arc::clone(connection);

@@ -30,6 +30,7 @@ mod idempotency;
 mod import;
 mod in_force;
 mod limits;
+mod local_users;
 mod lockouts;
 mod metrics;
 mod migration;

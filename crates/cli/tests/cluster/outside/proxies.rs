@@ -104,6 +104,9 @@ impl Proxy {
     async fn status(&self, user: &str, method: Method, path: &str) -> u16 {
         let request = http(method, format!("http://{}{path}", self.port.address()))
             .basic_auth(user, Some("example"))
+            .header("Host", "wards.example")
+            .header("User-Agent", "a browser")
+            .header("Accept-Encoding", "identity")
             .header("Inforce-Subject", "ana")
             .header("Inforce-Action", "read")
             .header("Inforce-Resource", "ward/4");
