@@ -15,6 +15,7 @@ cp -r --no-preserve=mode "$systemd"/units/. "$root/lib/systemd/system"
 find "$root/lib" -type f -exec sed -i s,/usr/local/bin/,/usr/bin/,g {} +
 install -D -m 644 "$systemd/sysusers.conf" "$root/usr/lib/sysusers.d/inforce.conf"
 install -D -m 644 "$systemd/tmpfiles.conf" "$root/usr/lib/tmpfiles.d/inforce.conf"
+install -D -m 644 "$systemd/udev.rules" "$root/lib/udev/rules.d/60-inforce.rules"
 install -D -m 644 "$here/../../LICENSE" "$root/usr/share/doc/inforce/copyright"
 
 install -D -t "$root/DEBIAN" "$here/debian/postinst" "$here/debian/prerm"

@@ -50,3 +50,29 @@ def test_an_alert_has_a_test_and_a_section_of_the_runbook(alert):
     assert f'"{alert["alert"]}"' in (DEPLOY / "tests/alerts.yml").read_text()
     headings = re.findall(r"^## (.*)", (DEPLOY.parent / "docs/runbook.md").read_text(), re.M)
     assert alert["annotations"]["runbook"] in [it.lower().replace(" ", "-") for it in headings]
+
+
+@pytest.mark.parametrize("pod", PODS, ids=lambda it: it["containers"][0]["name"])
+def test_the_kubelet_would_start_each_container(pod):
+    for container in pod["containers"] + pod.get("initContainers", []):
+        context = pod.get("securityContext", {}) | container.get("securityContext", {})
+        user = context.get("runAsUser", 7400 if container["image"].startswith("inforce:") else 0)
+        assert user != 0 or not context.get("runAsNonRoot"), container["name"]
+        if context.get("privileged"):
+            assert user != 0 and context.get("allowPrivilegeEscalation", True), container["name"]
+
+
+def test_no_unit_or_manifest_hides_the_hosts_clock():
+    members = [it for pod in PODS for it in pod["containers"] if it["name"] in ("node", "agent")]
+    assert [it["securityContext"].get("privileged") for it in members] == [True, True]
+    units = [it for it in (DEPLOY / "systemd/units").rglob("*") if it.is_file()]
+    settings = {line for unit in units for line in unit.read_text().splitlines()}
+    assert not any(it.startswith("PrivateDevices=") for it in settings)
+    assert {f"DeviceAllow={it} r" for it in ["char-ptp", "char-rtc", "/dev/vmclock0"]} <= settings
+
+
+def test_the_example_proxies_outwait_the_grace_period():
+    for file, setting in [("nginx.conf", "proxy_read_timeout"), ("envoy.yaml", "timeout:")]:
+        text = (DEPLOY.parent / "examples/proxies" / file).read_text()
+        ((number, unit),) = re.findall(rf"{setting} ([\d.]+)(m?s)", text)
+        assert float(number) / (1000 if unit == "ms" else 1) > 1, file
