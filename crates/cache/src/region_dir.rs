@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use inforce_index::check_directory;
+use inforce_index::check_place;
 use tokio::time::sleep;
 
 /// For a directory that was never there: like the region, it is open to the agent's group.
@@ -19,6 +19,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Remembers how the directory was set up, in case a cleaner deletes it.
 pub(crate) struct RegionDir {
+    region: PathBuf,
     path: PathBuf,
     mode: u32,
     group: Option<u32>,
@@ -28,7 +29,7 @@ impl RegionDir {
     /// Makes the directory if need be. Fails if another user could replace the region.
     pub(crate) fn of(region: &Path) -> io::Result<Self> {
         let path = std::path::absolute(region)?.with_file_name("");
-        let mut dir = Self { path, mode: DEFAULT_MODE, group: None };
+        let mut dir = Self { region: region.to_owned(), path, mode: DEFAULT_MODE, group: None };
         dir.prepare()?;
         Ok(dir)
     }
@@ -37,7 +38,7 @@ impl RegionDir {
     /// it: with another mode or group, the agent would be ready and its workers locked out.
     pub(crate) async fn ensure(&mut self) {
         while let Err(error) = self.prepare() {
-            let Self { path, mode, group } = self;
+            let Self { path, mode, group, .. } = self;
             let mode = format!("{:o}", *mode & 0o7777);
             tracing::error!(%error, ?path, mode, group, "make the region's directory again");
             sleep(RETRY_INTERVAL).await;
@@ -45,12 +46,10 @@ impl RegionDir {
     }
 
     fn prepare(&mut self) -> io::Result<()> {
-        match check_directory(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                create(&self.path, self.mode, self.group)?;
-                check_directory(&self.path)?;
-            }
-            checked => checked?,
+        check_place(&self.region)?;
+        if !self.path.exists() {
+            create(&self.path, self.mode, self.group)?;
+            check_place(&self.region)?;
         }
         let found = fs::metadata(&self.path)?;
         self.mode = found.mode();

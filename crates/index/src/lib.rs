@@ -57,7 +57,7 @@ pub use gate::Gate;
 pub use inforce_protocol::Reason;
 pub use reader::Reader;
 #[cfg(target_os = "linux")]
-pub use region::custody::check_directory;
+pub use region::custody::check_place;
 pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
 pub use region::place::{close_abandoned, is_abandoned};

@@ -126,7 +126,7 @@ async fn an_agent_starts_only_in_a_directory_that_nobody_else_can_change() {
     for (scene, words) in [
         ("mkdir inforce; chown 61002 inforce", "inforce belongs to user 61002"),
         ("mkdir -m 770 inforce", "may write to"),
-        ("mkdir -m 1777 inforce", "may write to"),
+        ("mkdir -m 1777 inforce; ln -s x inforce/cache; chown -h 61002 inforce/*", "cache belongs"),
         ("chmod -t .", "may write to"),
         ("chown 61002 .", "shm belongs to user 61002"),
         ("mkdir own; ln -s own inforce; chown -h 61002 inforce", "inforce belongs to user 61002"),
@@ -165,7 +165,8 @@ async fn a_worker_refuses_a_region_that_a_stranger_could_have_put_there() {
         (&format!("{AGENTS}; chown 61006 shm/inforce/cache"), false),
         (&format!("{AGENTS}; chmod 660 shm/inforce/cache"), false),
         (&format!("{AGENTS}; chmod 770 shm/inforce"), false),
-        (&format!("{AGENTS}; chmod 1777 shm/inforce"), false),
+        (&format!("{AGENTS}; chown 0 shm/inforce; chmod 1777 shm/inforce"), true),
+        ("chmod 1777 shm/inforce; chown 61003:61003 shm/*/cache; chmod 644 shm/*/cache", false),
         (&format!("{AGENTS}; chmod -t shm"), false),
     ] {
         let script = format!(

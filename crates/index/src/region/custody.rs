@@ -2,15 +2,16 @@
 //!
 //! The path is walked from `/` as the kernel would, through symbolic links. Each directory and link
 //! on the way can be changed by its owner, so the walk collects those owners. A directory that its
-//! group or everybody may write to ends the walk, unless it has the sticky bit and only holds the
-//! next directory, as `/dev/shm` does. Since each step is secured before the next is looked at,
-//! only the collected owners can make the path lead elsewhere afterwards.
+//! group or everybody may write to ends the walk, unless it has the sticky bit, as `/dev/shm` does.
+//! Since each step is secured before the next is looked at, only the collected owners can make the
+//! path lead elsewhere afterwards.
 
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
 
@@ -22,18 +23,19 @@ const MAX_LINKS: usize = 40;
 const OTHERS_WRITE: u32 = 0o022;
 const STICKY: u32 = 0o1000;
 
-/// Fails unless only root and this process's user can change the region's directory, or the way to it.
-/// A directory that does not exist yet gives `NotFound`, if the rest of the way is sound.
-pub fn check_directory(directory: &Path) -> io::Result<()> {
+/// Fails unless only root and this process's user can change the way to `place`, as far as it exists.
+pub fn check_place(place: &Path) -> io::Result<()> {
     let mut custody = Custody::new()?;
-    let walked = custody.enter(directory).and_then(|()| refuse_shared(&custody.at));
+    let walked = custody.enter(place);
     let fault = match (custody.keepers.first(), walked) {
         (Some(Keeper { path, user, .. }), _) => {
             format!("{} belongs to user {user}", path.display())
         }
         (None, Err(Fault::Shared(path))) => format!("other users may write to {}", path.display()),
-        (None, Err(Fault::Io(error))) => return Err(error),
-        (None, Ok(())) => return Ok(()),
+        (None, Err(Fault::Io(error))) if error.kind() != io::ErrorKind::NotFound => {
+            return Err(error);
+        }
+        (None, _) => return Ok(()),
     };
     let message = format!(
         "{fault}, so the cache could be replaced. Give it a directory of its own that only \
@@ -44,7 +46,7 @@ pub fn check_directory(directory: &Path) -> io::Result<()> {
 
 /// What a walk along a path has found.
 pub(super) struct Custody {
-    /// Where the walk is. It holds no link.
+    /// Where the walk is.
     at: PathBuf,
     /// Root, this process's user, and the owner of `/`, which is how a user namespace shows root.
     trusted: [u32; 3],
@@ -75,12 +77,7 @@ impl Custody {
     /// Walks to the region at `place`, for a worker. Open it only afterwards.
     pub(super) fn of_region(place: &Path) -> Result<Self, OpenError> {
         let mut custody = Self::new()?;
-        let walked = custody.enter(place).and_then(|()| {
-            // The two differ if `place` is a link.
-            refuse_shared(directory_of(place))?;
-            refuse_shared(directory_of(&custody.at))
-        });
-        match walked {
+        match custody.enter(place) {
             Ok(()) => Ok(custody),
             Err(Fault::Shared(_)) => Err(OpenError::Replaceable),
             Err(Fault::Io(error)) => Err(error.into()),
@@ -124,7 +121,11 @@ impl Custody {
     }
 
     fn step(&mut self, path: PathBuf) -> Result<(), Fault> {
-        let found = fs::symlink_metadata(&path)?;
+        let mut found = fs::symlink_metadata(&path)?;
+        // The text of a link such as `/proc/PID/root` is not where it leads.
+        if found.is_symlink() && statfs(&self.at).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC) {
+            found = fs::metadata(&path)?;
+        }
         if !self.trusted.contains(&found.uid()) {
             let is_self_appointed = is_shared(&fs::metadata(&self.at)?);
             self.keepers.push(Keeper { path: path.clone(), user: found.uid(), is_self_appointed });
@@ -144,19 +145,7 @@ impl Custody {
     }
 }
 
-/// For the region's own directory the sticky bit will not do, since anybody could take a free name.
-fn refuse_shared(directory: &Path) -> Result<(), Fault> {
-    if is_shared(&fs::metadata(directory)?) {
-        return Err(Fault::Shared(directory.to_owned()));
-    }
-    Ok(())
-}
-
 /// With an access control list, the group's bits are the most that any entry gives.
 fn is_shared(found: &Metadata) -> bool {
     found.mode() & OTHERS_WRITE != 0
-}
-
-pub(super) fn directory_of(place: &Path) -> &Path {
-    place.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -49,6 +49,10 @@ pub(crate) fn open(_: &Path) -> Result<File, OpenError> {
     Err(OpenError::NotLinux)
 }
 
+pub(crate) fn open_any(_: &Path) -> io::Result<File> {
+    unsupported()
+}
+
 pub(crate) fn file_id(_: &Metadata) -> FileId {
     FileId::default()
 }

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::FileId;
 use super::clock::Clock;
-use super::custody::{Custody, check_directory, directory_of};
+use super::custody::{Custody, check_place};
 use crate::OpenError;
 
 /// Reads `CLOCK_BOOTTIME`. The ordinary monotonic clock stops while a machine is suspended, and
@@ -63,9 +63,10 @@ pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     let Some(place) = place else {
         return Ok(memfd_create("inforce", MemfdFlags::CLOEXEC)?.into());
     };
-    let folder = directory_of(place);
+    let folder = place.parent().filter(|folder| !folder.as_os_str().is_empty());
+    let folder = folder.unwrap_or(Path::new("."));
     DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(folder)?;
-    check_directory(folder)?;
+    check_place(place)?;
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
     file.set_permissions(Permissions::from_mode(MODE))?;
@@ -99,7 +100,7 @@ fn lock_command(file: &File, command: c_int, kind: c_int) -> io::Result<c_int> {
 
 /// Gives a file from [`new_file`] its name, in one step that replaces any file of that name.
 pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
-    check_directory(directory_of(place))?;
+    check_place(place)?;
     // A link cannot replace a file and a rename cannot name a nameless one, so it takes both.
     let mut staged = OsString::from(place);
     staged.push(".new");
@@ -111,11 +112,18 @@ pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
 
 /// Opens the file at `place` for reading, unless a stranger could have put it there.
 pub(crate) fn open(place: &Path) -> Result<File, OpenError> {
+    // Every check comes here while there is no cache, and the walk allocates.
+    rustix::fs::stat(place).map_err(io::Error::from)?;
     let custody = Custody::of_region(place)?;
+    let file = open_any(place)?;
+    if custody.is_sound_for(&file.metadata()?) { Ok(file) } else { Err(OpenError::Replaceable) }
+}
+
+/// Opens whatever is at `place`, to look at its lock.
+pub(crate) fn open_any(place: &Path) -> io::Result<File> {
     // Without NONBLOCK, a FIFO at that path would hang the caller.
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
-    let file = File::from(rustix::fs::open(place, flags, Mode::empty()).map_err(io::Error::from)?);
-    if custody.is_sound_for(&file.metadata()?) { Ok(file) } else { Err(OpenError::Replaceable) }
+    Ok(rustix::fs::open(place, flags, Mode::empty())?.into())
 }
 
 pub(crate) fn file_id(metadata: &Metadata) -> FileId {

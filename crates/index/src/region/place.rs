@@ -13,7 +13,7 @@ use crate::{OpenError, WriteError, gate};
 
 /// Whether the writer of the region at `place` has died. A stalled writer still holds its lock.
 pub fn is_abandoned(place: &Path) -> bool {
-    os::open(place).is_ok_and(|file| os::is_locked(&file).is_ok_and(|locked| !locked))
+    os::open_any(place).is_ok_and(|file| os::is_locked(&file).is_ok_and(|locked| !locked))
 }
 
 /// Closes and frees the region that a dead writer left at `place`, and names that writer.
