@@ -14,7 +14,8 @@ use crate::relate::{self, Scope, Stop, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space, View};
 
-/// The units of work after which a call evaluates no further model: those of 4 of the costliest checks.
+/// The units of work after which a call evaluates no further model: enough for about 100
+/// checks that each follow 5,000 usersets.
 const MAX_SPENT: usize = 400_000;
 
 /// May this subject do this action on this resource?

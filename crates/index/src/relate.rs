@@ -4,7 +4,8 @@
 //!    the model, so that no exclusion can invert it.
 //! 2. The [`machine`] walks down from the object, by the steps of the model's [`plan`], and builds a
 //!    [`circuit`] in which each relation on each object is evaluated once.
-//! 3. Plain [`groups`] are collected once, upwards from the user, and intersected.
+//! 3. Plain [`groups`] are collected once, upwards from the user, and intersected. A [`sieve`] does
+//!    as much for other relations that only list users.
 //! 4. A tuple that is found counts only as far as its [`conditions`] hold, and it is no tombstone.
 //!
 //! It does not recurse, and allocates only for a condition, for contextual tuples, or for a circuit
@@ -17,9 +18,11 @@ mod machine;
 mod overlay;
 pub mod plan;
 mod records;
+mod sieve;
 mod source;
 pub mod text;
 mod truth;
+mod visited;
 
 pub use inforce_model::Unanswerable;
 use inforce_model::{ContextualTuple, Given, Step, Tuple};
@@ -27,7 +30,6 @@ use inforce_model::{ContextualTuple, Given, Step, Tuple};
 pub use self::circuit::GateId;
 use self::conditions::Conditions;
 pub use self::conditions::Terms;
-pub use self::machine::MAX_WORK;
 use self::machine::Machine;
 pub use self::overlay::Overlay;
 pub(crate) use self::source::Stored;
@@ -110,6 +112,8 @@ struct Asker<Record> {
 pub trait Recorder {
     /// Whether it must be told of a tombstone even on a way that leads nowhere for the user.
     const JUDGES_DEAD_ENDS: bool = true;
+    /// Whether the check is held to the limits of [`Narrow`].
+    const IS_NARROW: bool = false;
 
     /// The check is denied, because this subject or group is suspended. Nothing else is recorded.
     fn suspended(&mut self, subject: Id) {}
@@ -131,6 +135,15 @@ pub trait Recorder {
 
 impl Recorder for () {
     const JUDGES_DEAD_ENDS: bool = false;
+}
+
+/// Records nothing, and gives up exactly where release 0.1 did: after 1,024 relations on objects,
+/// or 50,000 steps. The outcomes of that release's log entries can depend on it.
+pub struct Narrow;
+
+impl Recorder for Narrow {
+    const JUDGES_DEAD_ENDS: bool = false;
+    const IS_NARROW: bool = true;
 }
 
 /// Whether `question` holds in `scope`. An unknown name is no denial, since wildcards cover it.

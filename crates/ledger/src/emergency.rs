@@ -3,8 +3,8 @@
 //! It only ever adds a grant or a tuple, or makes one last longer.
 
 use inforce_api::{BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, StoreName, unix_ms};
-use inforce_index::relate::Scope;
 use inforce_index::relate::plan::{self, ModelNumber};
+use inforce_index::relate::{Recorder, Scope};
 use inforce_index::{Edge, Space};
 use inforce_model::{Object, Tuple, WILDCARD, spellings};
 
@@ -47,6 +47,15 @@ pub enum Obstacle {
 impl Ledger {
     /// How to give `access` at the next position, so that its check is allowed there in any context.
     pub fn opening(&self, access: &EmergencyAccess) -> Result<Opening, Obstacle> {
+        self.opening_by(access, &mut ())
+    }
+
+    /// The same, with the check made as `recorder` has it: an old entry's is a narrow one.
+    pub fn opening_by(
+        &self,
+        access: &EmergencyAccess,
+        recorder: &mut impl Recorder,
+    ) -> Result<Opening, Obstacle> {
         let right = format!("{BREAK_GLASS_PREFIX}{}", access.written());
         let has_right_on = |resource: &str| {
             self.allows(Triple { subject: &access.subject, action: &right, resource })
@@ -62,7 +71,7 @@ impl Ledger {
             return Err(Obstacle::StillDenied);
         }
         match self.store_for(access)? {
-            Some(store) => self.opening_in(store, access),
+            Some(store) => self.opening_in(store, access, recorder),
             None if access.via.is_some() => Err(Obstacle::NoStore),
             // Only a suspension denies past a grant, and that would have denied the right too.
             None if has_own_right => Ok(Opening { store: None, change: self.grant_for(access) }),
@@ -105,7 +114,12 @@ impl Ledger {
         Some(Change::Grant { subject, action, resource, expires_at: Some(expires_at) })
     }
 
-    fn opening_in(&self, store: &Store, access: &EmergencyAccess) -> Result<Opening, Obstacle> {
+    fn opening_in(
+        &self,
+        store: &Store,
+        access: &EmergencyAccess,
+        recorder: &mut impl Recorder,
+    ) -> Result<Opening, Obstacle> {
         let user = as_user(&access.subject).ok_or(Obstacle::Misspelled)?;
         let question = Tuple::parse(&user, &access.action, &access.resource);
         let question = question.or(Err(Obstacle::Misspelled))?;
@@ -114,7 +128,13 @@ impl Ledger {
         let name = access.store.clone().unwrap_or_else(own);
         let change = self.tuple_for(&name, &user, access)?;
         let changes = Vec::from_iter(change.iter().map(Op::from));
-        if !self.would_allow(&changes, unix_ms(access.time), Scope::new(&store.id), question) {
+        if !self.would_allow(
+            &changes,
+            unix_ms(access.time),
+            Scope::new(&store.id),
+            question,
+            recorder,
+        ) {
             return Err(Obstacle::StillDenied);
         }
         Ok(Opening { store: Some(name), change })

@@ -25,4 +25,4 @@ pub use given::{
 };
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD, spellings};
-pub use unanswerable::{MAX_DEPTH, MAX_VISITS, Unanswerable};
+pub use unanswerable::{MAX_DEPTH, Unanswerable};

@@ -4,8 +4,6 @@ use crate::{Malformed, Parameter};
 
 /// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
 pub const MAX_DEPTH: u8 = 25;
-/// The most relations on objects that one check may visit. It visits each only once.
-pub const MAX_VISITS: usize = 1_024;
 
 /// Why a check under a model is neither allowed nor denied. Asking again will not help.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,9 +21,7 @@ pub enum Unanswerable {
     UnknownRelation,
     #[error("the model does not define the user's type, or the relation of its userset")]
     UnknownUser,
-    #[error(
-        "the check goes over {MAX_DEPTH} tuples deep, makes over {MAX_VISITS} visits, or it or its call takes too much work"
-    )]
+    #[error("the check goes over {MAX_DEPTH} tuples deep, or it or its call takes too much work")]
     TooComplex,
     #[error("a condition needs `{0}`, which neither the tuple's context nor the check's has")]
     MissingParameter(Parameter),

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use inforce_api::{Administration, Change, EmergencyAccess, MAX_BREAK_GLASS_SECONDS, Review, time};
 use inforce_audit::EventKind;
 use inforce_index::Delta;
+use inforce_index::relate::Narrow;
 use inforce_ledger::{Obstacle, Op, Opening, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Done, Need, Refusal};
 
-use super::{At, State};
+use super::{At, Edition, State};
 
 /// When an access came into the review list.
 enum Entered {
@@ -67,7 +68,11 @@ impl State {
         if at.witnessed_ms() == 0 || access.expires_at <= time(now_ms) {
             return Err(Refusal::NoTime);
         }
-        let Opening { store, change } = self.ledger.opening(&access).map_err(refusal)?;
+        let opening = match at.edition {
+            Edition::First => self.ledger.opening_by(&access, &mut Narrow),
+            Edition::Second => self.ledger.opening(&access),
+        };
+        let Opening { store, change } = opening.map_err(refusal)?;
         let administrators = Arc::make_mut(&mut self.administrators);
         administrators.review_list.add(EmergencyAccess { store, ..access })?;
         administrators.attempts.remember(act, Ok(position));

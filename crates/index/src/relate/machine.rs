@@ -5,18 +5,32 @@
 //! found whatever lies farther off, and an object's depth is that of the shortest way to it.
 
 use arrayvec::ArrayVec;
-use inforce_model::{MAX_DEPTH, MAX_VISITS, Step};
+use inforce_model::{MAX_DEPTH, Step};
 use smallvec::SmallVec;
 
 use super::circuit::{Circuit, GateId, Reading};
 use super::conditions::liveness;
 use super::groups::Groups;
 use super::records::Records;
+use super::sieve::Sieve;
+use super::visited::Visited;
 use super::{Asker, Conditions, Goal, Recorder, Source, Stop, Truth, Unanswerable};
 use crate::{Damaged, Edge, Id, Relation};
 
-/// The most steps and seeks of one check. A visit alone can take 20,000 steps.
-pub const MAX_WORK: usize = 50_000;
+/// The steps and seeks that any check may take. A visit alone can take 20,000 steps.
+const BASE_WORK: usize = 50_000;
+/// What each userset or link that it follows adds to those. So a wide check has an answer if its
+/// model is an ordinary one, while a costly model gains nothing.
+const WORK_PER_TUPLE: usize = 32;
+/// The most that they come to: some tens of milliseconds, and of megabytes.
+const MAX_WORK: usize = 1_000_000;
+/// Work that tuples have paid for counts this many times less towards the limit on a call.
+const WIDTH_DISCOUNT: usize = 8;
+/// The relations on objects that a [narrow](super::Narrow) check may visit.
+const NARROW_VISITS: usize = 1_024;
+/// The usersets and links after which a check looks for sieves, and how many it looks for.
+const FOLLOWED_BEFORE_SIEVES: usize = 16;
+const MAX_SIEVES: usize = 16;
 /// The most operators that may be open at once, on one object.
 const MAX_FRAMES: usize = 256;
 /// The work after which a check first drops what it no longer needs. Ordinary ones end sooner.
@@ -64,12 +78,15 @@ pub(super) struct Machine<'a, 'c, S: Source, R> {
     conditions: &'a mut Conditions<'c>,
     user: Asker<S::Record>,
     circuit: Circuit<'a, R>,
-    /// Sorted.
-    visited: ArrayVec<(Goal, GateId), MAX_VISITS>,
+    visited: Visited,
     frames: ArrayVec<Frame, MAX_FRAMES>,
     leads: SmallVec<[Lead; 128]>,
     work: usize,
+    /// The usersets and links so far.
+    followed: usize,
     groups: Groups,
+    /// By definition.
+    sieves: ArrayVec<(Id, Option<Sieve>), MAX_SIEVES>,
     records: Records<'a, S>,
 }
 
@@ -86,11 +103,13 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             conditions,
             user,
             circuit: Circuit::new(recorder),
-            visited: ArrayVec::new(),
+            visited: Visited::new(),
             frames: ArrayVec::new(),
             leads: SmallVec::new(),
             work: 0,
+            followed: 0,
             groups: Groups::new(),
+            sieves: ArrayVec::new(),
             records: Records::new(source),
         }
     }
@@ -122,14 +141,19 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         }
     }
 
-    /// The steps and seeks that it has made. Reading a membership costs far less than those.
+    /// What it counts towards the limit on a call. Reading a membership costs far less than a step.
     pub(super) fn work(&self) -> usize {
-        self.work + self.groups.reads / 8
+        let paid_for = self.work.min(WORK_PER_TUPLE * self.followed);
+        self.work - paid_for + paid_for / WIDTH_DISCOUNT + self.groups.reads / 8
     }
 
     fn spend(&mut self, work: usize) -> Result<(), Stop> {
         self.work += work;
-        if self.work > MAX_WORK { Err(Unanswerable::TooComplex.into()) } else { Ok(()) }
+        let most = || MAX_WORK.min(BASE_WORK + WORK_PER_TUPLE * self.followed);
+        if self.work > BASE_WORK && (R::IS_NARROW || self.work > most()) {
+            return Err(Unanswerable::TooComplex.into());
+        }
+        Ok(())
     }
 
     fn is_worth_following(&self, lead: Lead) -> bool {
@@ -148,6 +172,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
 
     /// Follows the next tuple of the `nth` lead.
     fn follow(&mut self, nth: usize) -> Result<(), Stop> {
+        self.followed += 1;
         self.spend(1)?;
         let lead @ Lead { gate, next, target, depth, .. } = self.leads[nth];
         let found = next.expect("it is worth following");
@@ -194,8 +219,8 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     /// The gate of `goal`. If that has operands to read, then this pushes a frame for it.
     #[inline(always)]
     fn enter(&mut self, goal: Goal, depth: u8) -> Result<GateId, Stop> {
-        let place = match self.visited.binary_search_by_key(&goal, |it| it.0) {
-            Ok(place) => return Ok(self.visited[place].1),
+        let place = match self.visited.find(goal) {
+            Ok(gate) => return Ok(gate),
             Err(place) => place,
         };
         let is_user = goal == Goal { object: self.user.id, definition: self.user.kind };
@@ -207,7 +232,10 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             self.records.step(goal.definition, 0)?
         };
         let gate = self.circuit.open(goal, operator);
-        self.visited.try_insert(place, (goal, gate)).map_err(|_| Unanswerable::TooComplex)?;
+        if R::IS_NARROW && self.visited.len() == NARROW_VISITS {
+            return Err(Unanswerable::TooComplex.into());
+        }
+        self.visited.insert(place, goal, gate);
         if is_cut_short {
             self.found(gate, None, if is_user { Truth::Yes } else { Truth::TooDeep });
         } else if !(matches!(operator, Step::Group { .. }) && self.decide_group(goal, gate)?) {
@@ -240,7 +268,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             is_to_groups: false,
             depth: depth + 1,
         };
-        // The visits bound a walk among plain groups, so that they may nest to any depth.
+        // Its work bounds a walk among plain groups, so that they may nest to any depth.
         let to_groups = |target| Lead { is_to_groups: true, depth: 0, ..lead(target) };
         match step {
             Step::Any { .. } | Step::All { .. } | Step::But { .. } | Step::Group { .. } => {
@@ -348,10 +376,10 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     fn next_of(&mut self, lead: Lead, first: Edge) -> Result<Option<Edge>, Damaged> {
         let mut next = self.records.tuple_from(first)?;
         if !lead.is_to_groups || next.is_none() {
-            return Ok(next);
+            return self.sifted(lead, next);
         }
         let Some(mut groups) = self.groups.of(self.source, self.user, lead.target)? else {
-            return Ok(next);
+            return self.sifted(lead, next);
         };
         while let Some(tuple) = next {
             self.work += 1;
@@ -361,6 +389,37 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
                 break;
             }
             next = self.records.tuple_from(Edge { action, ..first })?;
+        }
+        Ok(next)
+    }
+
+    /// `next`, or in a wide check the first tuple from there on that the lead's sieve lets through.
+    #[inline(always)]
+    fn sifted(&mut self, lead: Lead, next: Option<Edge>) -> Result<Option<Edge>, Damaged> {
+        let is_wide = self.followed >= FOLLOWED_BEFORE_SIEVES && !R::IS_NARROW;
+        if is_wide && next.is_some() { self.sift(lead.target, next) } else { Ok(next) }
+    }
+
+    #[inline(never)]
+    fn sift(&mut self, target: Id, mut next: Option<Edge>) -> Result<Option<Edge>, Damaged> {
+        let Self { sieves, records, user, work, .. } = self;
+        if !sieves.is_full() && sieves.iter().all(|it| it.0 != target) {
+            sieves.push((target, Sieve::of(records, target, user.kind)?));
+        }
+        let Some((_, Some(sieve))) = sieves.iter().find(|it| it.0 == target) else {
+            return Ok(next);
+        };
+        // Past the limit, following the next tuple ends the check.
+        while let Some(tuple) = next.filter(|_| *work <= MAX_WORK) {
+            *work += sieve.cost();
+            let Some(action) = sieve.first_from(records, *user, tuple.action)? else {
+                return Ok(None);
+            };
+            if action == tuple.action {
+                break;
+            }
+            self.followed += 1;
+            next = records.tuple_from(Edge { action, ..tuple })?;
         }
         Ok(next)
     }

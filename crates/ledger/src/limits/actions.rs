@@ -2,7 +2,7 @@
 //!
 //! A check asks of each such action whether it is a role that includes the one in question. So
 //! whoever may grant without limit decides how long other people's checks take. Likewise, a check
-//! visits each userset and link of an object, and is an error after 1,024 visits.
+//! visits each userset and link of an object.
 
 use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space};
@@ -14,7 +14,7 @@ use crate::{Ledger, Op, Triple};
 /// Whoever needs more needs a role.
 const MAX_ACTIONS_HELD: usize = 64;
 
-/// Leaves each of them 8 of a check's visits.
+/// Following so many takes a check some tens of microseconds.
 const MAX_FOLLOWED: usize = 128;
 
 /// Why new grants or tuples are refused.

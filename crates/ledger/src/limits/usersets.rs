@@ -17,7 +17,7 @@ use crate::{Ledger, Op};
 /// A check goes 24 levels deep. The rest is left for relations that lead to others of one object.
 const MAX_LEVELS: usize = 20;
 
-/// A check visits 1,024 relations on objects. The rest is left for those of its own object.
+/// Visiting so many relations on objects takes a check about 0.1 ms.
 const MAX_VISITS: u32 = 768;
 
 /// The reads that judging one request may take: few enough to take well under a second.

@@ -12,6 +12,10 @@ use crate::reads::{from_user, name_of};
 /// The most tuples or relations that a reason lists.
 const MAX_LISTED: usize = 256;
 
+/// Once the gates' reasons list this many in all, each further gate but the root lists only a few.
+const MAX_KEPT: usize = 1 << 21;
+const FEW: usize = 8;
+
 /// What decided a gate.
 #[derive(Clone, Default)]
 struct Reason {
@@ -59,6 +63,8 @@ pub(crate) struct Prover {
     goals: HashSet<Goal>,
     /// The tuples that did not count in full, such as tombstones.
     doubted: HashSet<Edge>,
+    /// The tuples and relations that the gates' reasons list.
+    kept: usize,
 }
 
 /// A state that can spell out a reason.
@@ -124,6 +130,15 @@ impl Recorder for Prover {
             reason.lacks.push(gate.goal);
         }
         reason.proof.truncate(MAX_LISTED);
+        if self.kept > MAX_KEPT && id != GateId::ROOT {
+            reason.proof = reason.proof.iter().copied().take(FEW).collect();
+            reason.lacks = reason.lacks.iter().copied().take(FEW).collect();
+            if let Some(Exclusion { proof, .. }) = &mut reason.exclusion {
+                *proof = proof.iter().copied().take(FEW).collect();
+            }
+        }
+        let excluding = reason.exclusion.as_ref().map_or(0, |it| it.proof.len());
+        self.kept += reason.proof.capacity() + reason.lacks.capacity() + excluding;
         self.gates[id.place()].outcome = Some(Outcome { truth, reason });
     }
 }

@@ -15,6 +15,7 @@ mod reasons;
 mod removals;
 mod tombstones;
 mod verdicts;
+mod wide;
 
 use inforce_api::{Change, Given, Ulid, WriteRequest};
 use inforce_index::relate::{Scope, Unanswerable};

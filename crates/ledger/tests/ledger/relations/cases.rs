@@ -189,7 +189,10 @@ fn a_block_that_is_too_deep_to_reach_is_an_error_and_never_an_allow() {
     assert_eq!(node.check("user:ana reader doc:1"), Ok(false));
     assert_eq!(node.check("user:ana reader doc:10"), Ok(false));
     assert_eq!(node.check("user:bo reader doc:10"), Ok(true));
-    node.write((0..2_000).map(|n| format!("doc:wide-{n} parent doc:10"))).unwrap();
+    let parents = |count| (0..count).map(|n| format!("doc:wide-{n} parent doc:10"));
+    node.write(parents(2_000)).unwrap();
+    assert_eq!(node.check("user:bo reader doc:10"), Ok(true));
+    node.write(parents(250_000)).unwrap();
     assert_eq!(node.check("user:bo reader doc:10"), Err(Unanswerable::TooComplex));
 }
 

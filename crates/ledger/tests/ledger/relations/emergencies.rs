@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use inforce_api::{EmergencyAccess, time};
+use inforce_index::relate::Narrow;
 use inforce_ledger::{Obstacle, Op};
 use serde_json::{Value, json};
 
@@ -180,4 +181,25 @@ fn it_is_refused_while_a_clock_that_was_ahead_would_end_its_grant_at_once() {
     assert_eq!(open(&mut node, &access), Err(Obstacle::StillDenied));
     node.settle();
     assert_eq!(open(&mut node, &access), Ok(true));
+}
+
+/// The check visits `reader`, `emergency` and `blocked`, and 2 relations of each team.
+#[test]
+fn an_entry_of_release_0_1_is_still_refused_where_its_check_was_too_wide() {
+    let model = Model::parse(&[
+        "team#staff: [user]",
+        "team#member: staff",
+        "patient#emergency: [user]",
+        "patient#blocked: [team#member]",
+        "patient#reader: emergency but blocked",
+    ]);
+    let mut node = Node::new();
+    node.model(&model.json()).unwrap();
+    node.send(json!([right("ana", "emergency", "patient:*")])).unwrap();
+    let access = access("ana reader patient:1", Some("emergency"));
+    for (teams, was_opened) in [(510, true), (511, false)] {
+        node.write((0..teams).map(|n| format!("team:{n}#member blocked patient:1"))).unwrap();
+        assert_eq!(node.ledger.opening_by(&access, &mut Narrow).is_ok(), was_opened);
+        assert!(node.ledger.opening(&access).is_ok());
+    }
 }

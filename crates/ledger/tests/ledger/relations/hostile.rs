@@ -96,8 +96,11 @@ fn a_cycle_through_an_exclusion_allows_nobody() {
 
 #[test]
 fn what_is_near_is_found_however_deep_or_wide_the_rest_is() {
-    let wide = Vec::from_iter((0..5_000).map(|nth| format!("unit:{nth} parent unit:other")));
-    for hostile in [wide, chain("other", 100).collect()] {
+    let wide = |n| Vec::from_iter((0..n).map(|nth| format!("unit:{nth} parent unit:other")));
+    let error = Err(Unanswerable::TooComplex);
+    for (hostile, for_stranger) in
+        [(wide(5_000), Ok(false)), (wide(250_000), error), (chain("other", 100).collect(), error)]
+    {
         let mut node = hospital();
         node.write(hostile).unwrap();
         node.write(["unit:other parent unit:top", "unit:home home patient:1"]).unwrap();
@@ -105,7 +108,7 @@ fn what_is_near_is_found_however_deep_or_wide_the_rest_is() {
         for question in ["ana reader", "ana writer", "bo reader", "bo writer"] {
             assert_eq!(node.check(&format!("user:{question} patient:1")), Ok(true), "{question}");
         }
-        assert_eq!(node.check("user:stranger reader patient:1"), Err(Unanswerable::TooComplex));
+        assert_eq!(node.check("user:stranger reader patient:1"), for_stranger);
     }
 }
 
