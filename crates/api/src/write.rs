@@ -37,9 +37,13 @@ pub struct WriteRequest {
     #[serde(deserialize_with = "bounded::list::<MAX_PRECONDITIONS, _, _>")]
     #[schema(max_items = 10_000)]
     pub preconditions: Vec<Precondition>,
-    /// Mistakes for which the whole request is refused, with a 409 of that type. None, unless given.
+    /// Mistakes for which the whole request is refused, with a 409 of that type.
+    /// `lifts_lockout` applies without being listed here.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub refuse: BTreeSet<Safeguard>,
+    /// Safeguards that are not to apply by default, because the request means what they refuse.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub waive: BTreeSet<Safeguard>,
     /// Applies nothing and uses up no id, but gives the receipt or the refusal that the request would.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,
@@ -64,6 +68,16 @@ impl WriteRequest {
         self.changes.iter().map(|change| 1 + change.listed_actions()).sum()
     }
 
+    /// The safeguards that it is held to. The log lists them, so no entry's outcome depends on a default.
+    ///
+    /// `unknown_subject` is no default, since one stale name would refuse a batch of lock-outs.
+    /// The verdict reports such a name.
+    pub fn safeguards(&self) -> Vec<Safeguard> {
+        let default = Some(Safeguard::LiftsLockout)
+            .filter(|it| !self.waive.contains(it) && !self.refuse.contains(it));
+        self.refuse.iter().copied().chain(default).collect()
+    }
+
     /// A request with no preconditions, under a fresh idempotency key.
     pub fn new(changes: Vec<Change>) -> Self {
         Self {
@@ -71,6 +85,7 @@ impl WriteRequest {
             reason: None,
             preconditions: Vec::new(),
             refuse: BTreeSet::new(),
+            waive: BTreeSet::new(),
             dry_run: false,
             changes,
         }

@@ -74,7 +74,7 @@ test("with a server frozen, it names the server and is done only when that refus
   await expect(page.getByText("frozen is suspended")).toBeVisible();
 });
 
-test("an uploaded list is refused for a misspelling, until that is confirmed", async ({
+test("a misspelling in an uploaded list is reported, and holds up nobody else", async ({
   page,
   cluster,
 }) => {
@@ -87,16 +87,27 @@ test("an uploaded list is refused for a misspelling, until that is confirmed", a
   await expect(page.locator(".notice")).toContainText(/1 name is not known.*list-cyU\+0020/);
   await enter(page, { Reason: "Leavers" });
   await press(page, "Suspend 2 people");
-  await expect(page.getByRole("dialog")).toContainText(/Not applied.*nothing mentions "list-cy "/);
-  await expectAccessible(page);
   const first = (name) => cluster.answers(name, "read", "lab")[0];
-  expect(first("list-ana")).toBe("allow");
-  await press(page, "Go ahead anyway");
   await expect(headline(page)).toContainText(FELL_SHORT);
   await expect(page.getByRole("dialog")).toContainText(
     /Reached nobody.*list-cy.*2 people locked out/,
   );
   expect(["list-ana", "Bo, Jr", "list-cy"].map(first)).toEqual(["deny", "deny", "allow"]);
+});
+
+test("a list of one unknown name is refused until the reader insists", async ({ page }) => {
+  await visit(page, "suspend");
+  const buffer = Buffer.from("subject\r\nstarts-monday");
+  await page
+    .getByLabel("A list")
+    .setInputFiles({ name: "leavers.csv", mimeType: "text/csv", buffer });
+  await expect(page.locator(".notice").first()).toContainText(/1 name is not known/);
+  await enter(page, { Reason: "Leavers" });
+  await press(page, /^Suspend /);
+  await expect(page.getByRole("dialog")).toContainText(/Not applied.*nothing mentions "starts-/);
+  await expectAccessible(page);
+  await press(page, "Go ahead anyway");
+  await expect(headline(page)).toContainText(FELL_SHORT);
 });
 
 test("when its node dies after the commit, the outcome is unknown until a retry", async ({

@@ -20,9 +20,6 @@ const PREFLIGHT_TIMEOUT_MS = 1_000;
  */
 const TURNED_AWAY = ["unauthenticated", "forbidden"];
 
-/** Likely mistakes. The nodes refuse a write for each, until the reader says that it is meant. */
-const SAFEGUARDS = ["unknown_subject", "lifts_lockout"];
-
 /** `asked` has a reason, and either `changes` to grants or a `change` of rights. */
 export function newWrite(title, asked) {
   return { title, request: requestOf(asked), startedAt: Date.now(), attempts: 0 };
@@ -31,16 +28,22 @@ export function newWrite(title, asked) {
 export const dryRun = (asked) => post("changes", { ...requestOf(asked), dry_run: true });
 
 const requestOf = (asked) => ({
-  refuse: asked.changes && SAFEGUARDS,
+  refuse: asked.changes && (locksOutSeveral(asked.changes) ? [] : ["unknown_subject"]),
   ...asked,
   id: crypto.randomUUID(),
 });
 
+/** One unknown name must not hold up the other lock-outs. The receipt reports it. */
+function locksOutSeveral(changes) {
+  const lockOuts = changes.filter(({ op }) => op === "suspend" || op === "revoke_all");
+  return lockOuts.some((it) => it.subject !== lockOuts[0].subject);
+}
+
 /** The same changes as a new write, if one of the safeguards is why they failed. */
 export function overruled({ title, request }, { stage, error }) {
-  if (stage !== "failed" || !request.refuse?.includes(error.type)) return;
-  const others = request.refuse.filter((safeguard) => safeguard !== error.type);
-  return newWrite(title, { ...request, refuse: others });
+  if (stage !== "failed") return;
+  if (error.type === "unknown_subject") return newWrite(title, { ...request, refuse: [] });
+  if (error.type === "lifts_lockout") return newWrite(title, { ...request, waive: [error.type] });
 }
 
 /** The write of this administrator's that was on its way when the page was last left. */

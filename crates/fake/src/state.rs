@@ -32,7 +32,7 @@ impl State {
         inforce_ledger::type_check(&write.changes)?;
         let unix_ms = self.expire()?;
         let request = Request::new(write, "fake");
-        let safeguards = Vec::from_iter(write.refuse.iter().copied());
+        let safeguards = write.safeguards();
         let nobody = |_: &str| false;
         let objection = self.ledger.objection(&request.changes, &safeguards, nobody, nobody);
         let mut receipt = self.ledger.baseline(&request.changes).receipt(&request.changes, unix_ms);

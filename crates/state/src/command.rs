@@ -89,8 +89,7 @@ pub struct Write<'a> {
 impl<'a> Write<'a> {
     /// Borrows from `request`.
     pub fn new(actor: &'a Actor, request: &'a WriteRequest) -> Self {
-        let refuse = request.refuse.iter().copied().collect();
-        Self { request: Request::new(request, &actor.name), refuse }
+        Self { request: Request::new(request, &actor.name), refuse: request.safeguards() }
     }
 }
 

@@ -202,7 +202,8 @@ impl Generator {
         }
         let safeguards = [Safeguard::UnknownSubject, Safeguard::LiftsLockout];
         let refuse = safeguards.into_iter().filter(|_| self.random.random_ratio(1, 3)).collect();
-        runner.write(&what, actor, &WriteRequest { refuse, ..WriteRequest::new(changes) });
+        let waive = safeguards.into();
+        runner.write(&what, actor, &WriteRequest { refuse, waive, ..WriteRequest::new(changes) });
     }
 
     /// Half of the time, root first puts a run of resources within the scope.

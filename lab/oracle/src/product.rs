@@ -84,9 +84,9 @@ impl Product {
     /// The request as it would be sent now.
     pub(crate) fn encode(&self, request: &Request) -> WriteRequest {
         let changes = request.changes.iter().map(|it| self.change_json(it));
-        let refuse = Vec::from_iter(request.is_guarded.then_some("lifts_lockout"));
+        let waive = Vec::from_iter((!request.is_guarded).then_some("lifts_lockout"));
         let id = format!("at-{}", self.node.machine.now_ms);
-        read(&json!({"id": id, "refuse": refuse, "changes": Value::from_iter(changes)}))
+        read(&json!({"id": id, "waive": waive, "changes": Value::from_iter(changes)}))
     }
 
     /// Makes changes whose receipt is of no interest, and gives the id of what they have created.

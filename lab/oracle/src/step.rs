@@ -33,7 +33,7 @@ pub(crate) enum Step {
 #[derive(Clone, Debug)]
 pub(crate) struct Request {
     pub(crate) changes: Vec<Change>,
-    /// Whether it asks for the safeguard `lifts_lockout`.
+    /// Otherwise it waives the safeguard `lifts_lockout`.
     pub(crate) is_guarded: bool,
 }
 
@@ -184,7 +184,7 @@ impl Display for Step {
             Self::Write(Request { changes, is_guarded }) => {
                 let changes =
                     Vec::from_iter(changes.iter().map(Change::to_string)).join(";\n     ");
-                write!(f, "{changes}{}", if *is_guarded { " (refuse: lifts_lockout)" } else { "" })
+                write!(f, "{changes}{}", if *is_guarded { "" } else { " (waive: lifts_lockout)" })
             }
             Self::Provision(provision) => write!(f, "SCIM: {provision:?}"),
             Self::WriteUnlessThere(new) => write!(f, "{kind} {new}"),

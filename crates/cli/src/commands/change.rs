@@ -235,10 +235,17 @@ impl Guarded {
         self
     }
 
-    /// Sends `request` with every safeguard that no flag waives.
+    /// Sends `request` with every safeguard that no flag waives. One unknown name does not hold up
+    /// other lock-outs, though: the verdict reports it.
     pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
-        request.refuse.extend((!self.allow_unknown).then_some(Safeguard::UnknownSubject));
-        request.refuse.extend((!self.lift_lockout).then_some(Safeguard::LiftsLockout));
+        let mut locked_out = request.changes.iter().filter_map(|change| match change {
+            Change::Suspend { subject } | Change::RevokeAll { subject } => Some(subject),
+            _ => None,
+        });
+        let is_batch = locked_out.next().is_some_and(|first| locked_out.any(|it| it != first));
+        let may_be_unknown = self.allow_unknown || is_batch;
+        request.refuse.extend((!may_be_unknown).then_some(Safeguard::UnknownSubject));
+        request.waive.extend(self.lift_lockout.then_some(Safeguard::LiftsLockout));
         self.write.send(request, output).await
     }
 }

@@ -32,7 +32,7 @@ async fn a_command_that_would_miss_or_lift_a_lockout_needs_a_flag() {
 }
 
 #[tokio::test]
-async fn over_http_a_request_is_refused_only_if_it_asks_and_then_for_good() {
+async fn over_http_an_unknown_name_is_refused_only_if_the_request_asks_and_then_for_good() {
     let cluster = Cluster::start(1).await;
     let mut worker = cluster.worker(0);
     cluster.write([reader("ana").grant()]).await;
@@ -68,4 +68,34 @@ async fn a_renamed_users_old_name_is_unknown_and_an_administrators_is_not() {
             "suspend otto",
         ])
         .await;
+}
+
+#[tokio::test]
+async fn over_http_a_leave_lifts_a_lockout_only_if_it_waives_the_safeguard() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    cluster.run_all(&["grant pat read ward/4", "join pat firm", "suspend firm"]).await;
+    let changes = json!([{"op": "leave", "subject": "pat", "group": "firm"}]);
+    let send = |request| reply(cluster.http(0, Method::POST, "/v1/changes").json(&request));
+    for request in [
+        json!({"id": "1", "changes": changes, "dry_run": true}),
+        json!({"id": "1", "changes": changes}),
+        json!({"id": "2", "changes": changes, "refuse": []}),
+    ] {
+        let (status, problem) = send(request).await;
+        assert_eq!((status, &problem["type"]), (409, &json!("lifts_lockout")));
+    }
+    assert_eq!(worker.check(&reader("pat")).await, Deny);
+    let waived = json!({"id": "3", "changes": changes, "waive": ["lifts_lockout"]});
+    assert_eq!(send(waived).await.0, 200);
+    assert_eq!(worker.check(&reader("pat")).await, Allow);
+}
+
+#[tokio::test]
+async fn one_unknown_name_does_not_hold_up_a_file_of_lockouts() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    let changes = ["typo", "ana"].map(|subject| json!({"op": "suspend", "subject": subject}));
+    cluster.inforce("apply -").feed(&json!(changes).to_string()).await.ended(3, "reached nobody");
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Deny);
 }

@@ -87,7 +87,7 @@ impl Demand {
         } else {
             Purpose::Revocation
         };
-        let is_guarded = request.refuse.contains(&Safeguard::LiftsLockout);
+        let is_guarded = request.safeguards().contains(&Safeguard::LiftsLockout);
         let cost_beyond_size = |change: &Change| match change {
             Change::SetParent { .. } if may_change_all => Some(Cost::Brief),
             // Judging a scope's new parent visits every resource under the one that moves.
@@ -339,10 +339,10 @@ mod tests {
             Demand::of_provision(&actor, &Operation::Revise(Id::random(Kind::User), revision), 100)
         };
         for (demand, at_once) in [
-            (write(json!({"id": "1", "changes": leave, "refuse": ["lifts_lockout"]})), 8),
+            (write(json!({"id": "1", "changes": leave})), 8),
             (write(json!({"id": "1", "changes": move_ward})), 62),
             (write(json!({"id": "1", "changes": offboard})), 62),
-            (write(json!({"id": "1", "changes": leave})), BACKLOG),
+            (write(json!({"id": "1", "changes": leave, "waive": ["lifts_lockout"]})), BACKLOG),
             (patch("userName"), 1),
             (patch("displayName"), 62),
         ] {
