@@ -37,14 +37,14 @@ pub enum Code {
 }
 
 impl Code {
-    /// The SDKs send a request again after a 429 or a 5xx, and their writes have no id. So a write
-    /// that may have applied gets neither: sent again, it could undo a revocation made since.
+    /// A write that may have applied must not be sent again blindly. OpenFGA's Go SDK does that after
+    /// every status but 400, 401, 403, 404, 422 and 501.
     const fn status(self) -> u16 {
         match self {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::StoreIdNotFound | Self::Unimplemented => 404,
-            Self::OutcomeUnknown => 424,
+            Self::OutcomeUnknown => 422,
             Self::ResourceExhausted => 429,
             Self::InternalError => 500,
             Self::Unavailable => 503,
@@ -142,7 +142,7 @@ mod tests {
     fn no_sdk_repeats_a_write_that_may_have_applied() {
         let status = |problem: Problem| Failure::from(problem).into_response().status().as_u16();
         for kind in [ProblemKind::Unavailable, ProblemKind::Overloaded, ProblemKind::Internal] {
-            assert_eq!(status(Problem::unknown(kind, "")), 424);
+            assert_eq!(status(Problem::unknown(kind, "")), 422);
             assert_eq!(status(Problem::new(kind, "")), Problem::new(kind, "").status);
         }
     }

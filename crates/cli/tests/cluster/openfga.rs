@@ -253,10 +253,10 @@ async fn a_node_that_is_cut_off_answers_nothing_and_a_5xx_never_applies() {
 
     cluster.network.heal();
     eventually("the node is back", async || cut_off.check(READS).await == "false").await;
-    assert_eq!(attempts[0].0.0, 424, "the first was sent while the node still led");
+    assert_eq!(attempts[0].0.0, 422, "the first was sent while the node still led");
     for ((status, failure), tuple) in attempts {
         match status {
-            424 => assert_eq!(failure["outcome"], "unknown"),
+            422 => assert_eq!(failure["outcome"], "unknown"),
             _ => assert_eq!((status, &*healthy.check(&tuple).await), (503, "false"), "{failure}"),
         }
     }
