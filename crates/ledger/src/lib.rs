@@ -6,6 +6,7 @@
 //! runs on a [`Pin`] while the ledger goes on.
 
 mod batch;
+mod case;
 mod clock;
 mod copy;
 mod effects;
@@ -41,6 +42,7 @@ mod suspensions;
 mod sweep;
 mod threads;
 
+pub use case::fold_case;
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;

@@ -173,6 +173,10 @@ impl Directory {
         paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
     }
 
+    pub(crate) fn members(&self, group: Id) -> impl Iterator<Item = Id> {
+        paired(&self.members, group)
+    }
+
     pub(crate) fn has_member(&self, group: Id, member: Id) -> bool {
         self.members.contains(&(group, member))
     }

@@ -10,8 +10,10 @@ pub enum Error {
     /// The body is not what its method takes.
     #[error("{0}")]
     Syntax(String),
-    /// The filter is malformed, or needs more than `eq` and `and`.
-    #[error("a filter compares attributes that are kept here, with `eq` and `and` only")]
+    /// The filter is malformed, or cannot be judged by what is kept.
+    #[error(
+        "a filter is malformed or too long, or compares what is not kept here; select members by `value` with `eq` or `ne`, and emails with `eq`"
+    )]
     Filter,
     /// The path of a patch is malformed, or names no attribute.
     #[error("a path is malformed, or names no attribute")]
@@ -47,6 +49,12 @@ pub enum Error {
     /// A user's subject must be their `userName`, and one with a slash could pass for a group.
     #[error("a `userName` may not have a slash")]
     Slash,
+    /// A removal names a member by something else than an id, so it would remove nobody.
+    #[error("a member to remove must be named by their `id`")]
+    NoId,
+    /// A patch edits a user's `groups`.
+    #[error("`groups` is read-only; patch the group's `members` instead")]
+    Groups,
 }
 
 impl Error {
@@ -98,8 +106,8 @@ impl Error {
             Self::Filter => "invalidFilter",
             Self::Path => "invalidPath",
             Self::NoTarget => "noTarget",
-            Self::Value(_) | Self::Slash => "invalidValue",
-            Self::Required(_) => "mutability",
+            Self::Value(_) | Self::Slash | Self::NoId => "invalidValue",
+            Self::Required(_) | Self::Groups => "mutability",
             Self::Taken(_) | Self::NotHandedOver(_) => "uniqueness",
             Self::TooMany => "tooMany",
             Self::NotFound | Self::Problem(_) => return None,

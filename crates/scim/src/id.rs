@@ -21,7 +21,7 @@ impl Kind {
 
     /// The kind that is served at `/Users` or `/Groups`.
     pub fn at(endpoint: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|kind| kind.endpoint() == endpoint)
+        Self::ALL.into_iter().find(|kind| kind.endpoint().eq_ignore_ascii_case(endpoint))
     }
 
     pub(crate) fn endpoint(self) -> &'static str {
@@ -57,11 +57,13 @@ impl Id {
         Self { kind, unix_ms: unix_ms(Timestamp::now()), random: rand::random() }
     }
 
-    /// Reads an id as it is displayed.
+    /// Reads an id as it is displayed, in any case.
     pub fn parse(text: &str) -> Option<Self> {
         let mut parts = text.splitn(3, '-');
         let subject_type = parts.next()?;
-        let kind = Kind::ALL.into_iter().find(|kind| kind.subject_type() == subject_type)?;
+        let kind = Kind::ALL
+            .into_iter()
+            .find(|kind| kind.subject_type().eq_ignore_ascii_case(subject_type))?;
         let mut number = || u64::from_str_radix(parts.next()?, 16).ok();
         Some(Self { kind, unix_ms: number()?, random: number()? })
     }

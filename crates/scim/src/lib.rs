@@ -9,6 +9,7 @@ mod directory;
 pub mod discovery;
 mod edit;
 mod error;
+mod filter;
 mod id;
 mod operation;
 mod path;
@@ -26,7 +27,7 @@ pub use operation::Operation;
 pub use plain_groups::PlainGroups;
 pub use query::Query;
 pub use removals::LogEntry;
-pub use revision::Revision;
+pub use revision::{Revision, Unreadable};
 pub use view::{Projection, View};
 
 /// The media type of everything that SCIM sends.

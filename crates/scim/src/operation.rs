@@ -61,6 +61,25 @@ impl Operation {
         }
     }
 
+    /// The part of it that deletes, deactivates or takes members out, if there is one. That adds
+    /// nobody and renames nothing, so it can be applied alone, and more than once.
+    pub fn removals(&self) -> Option<Self> {
+        match self {
+            Self::Create(..) => None,
+            Self::Revise(id, revision) => Some(Self::Revise(*id, revision.removals(id.kind)?)),
+            Self::Delete(id) => Some(Self::Delete(*id)),
+        }
+    }
+
+    /// Whether it is nothing but its [removals](Self::removals).
+    pub fn only_removes(&self) -> bool {
+        match self {
+            Self::Create(..) => false,
+            Self::Revise(_, revision) => revision.only_removes(),
+            Self::Delete(_) => true,
+        }
+    }
+
     /// Whether it gives an existing user a `userName`, which may be another than before.
     pub fn may_rename_user(&self) -> bool {
         matches!(self, Self::Revise(id, it) if id.kind == Kind::User && it.mentions(id.kind.named_by()))
@@ -79,7 +98,9 @@ impl Operation {
     /// The members that it names.
     pub fn members(&self) -> usize {
         match self {
-            Self::Create(_, revision) | Self::Revise(_, revision) => revision.members.len(),
+            Self::Create(_, revision) | Self::Revise(_, revision) => {
+                revision.members.len() + revision.spared.len()
+            }
             Self::Delete(_) => 0,
         }
     }

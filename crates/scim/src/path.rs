@@ -1,125 +1,192 @@
-//! Attribute paths such as `emails[type eq "work"].value`, and the filters that are made of them.
+//! Parses the paths and filters of RFC 7644, such as `emails[type eq "work"].value`.
+//!
+//! It takes the whole grammar of §3.4.2.2 and §3.5.2, and 3 things that providers send besides:
+//! strings in single quotes, strings without quotes, and a dot after the schema's URN.
 
 use serde_json::Value;
 
-use crate::schema::{Attribute, items};
-use crate::{Error, Kind, Object};
+use crate::Kind;
 
-/// No provider asks for more than two things at once.
-const MAX_TERMS: usize = 8;
+/// How deep brackets may nest. The parser recurses for each.
+const MAX_DEPTH: usize = 16;
 
 /// A path as it was written, without the core schema's URN.
 #[derive(Debug)]
 pub(crate) struct Path<'a> {
     pub(crate) attribute: &'a str,
-    /// Picks the items of a list whose part has this value.
-    pub(crate) selector: Option<(&'a str, Value)>,
+    /// Picks some items of a list.
+    pub(crate) selector: Option<Box<Expression<'a>>>,
     pub(crate) part: Option<&'a str>,
 }
 
-impl<'a> Path<'a> {
-    pub(crate) fn parse(kind: Kind, mut text: &'a str) -> Option<Self> {
-        Self::take(kind, &mut text).filter(|_| text.is_empty())
-    }
+/// A filter as it was written.
+#[derive(Debug)]
+pub(crate) enum Expression<'a> {
+    Or(Vec<Self>),
+    And(Vec<Self>),
+    Not(Box<Self>),
+    /// `emails pr`, or `emails[type eq "work"]`.
+    Present(Path<'a>),
+    Compare(Path<'a>, Operator, Value),
+}
 
-    fn take(kind: Kind, text: &mut &'a str) -> Option<Self> {
-        if skip(text, kind.urn()) && !skip(text, ":") {
-            return None;
-        }
-        let mut path = Self { attribute: take_name(text)?, selector: None, part: None };
-        if skip(text, "[") {
-            path.selector = Some((take_name(text)?, take_comparison(text)?));
-            skip(text, "]").then_some(())?;
-        }
-        if skip(text, ".") {
-            path.part = Some(take_name(text)?);
-        }
-        Some(path)
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Operator {
+    Equal,
+    NotEqual,
+    Contains,
+    StartsWith,
+    EndsWith,
+    Greater,
+    GreaterOrEqual,
+    Less,
+    LessOrEqual,
+}
+
+impl<'a> Path<'a> {
+    pub(crate) fn parse(kind: Kind, text: &'a str) -> Option<Self> {
+        Parser::whole(kind, text, Parser::path)
+    }
+}
+
+impl<'a> Expression<'a> {
+    pub(crate) fn parse(kind: Kind, text: &'a str) -> Option<Self> {
+        Parser::whole(kind, text, Parser::disjunction)
     }
 }
 
 /// Whether a path leads into some other schema than the core one of `kind`.
-pub(crate) fn is_extension(kind: Kind, mut path: &str) -> bool {
-    !skip(&mut path, kind.urn()) && skip(&mut path, "urn:")
+pub(crate) fn is_extension(kind: Kind, path: &str) -> bool {
+    let mut parser = Parser { kind, rest: path, depth: 0 };
+    !parser.skip(kind.urn()) && parser.skip("urn:")
 }
 
-/// One comparison of a filter.
-pub(crate) struct Term {
-    pub(crate) attribute: &'static Attribute,
-    /// What a simple attribute must be, or what one and the same item must have in its parts.
-    pub(crate) wanted: Vec<(&'static Attribute, Value)>,
+struct Parser<'a> {
+    kind: Kind,
+    rest: &'a str,
+    depth: usize,
 }
 
-impl Term {
-    /// The terms of a filter, all of which must hold.
-    pub(crate) fn parse_all(kind: Kind, mut filter: &str) -> Result<Vec<Self>, Error> {
-        let mut terms = Vec::new();
-        while terms.len() < MAX_TERMS {
-            terms.push(Self::take(kind, &mut filter).ok_or(Error::Filter)?);
-            if !skip(&mut filter, " and ") {
-                break;
-            }
+impl<'a> Parser<'a> {
+    fn whole<T>(kind: Kind, text: &'a str, rule: fn(&mut Self) -> Option<T>) -> Option<T> {
+        let mut parser = Self { kind, rest: text.trim_end(), depth: 0 };
+        rule(&mut parser).filter(|_| parser.rest.is_empty())
+    }
+
+    fn disjunction(&mut self) -> Option<Expression<'a>> {
+        self.series("or", Self::conjunction, Expression::Or)
+    }
+
+    fn conjunction(&mut self) -> Option<Expression<'a>> {
+        self.series("and", Self::operand, Expression::And)
+    }
+
+    fn series(
+        &mut self,
+        separator: &str,
+        operand: fn(&mut Self) -> Option<Expression<'a>>,
+        join: fn(Vec<Expression<'a>>) -> Expression<'a>,
+    ) -> Option<Expression<'a>> {
+        let mut operands = vec![operand(self)?];
+        while self.skip_word(separator) {
+            operands.push(operand(self)?);
         }
-        if filter.trim().is_empty() { Ok(terms) } else { Err(Error::Filter) }
+        if operands.len() == 1 { operands.pop() } else { Some(join(operands)) }
     }
 
-    fn take(kind: Kind, text: &mut &str) -> Option<Self> {
-        let path = Path::take(kind, text)?;
-        let attribute = kind.attribute(path.attribute)?;
-        let mut wanted = Vec::new();
-        if let Some((part, value)) = path.selector {
-            wanted.push((attribute.part(part)?, value));
+    fn operand(&mut self) -> Option<Expression<'a>> {
+        if self.skip_word("not") {
+            self.skip("(").then_some(())?;
+            return Some(Expression::Not(self.closed_by(")")?.into()));
         }
-        if path.part.is_some() || wanted.is_empty() {
-            let compared = match path.part {
-                None if attribute.parts().is_empty() => attribute,
-                part => attribute.part(part.unwrap_or("value"))?,
-            };
-            wanted.push((compared, take_comparison(text)?));
+        if self.skip("(") {
+            return self.closed_by(")");
         }
-        let read = |(it, value): (&'static Attribute, _)| Some((it, it.read(&value).ok()?));
-        Some(Self { attribute, wanted: wanted.into_iter().map(read).collect::<Option<_>>()? })
+        let path = self.path()?;
+        if (path.selector.is_some() && path.part.is_none()) || self.skip_word("pr") {
+            return Some(Expression::Present(path));
+        }
+        Some(Expression::Compare(path, self.operator()?, self.value()?))
     }
 
-    pub(crate) fn holds_for(&self, attributes: &Object) -> bool {
-        let has = |item: &Value, (part, wanted): &(&Attribute, Value)| {
-            part.is_same(if item.is_object() { &item[part.name] } else { item }, wanted)
-        };
-        let found = attributes.get(self.attribute.name).map(items).unwrap_or_default();
-        found.iter().any(|item| self.wanted.iter().all(|wanted| has(item, wanted)))
+    fn closed_by(&mut self, bracket: &str) -> Option<Expression<'a>> {
+        self.depth += 1;
+        let inner = (self.depth <= MAX_DEPTH).then(|| self.disjunction())??;
+        self.depth -= 1;
+        self.skip(bracket).then_some(inner)
     }
 
-    /// The text that it looks for.
-    pub(crate) fn text(&self) -> &str {
-        self.wanted.last().and_then(|(_, value)| value.as_str()).unwrap_or_default()
+    fn path(&mut self) -> Option<Path<'a>> {
+        if self.skip(self.kind.urn()) && !self.skip(":") && !self.skip(".") {
+            return None;
+        }
+        let mut path = Path { attribute: self.word()?, selector: None, part: None };
+        if self.skip("[") {
+            path.selector = Some(self.closed_by("]")?.into());
+        }
+        if self.skip(".") {
+            path.part = Some(self.word()?);
+        }
+        Some(path)
     }
-}
 
-/// Takes `prefix` off the text, whatever its case, and says whether it was there.
-fn skip(text: &mut &str, prefix: &str) -> bool {
-    let split = text.split_at_checked(prefix.len());
-    let found = split.filter(|(start, _)| start.eq_ignore_ascii_case(prefix));
-    found.inspect(|(_, rest)| *text = rest).is_some()
-}
-
-fn take_while<'a>(text: &mut &'a str, belongs: impl Fn(char) -> bool) -> Option<&'a str> {
-    let taken;
-    (taken, *text) = text.split_at(text.find(|letter| !belongs(letter)).unwrap_or(text.len()));
-    Some(taken).filter(|taken| !taken.is_empty())
-}
-
-fn take_name<'a>(text: &mut &'a str) -> Option<&'a str> {
-    take_while(text, |letter| letter.is_ascii_alphanumeric() || "$_-".contains(letter))
-}
-
-/// ` eq ` and a JSON string or a bare word. The attribute decides what the word means.
-fn take_comparison(text: &mut &str) -> Option<Value> {
-    skip(text, " eq ").then_some(())?;
-    if !text.starts_with('"') {
-        return take_while(text, |letter| !" ]".contains(letter)).map(Value::from);
+    fn operator(&mut self) -> Option<Operator> {
+        Some(match self.word()?.to_ascii_lowercase().as_str() {
+            "eq" => Operator::Equal,
+            "ne" => Operator::NotEqual,
+            "co" => Operator::Contains,
+            "sw" => Operator::StartsWith,
+            "ew" => Operator::EndsWith,
+            "gt" => Operator::Greater,
+            "ge" => Operator::GreaterOrEqual,
+            "lt" => Operator::Less,
+            "le" => Operator::LessOrEqual,
+            _ => return None,
+        })
     }
-    let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
-    let string = strings.next()?.ok()?;
-    *text = &text[strings.byte_offset()..];
-    Some(string.into())
+
+    /// Null or a string. The attribute decides what a word such as `true` means.
+    fn value(&mut self) -> Option<Value> {
+        if self.skip("'") {
+            let string;
+            (string, self.rest) = self.rest.split_once('\'')?;
+            return Some(string.into());
+        }
+        if !self.rest.starts_with('"') {
+            let word = self.take_while(|it| !it.is_whitespace() && !"\"()[]".contains(it))?;
+            return Some(if word == "null" { Value::Null } else { word.into() });
+        }
+        let mut strings = serde_json::Deserializer::from_str(self.rest).into_iter::<String>();
+        let string = strings.next()?.ok()?;
+        self.rest = &self.rest[strings.byte_offset()..];
+        Some(string.into())
+    }
+
+    /// Takes any spaces, and then `prefix` in any case. It says whether that was there.
+    fn skip(&mut self, prefix: &str) -> bool {
+        self.rest = self.rest.trim_start();
+        let split = self.rest.split_at_checked(prefix.len());
+        let found = split.filter(|(start, _)| start.eq_ignore_ascii_case(prefix));
+        found.inspect(|(_, rest)| self.rest = rest).is_some()
+    }
+
+    fn skip_word(&mut self, word: &str) -> bool {
+        let before = self.rest;
+        let is_there = self.word().is_some_and(|it| it.eq_ignore_ascii_case(word));
+        if !is_there {
+            self.rest = before;
+        }
+        is_there
+    }
+
+    fn word(&mut self) -> Option<&'a str> {
+        self.take_while(|letter| letter.is_ascii_alphanumeric() || "$_-".contains(letter))
+    }
+
+    fn take_while(&mut self, belongs: impl Fn(char) -> bool) -> Option<&'a str> {
+        let text = self.rest.trim_start();
+        let taken;
+        (taken, self.rest) = text.split_at(text.find(|it| !belongs(it)).unwrap_or(text.len()));
+        Some(taken).filter(|taken| !taken.is_empty())
+    }
 }

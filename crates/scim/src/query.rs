@@ -4,9 +4,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
 
-use crate::path::Term;
-use crate::schema::{EMAILS, EXTERNAL_ID, ID, MEMBERS, field, items};
+use crate::filter::Filter;
+use crate::path::Expression;
+use crate::schema::{Attribute, EMAILS, EXTERNAL_ID, ID, MEMBERS, field, items, member};
 use crate::{Directory, Error, Id, Kind, Object, Projection, View};
+
+/// A filter without an index makes each of its tests on every resource.
+const MAX_TESTS: usize = 32;
 
 const DEFAULT_COUNT: i64 = 100;
 pub(crate) const MAX_COUNT: i64 = 1_000;
@@ -16,7 +20,7 @@ pub(crate) const MAX_COUNT: i64 = 1_000;
 #[serde(rename_all = "camelCase")]
 #[into_params(parameter_in = Query)]
 pub struct Query {
-    /// Comparisons with `eq`, joined by `and`.
+    /// A filter, as in RFC 7644.
     #[param(example = "userName eq \"ana\"")]
     filter: Option<String>,
     /// The place of the page's first resource, counted from 1.
@@ -69,32 +73,44 @@ pub(crate) fn list(total: usize, start: usize, resources: Vec<Value>) -> Value {
 /// A filter need make sense for only one of the kinds.
 fn matching(directory: &Directory, kinds: &[Kind], filter: &str) -> Result<Vec<Id>, Error> {
     let of_kind = |&kind: &Kind| {
-        let terms = Term::parse_all(kind, filter).ok()?;
-        let mut ids = candidates(directory, kind, &terms);
-        ids.retain(|&id| terms.iter().all(|term| holds(directory, id, term)));
+        let filter = parse(kind, filter)?;
+        let everybody = || directory.all(kind).keys().copied().collect();
+        let mut ids = candidates(directory, kind, &filter).unwrap_or_else(everybody);
+        ids.sort_unstable();
+        ids.dedup();
+        ids.retain(|&id| matches(directory, id, &filter));
         Some(ids)
     };
     let found: Vec<_> = kinds.iter().filter_map(of_kind).collect();
     if found.is_empty() { Err(Error::Filter) } else { Ok(found.concat()) }
 }
 
-/// A provider looks each person up before it touches them, so those lookups must not scan.
-fn candidates(directory: &Directory, kind: Kind, terms: &[Term]) -> Vec<Id> {
-    let keyed = [(kind.named_by(), kind.named_by()), (EXTERNAL_ID, EXTERNAL_ID), (EMAILS, "value")];
-    let indexed = |term: &Term| match (term.attribute.name, term.wanted.last()?.0.name) {
-        (ID, _) => Some(Id::parse(term.text()).into_iter().filter(|id| id.kind == kind).collect()),
-        compared if keyed.contains(&compared) => {
-            Some(directory.called(kind, term.text()).collect())
-        }
-        _ => None,
-    };
-    terms.iter().find_map(indexed).unwrap_or_else(|| directory.all(kind).keys().copied().collect())
+fn parse(kind: Kind, filter: &str) -> Option<Filter> {
+    let filter = Filter::of(&Expression::parse(kind, filter)?, &|name| kind.attribute(name))?;
+    (filter.tests().len() <= MAX_TESTS).then_some(filter)
 }
 
-fn holds(directory: &Directory, id: Id, term: &Term) -> bool {
-    directory.record(id).is_some_and(|record| match term.attribute.name {
-        ID => Id::parse(term.text()) == Some(id),
-        MEMBERS => Id::parse(term.text()).is_some_and(|member| directory.has_member(id, member)),
-        _ => term.holds_for(&record.attributes()),
+/// A provider looks each person up before it touches them, so those lookups must not scan.
+fn candidates(directory: &Directory, kind: Kind, filter: &Filter) -> Option<Vec<Id>> {
+    let keyed = [(None, kind.named_by()), (None, EXTERNAL_ID), (Some(EMAILS), "value")];
+    filter.candidates(None, &|within, name, text| match (within, name) {
+        (None, ID) => Some(Id::parse(text).into_iter().filter(|id| id.kind == kind).collect()),
+        compared => keyed.contains(&compared).then(|| directory.called(kind, text).collect()),
     })
+}
+
+fn matches(directory: &Directory, id: Id, filter: &Filter) -> bool {
+    let Some(record) = directory.record(id) else { return false };
+    let mut document = record.attributes();
+    document.insert(ID.to_owned(), id.to_string().into());
+    let has_member = |of_item: &Filter| {
+        let matches = |it| of_item.matches(&member(it));
+        match of_item.candidates(None, &|_, _, text| Some(Vec::from_iter(Id::parse(text)))) {
+            Some(named) => named.into_iter().any(|it| directory.has_member(id, it) && matches(it)),
+            None => directory.members(id).any(matches),
+        }
+    };
+    let has_item =
+        |list: &Attribute, of_item: &Filter| (list.name == MEMBERS).then(|| has_member(of_item));
+    filter.matches_with(&document.into(), &has_item)
 }

@@ -4,13 +4,14 @@
 //! that receives them, so they never reach the log.
 
 use inforce_api::Name;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::{Error, Kind, Object};
+use crate::{Error, Id, Kind, Object};
 
 pub(crate) const ACTIVE: &str = "active";
 pub(crate) const EMAILS: &str = "emails";
 pub(crate) const EXTERNAL_ID: &str = "externalId";
+pub(crate) const GROUPS: &str = "groups";
 pub(crate) const ID: &str = "id";
 pub(crate) const MEMBERS: &str = "members";
 
@@ -21,8 +22,7 @@ pub(crate) struct Attribute {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Shape {
-    /// Compared without regard to ASCII case. The rest of Unicode is left alone, since its tables
-    /// change between releases and every node must reach the same verdict.
+    /// Compared without regard to case.
     Text,
     /// Compared byte for byte.
     Exact,
@@ -61,6 +61,18 @@ const GROUP: &[Attribute] = &[
         Shape::List(&[attribute("value", Shape::Exact), attribute("$ref", Shape::Reference)]),
     ),
 ];
+
+/// What a filter in a path can tell of a member, since their id says it.
+const MEMBER: &[Attribute] = &[text("value"), text("type")];
+
+pub(crate) fn member_part(name: &str) -> Option<&'static Attribute> {
+    find(MEMBER, name)
+}
+
+/// A member, as a filter sees them.
+pub(crate) fn member(id: Id) -> Value {
+    json!({"value": id.to_string(), "type": id.kind.name()})
+}
 
 /// The rest of RFC 7643. A path to one of these does nothing, but a misspelt one is an error: its
 /// sender must not believe that somebody is locked out.
@@ -146,13 +158,6 @@ impl Attribute {
         let given = value.as_object().ok_or_else(|| self.bad_value())?;
         let kept = given.iter().filter_map(|(name, value)| Some((self.part(name)?, value)));
         kept.map(|(part, value)| Ok((part.name.to_owned(), part.read(value)?))).collect()
-    }
-
-    pub(crate) fn is_same(&self, one: &Value, other: &Value) -> bool {
-        match (self.shape, one.as_str(), other.as_str()) {
-            (Shape::Text, Some(one), Some(other)) => one.eq_ignore_ascii_case(other),
-            _ => one == other,
-        }
     }
 
     pub(crate) fn bad_value(&self) -> Error {

@@ -21,7 +21,7 @@ impl Directory {
         let Operation::Revise(_, revision) = operation else {
             return self.is_brief_to_delete(id, name, ledger);
         };
-        let most = FEW_FACTS + revision.members.len();
+        let most = FEW_FACTS + operation.members();
         (!revision.clears_members || paired(&self.members, id).nth(most).is_none())
             && is_brief_to_rename(id.kind, name, revision, ledger)
     }

@@ -1,6 +1,6 @@
 //! Applies a provider's operation to the directory, and collects the changes that follow from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inforce_api::{Change, DEACTIVATED, Name, TypedId};
@@ -91,7 +91,7 @@ impl Directory {
         let mut attributes = revision.apply(attributes)?;
         let administrator = self.administrator(&attributes, access);
         let subject = self.free_subject(id.kind, &attributes)?;
-        let mut active = attributes.get(ACTIVE).and_then(Value::as_bool);
+        let mut active = revision.active().or_else(|| attributes.get(ACTIVE)?.as_bool());
         let before = old.as_ref().map(|old| &old.subject);
         if before != Some(&subject) {
             self.adopt(id.kind, &subject, entry, access)?;
@@ -259,7 +259,8 @@ impl Directory {
         // The last word on each member counts.
         let mut wanted = BTreeMap::from_iter(revision.members.iter().copied());
         let cleared = paired(&self.members, group).take_while(|_| revision.clears_members);
-        let cleared = cleared.filter(|member| !wanted.contains_key(member));
+        let spared = BTreeSet::from_iter(&revision.spared);
+        let cleared = cleared.filter(|it| !wanted.contains_key(it) && !spared.contains(it));
         let cleared = Vec::from_iter(cleared.take(MAX_UNLISTED));
         access.is_partial = cleared.len() == MAX_UNLISTED;
         wanted.extend(cleared.into_iter().map(|member| (member, false)));

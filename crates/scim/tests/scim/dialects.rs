@@ -90,7 +90,10 @@ fn each_way_to_change_members_changes_only_those_named() {
             [true, false, false],
         ),
         (json!({"op": "remove", "path": "members", "value": []}), [true, true, false]),
-        (json!({"op": "remove", "path": "members", "value": list("nobody")}), [true, true, false]),
+        (
+            json!({"op": "remove", "path": "members", "value": list(&Id::random(Kind::User).to_string())}),
+            [true, true, false],
+        ),
         (json!({"op": "remove", "path": "members"}), [false; 3]),
         (json!({"op": "Add", "path": "members", "value": list(&cy)}), [true; 3]),
         (json!({"op": "replace", "path": "members", "value": list(&cy)}), [false, false, true]),
@@ -144,6 +147,17 @@ fn filters_find_what_providers_look_for() {
         ("emails eq \"B@x\"", Some(ana)),
         ("emails[type eq \"home\"]", Some(ana)),
         ("active eq true", Some(bo)),
+        ("userName sw \"a\"", Some(ana)),
+        ("userName eq 'bo' or userName eq \"BO\"", Some(bo)),
+        ("userName eq \"a\" or active eq true", Some(bo)),
+        ("userName eq bo or active eq false and externalId pr", Some(bo)),
+        ("(userName eq bo or active eq false) and externalId pr", None),
+        ("not (userName eq bo)", Some(ana)),
+        ("userName ne bo and active eq null", Some(ana)),
+        ("userName gt b and userName le BO", Some(bo)),
+        ("emails[type eq \"home\" and value co \"B@\"]", Some(ana)),
+        ("emails[type eq \"work\" and value ew \"b@x\"]", None),
+        ("members pr", Some(group)),
         ("displayName eq \"bo\"", Some(group)),
         (&format!("id eq \"{group}\" and members[value eq \"{ana}\"]"), Some(group)),
         (&format!("id eq \"{group}\" and members eq \"{bo}\""), None),
@@ -152,7 +166,16 @@ fn filters_find_what_providers_look_for() {
         assert_eq!(page["totalResults"], expected.iter().count(), "{filter}");
         assert_eq!(page["Resources"][0]["id"], json!(expected.map(|id| id.to_string())));
     }
-    for filter in ["userName sw \"a\"", "userName eq \"a\" or active eq true", "shoe eq 9", ""] {
+    let deep = format!("{}active pr{}", "(".repeat(100_000), ")".repeat(100_000));
+    for filter in [
+        "userName is \"a\"",
+        "active gt true",
+        "(active pr",
+        "active pr or",
+        "shoe eq 9",
+        "",
+        &deep,
+    ] {
         assert_eq!(hospital.search(json!({"filter": filter})), Err(Error::Filter));
     }
     let last = hospital.search(json!({"startIndex": 3, "count": 5})).unwrap();

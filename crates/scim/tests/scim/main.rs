@@ -5,5 +5,6 @@ mod dialects;
 mod harness;
 mod locks;
 mod names;
+mod removals;
 mod stores;
 mod views;
