@@ -41,11 +41,12 @@ impl Provider {
         assert!([200, 204].contains(&status), "{reply}");
     }
 
-    /// Tries again after a 503, as a provider does.
+    /// Tries again after a passing failure, which for a deactivation must be a 429.
     async fn patch_retrying(&self, path: &str, operation: Value) {
+        let passing = if operation == active(false) { 429 } else { 503 };
         eventually("the patch is in force", async || {
             let (status, reply) = self.send(Method::PATCH, path, patch(operation.clone())).await;
-            assert!([200, 503].contains(&status), "{reply}");
+            assert!([200, passing].contains(&status), "{reply}");
             status == 200
         })
         .await;
@@ -315,6 +316,60 @@ async fn every_acknowledged_word_of_a_provider_holds_while_each_node_in_turn_is_
         cluster.wait_for_node(index).await.unwrap();
         assert_eq!(cluster.provider_at(index).get(&user).await.1["active"], false);
         assert_eq!(worker.check_waiting(&ana).await, Deny);
+    }
+}
+
+#[tokio::test]
+async fn removals_that_are_on_their_way_when_the_leader_freezes_need_no_retry() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    let leader = cluster.leader().await.unwrap();
+    let leader = cluster.nodes().iter().position(|it| it.url == leader.url).unwrap();
+    let provider = cluster.provider_at(leader + 1);
+    let (ana, _) = provider.create("Users", json!({"userName": "ana"})).await;
+    let (_, bo) = provider.create("Users", json!({"userName": "bo"})).await;
+    let (cy, _) = provider.create("Users", json!({"userName": "cy"})).await;
+    let (nurses, _) =
+        provider.create("Groups", json!({"displayName": "nurses", "members": [bo]})).await;
+    cluster.write(["ana", "cy", "group/nurses"].map(|it| reader(it).grant())).await;
+
+    cluster.nodes()[leader].freeze();
+    let (_, _, (deletion, _)) = tokio::join!(
+        provider.patch(&ana, active(false)),
+        provider.patch(&nurses, json!({"op": "remove", "path": "members", "value": [bo]})),
+        provider.send(Method::DELETE, &cy, Value::Null),
+    );
+    assert_eq!(deletion, 204);
+    for name in ["ana", "bo", "cy"] {
+        assert_eq!(worker.check_waiting(&reader(name)).await, Deny, "{name}");
+    }
+    cluster.nodes()[(leader + 2) % 3].freeze();
+    assert_eq!(provider.get(&ana).await.0, 429, "Okta reads a user before it deactivates her");
+}
+
+#[tokio::test]
+async fn a_request_for_a_group_that_fails_still_takes_members_out_and_adds_none() {
+    let cluster = Cluster::start(1).await;
+    let mut worker = cluster.worker(0);
+    let provider = cluster.provider();
+    let names = ["ana", "bo", "cy", "di"];
+    let mut ids = Vec::new();
+    for name in names {
+        ids.push(provider.create("Users", json!({"userName": name})).await.1);
+    }
+    provider.create("Groups", json!({"displayName": "taken"})).await;
+    let (nurses, _) =
+        provider.create("Groups", json!({"displayName": "nurses", "members": ids[..3]})).await;
+    cluster.write([reader("group/nurses").grant()]).await;
+    for (document, status, answers) in [
+        (json!({"displayName": "taken"}), 409, [Allow, Allow, Allow, Deny]),
+        (json!({"displayName": "taken", "members": ids[1..]}), 409, [Deny, Allow, Allow, Deny]),
+        (json!({"displayName": 7, "members": ids[2..]}), 400, [Deny, Deny, Allow, Deny]),
+    ] {
+        assert_eq!(provider.send(Method::PUT, &nurses, document).await.0, status);
+        for (name, answer) in names.into_iter().zip(answers) {
+            assert_eq!(worker.check_waiting(&reader(name)).await, answer, "{name}");
+        }
     }
 }
 

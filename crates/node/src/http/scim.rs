@@ -128,9 +128,22 @@ impl IntoResponses for Documents {
 /// A provider understands only SCIM's own form of error.
 struct Failure(Error);
 
+impl Failure {
+    /// Keeps a 503: during a hold, or for a request whose retry could undo a later removal.
+    fn not_to_repeat(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+/// Okta sends a request again by itself only after a 429, so that is the status of a passing failure.
 impl<E: Into<Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self(error.into())
+        Self(match error.into() {
+            Error::Problem(problem) if problem.kind.is_retryable() => {
+                Problem { status: StatusCode::TOO_MANY_REQUESTS.as_u16(), ..problem }.into()
+            }
+            lasting => lasting,
+        })
     }
 }
 

@@ -1,19 +1,32 @@
 //! SCIM writes: create, replace, patch and delete users and groups.
+//!
+//! A provider may never send a failed request again. So if a request fails, the node proposes the
+//! part of it that removes somebody by itself, and goes on doing so through an election. What gives
+//! access is proposed only once.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::LOCATION;
 use axum::response::IntoResponse;
-use inforce_api::Problem;
-use inforce_scim::{Error, Id, Object, Operation, Revision};
+use inforce_api::{Outcome, Problem, ProblemKind};
+use inforce_protocol::Position;
+use inforce_scim::{Error, Id, Kind, Object, Operation, Resource, Revision, Unreadable};
 use inforce_state::provision::{Answer, Progress};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
-use super::{Documents, Reply, Scim, Target, document};
+use super::{Documents, Failure, Reply, Scim, Target, document};
 use crate::http::{Api, Shared};
 use crate::write::Proposal;
+
+/// How long a node goes on proposing a removal: enough for several elections.
+const PERSISTENCE: Duration = Duration::from_secs(10);
+
+const PAUSE: Duration = Duration::from_millis(250);
 
 /// SCIM: create a user or a group
 #[utoipa::path(
@@ -29,8 +42,7 @@ use crate::write::Proposal;
 )]
 pub(super) async fn create_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
     let id = Id::random(scim.target.kind()?);
-    let create = move |it| Ok(Operation::Create(id, Revision::of_document(id.kind(), &it)?));
-    let created = submit(&api, &scim, body, create).await?;
+    let created = submit(&api, &scim, body, id, Revision::of_document, Operation::Create).await?;
     Ok((StatusCode::CREATED, [(LOCATION, scim.view.location(id))], created).into_response())
 }
 
@@ -43,9 +55,7 @@ pub(super) async fn create_resource(State(api): Shared, scim: Scim, body: Body) 
     responses(Documents)
 )]
 pub(super) async fn replace_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
-    let id = scim.target.id()?;
-    let replace = move |it| Ok(Operation::Revise(id, Revision::of_replacement(id.kind(), &it)?));
-    submit(&api, &scim, body, replace).await
+    submit(&api, &scim, body, scim.target.id()?, Revision::of_replacement, Operation::Revise).await
 }
 
 /// SCIM: patch a user or a group
@@ -63,56 +73,141 @@ pub(super) async fn replace_resource(State(api): Shared, scim: Scim, body: Body)
     responses(Documents)
 )]
 pub(super) async fn patch_resource(State(api): Shared, scim: Scim, body: Body) -> Reply {
-    let id = scim.target.id()?;
-    let patch = move |it| Ok(Operation::Revise(id, Revision::of_patch(id.kind(), &it)?));
-    submit(&api, &scim, body, patch).await
+    submit(&api, &scim, body, scim.target.id()?, Revision::of_patch, Operation::Revise).await
 }
 
 /// SCIM: delete a user or a group, and all that it holds
 #[utoipa::path(delete, path = "/{endpoint}/{id}", params(Target), responses(Documents))]
 pub(super) async fn delete_resource(State(api): Shared, scim: Scim) -> Reply {
     let delete = Operation::Delete(scim.target.id()?);
-    let proposal =
-        Proposal::provision(&api.node.writer, &scim.caller.0, &delete, scim.arrival.applied);
-    commit(&api, &scim, proposal).await
+    let arrived = scim.arrival.applied;
+    let proposal = Proposal::provision(&api.node.writer, &scim.caller.0, &delete, arrived);
+    Submission { api: &api, scim: &scim, arrived }.carry_out(delete, proposal).await
 }
 
 async fn submit(
     api: &Api,
     scim: &Scim,
     body: Body,
-    read: impl FnOnce(Object) -> Result<Operation, Error> + Send + 'static,
+    id: Id,
+    read: fn(Kind, &Object) -> Result<Revision, Unreadable>,
+    operation: fn(Id, Revision) -> Operation,
 ) -> Reply {
     let arrived = scim.arrival.position(scim.before_pause, api.node.log().barrier()).await;
+    let submission = Submission { api, scim, arrived };
     let writer = api.node.writer.clone();
     let actor = scim.caller.0.clone();
-    let encode = move |operation: Operation| {
-        let user_name = operation.user_name().map(|(id, name)| (id, name.to_owned()));
-        (Proposal::provision(&writer, &actor, &operation, arrived), user_name)
+    let encode = move |revision| {
+        let operation = operation(id, revision);
+        (Proposal::provision(&writer, &actor, &operation, arrived), operation)
     };
-    let encoded = api.documents.json_into(body, move |body| Ok(read(body).map(encode)));
-    let (mut proposal, user_name) = encoded.await??;
-    // Every PUT has a `userName`, and a plain deactivation must wait at none of the leader's gates.
-    let rights = &api.node.reader.rights;
-    if user_name.is_some_and(|(id, name)| rights.get().directory.is_named(id, &name)) {
-        proposal.renames_nobody();
-    }
-    commit(api, scim, proposal).await
-}
-
-/// An error waits to be in force too: a provider takes a 404 to mean that the user is gone.
-async fn commit(api: &Api, scim: &Scim, proposal: Proposal) -> Reply {
-    let proposed = Instant::now();
-    let resource = loop {
-        let committing = api.node.writer.commit::<Answer>(proposal.clone(), |_, _| true);
-        let (answer, _, census) = committing.await.map_err(Problem::from)?;
-        if let Progress::Done(resource) = answer.map_err(Problem::from)?? {
-            api.metrics.written(proposed.elapsed(), census);
-            break resource;
+    let encoded = api.documents.json_into(body, move |it| Ok(read(id.kind(), &it).map(encode)));
+    let (mut proposal, operation) = match encoded.await? {
+        Ok(encoded) => encoded,
+        Err(Unreadable { error, removals: None }) => return Err(error.into()),
+        Err(Unreadable { error, removals: Some(removals) }) => {
+            submission.insist(Operation::Revise(id, *removals)).await?;
+            return Err(error.into());
         }
     };
-    Ok(match resource {
-        Some(resource) => document(StatusCode::OK, scim.view.show(&resource)),
-        None => StatusCode::NO_CONTENT.into_response(),
-    })
+    // Every PUT has a `userName`, and a plain deactivation must wait at none of the leader's gates.
+    let rights = &api.node.reader.rights;
+    if operation.user_name().is_some_and(|(id, name)| rights.get().directory.is_named(id, name)) {
+        proposal.renames_nobody();
+    }
+    submission.carry_out(operation, proposal).await
+}
+
+/// A request on its way to the log.
+struct Submission<'a> {
+    api: &'a Api,
+    scim: &'a Scim,
+    /// See [`inforce_scim::LogEntry::arrived`].
+    arrived: Position,
+}
+
+impl Submission<'_> {
+    async fn carry_out(&self, operation: Operation, proposal: Proposal) -> Reply {
+        let error = match self.commit(proposal).await.unwrap_or_else(|it| Err(it.into())) {
+            Ok(resource) => return self.show(resource),
+            Err(Error::NotFound) => return Err(Error::NotFound.into()),
+            Err(error) => error,
+        };
+        let only_removes = operation.only_removes();
+        let may_add = !operation.is_protective();
+        let Some(removals) = off_thread(move || operation.removals()).await else {
+            return Err(Failure::not_to_repeat(error));
+        };
+        let may_have_applied = match &error {
+            Error::Problem(problem) if is_denial(problem) => return Err(error.into()),
+            Error::Problem(problem) => problem.outcome == Outcome::Unknown,
+            _ => false,
+        };
+        let is_deletion = matches!(removals, Operation::Delete(_));
+        match self.insist(removals).await {
+            Ok(resource) if only_removes => self.show(resource),
+            Err(Error::NotFound) if is_deletion && may_have_applied => self.show(None),
+            Ok(_) if may_add => Err(Failure::not_to_repeat(error)),
+            Err(Error::Problem(passing)) if passing.kind.is_retryable() => Err(passing.into()),
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Proposes `removals` until the log has decided on them, or the time is up.
+    async fn insist(&self, removals: Operation) -> Result<Option<Resource>, Error> {
+        let began = Instant::now();
+        let writer = self.api.node.writer.clone();
+        let actor = self.scim.caller.0.clone();
+        let arrived = self.arrived;
+        // Each attempt needs an idempotency key of its own, since the log keeps no reply to repeat.
+        let encode = Arc::new(move || Proposal::provision(&writer, &actor, &removals, arrived));
+        loop {
+            let encode = encode.clone();
+            match self.commit(off_thread(move || encode()).await).await {
+                Ok(decided) => return decided,
+                Err(problem) if self.is_hopeless(&problem) || began.elapsed() > PERSISTENCE => {
+                    return Err(problem.into());
+                }
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    fn is_hopeless(&self, problem: &Problem) -> bool {
+        problem.kind == ProblemKind::Overloaded || self.api.node.writer.is_off_the_roster()
+    }
+
+    /// What the log has decided, if it has. An error waits to be in force too: a provider takes a 404
+    /// to mean that the user is gone.
+    async fn commit(&self, proposal: Proposal) -> Result<Result<Option<Resource>, Error>, Problem> {
+        let proposed = Instant::now();
+        loop {
+            let committing = self.api.node.writer.commit::<Answer>(proposal.clone(), |_, _| true);
+            let (answer, _, census) = committing.await?;
+            match answer.unwrap_or_else(|refusal| Err(Problem::from(refusal).into())) {
+                Ok(Progress::Partial) => {}
+                Ok(Progress::Done(resource)) => {
+                    self.api.metrics.written(proposed.elapsed(), census);
+                    return Ok(Ok(resource));
+                }
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+    }
+
+    fn show(&self, resource: Option<Resource>) -> Reply {
+        Ok(match resource {
+            Some(resource) => document(StatusCode::OK, self.scim.view.show(&resource)),
+            None => StatusCode::NO_CONTENT.into_response(),
+        })
+    }
+}
+
+fn is_denial(problem: &Problem) -> bool {
+    matches!(problem.kind, ProblemKind::Unauthenticated | ProblemKind::Forbidden)
+}
+
+/// A request may list 250,000 members.
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.expect("a panic stops the node")
 }
