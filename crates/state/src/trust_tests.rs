@@ -400,7 +400,8 @@ fn an_offboarding_that_is_taken_for_brief_applies_only_if_it_is() {
 
     let offboard = |subject| json!({"op": "revoke_all", "subject": subject});
     let write = |changes: Value| {
-        let request = json!({"id": inforce_api::RequestId::random(), "changes": changes});
+        let id = inforce_api::RequestId::random();
+        let request = json!({"id": id, "changes": changes, "waive": ["lifts_lockout"]});
         command::write(&root, &serde_json::from_value(request).unwrap(), InForceStamp::default())
     };
     let arrived = node.state.ledger.position();
