@@ -1,7 +1,7 @@
 //! Batches whose checks fail one by one, and are yet all answered at one position.
 
 use inforce_protocol::Position;
-use inforce_worker::{Answered, CheckError, Question, Refusal, Unanswerable};
+use inforce_worker::{Answered, Began, CheckError, Question, Refusal, Unanswerable};
 use tokio::task::yield_now;
 
 use crate::api::Api;
@@ -34,9 +34,10 @@ impl Api {
         questions: &[Question<'_>],
     ) -> Result<Vec<Outcome>, CheckError> {
         let mut outcomes = Vec::with_capacity(questions.len());
+        let began = &mut Began::default();
         for &question in questions {
             let mut allowed = [false];
-            match self.ask(&[question], &mut allowed, None, None).await {
+            match self.ask(&[question], &mut allowed, None, None, began).await {
                 Err(refusal @ CheckError::NotCurrent(_)) => return Err(refusal),
                 asked => outcomes.push(asked.map(|answered| (allowed[0], answered))),
             }
@@ -50,7 +51,7 @@ impl Api {
         let answerable = questions.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
         let answerable = Vec::from_iter(answerable.map(|(&question, _)| question));
         let mut allowed = vec![false; answerable.len()];
-        let asked = match self.ask(&answerable, &mut allowed, None, None).await {
+        let asked = match self.ask(&answerable, &mut allowed, None, None, began).await {
             // Together they are more work than one call may take.
             asked @ (Ok(_) | Err(CheckError::Unanswerable(Unanswerable::TooComplex))) => asked,
             Err(refusal @ CheckError::NotCurrent(_)) => return Err(refusal),

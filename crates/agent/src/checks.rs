@@ -12,8 +12,10 @@ use inforce_api::{
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
-use inforce_worker::{Answered, CheckError, Demand, FALLBACK_HEADER, Question, Reply, Scope, Wait};
-use tokio::time::{Instant, sleep};
+use inforce_worker::{
+    Answered, Began, CheckError, Demand, FALLBACK_HEADER, Question, Refusal, Reply, Scope, Wait,
+};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{Api, Caller, Shared};
 
@@ -76,7 +78,7 @@ impl Api {
         if event == FALLBACK
             && let Err(CheckError::Unanswerable(_)) = asked
         {
-            return self.unanswerable(&questions, &mut allowed);
+            return self.unanswerable(&questions, &mut allowed).await;
         }
         let Answered { token, .. } = asked.map_err(problem)?;
         let decisions = allowed.into_iter().map(Verdict::of).collect();
@@ -84,12 +86,14 @@ impl Api {
     }
 
     /// A worker needs an error with its position, to tell whether it is stale.
-    fn unanswerable(
+    async fn unanswerable(
         &self,
-        questions: &[Question],
+        questions: &[Question<'_>],
         allowed: &mut [bool],
     ) -> Result<ChecksReply, Problem> {
-        let reply = self.cache.reply(questions, allowed).map_err(|it| problem(it.into()))?;
+        let attempt = |began: &mut Began| Ok(self.cache.reply(questions, allowed, began)?);
+        let reply = self.persist(0, Some(Duration::ZERO), &mut Began::default(), attempt).await;
+        let reply = reply.map_err(problem)?;
         let Reply { token, unanswerable: Some(why) } = reply else {
             return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
         };
@@ -111,7 +115,7 @@ impl Api {
         at_least: Option<Token>,
         wait: Option<Duration>,
     ) -> Result<Answered, CheckError> {
-        let asked = self.ask(questions, allowed, at_least, wait).await;
+        let asked = self.ask(questions, allowed, at_least, wait, &mut Began::default()).await;
         self.record(event, questions, allowed, asked);
         asked
     }
@@ -138,30 +142,57 @@ impl Api {
         }
     }
 
-    /// Waits here and not in the worker's library, whose waiting would block the only thread.
+    /// Answers `questions`, and records nothing. The checks of one request share `began`, and so
+    /// share a round trip.
     pub(crate) async fn ask(
         &self,
         questions: &[Question<'_>],
         allowed: &mut [bool],
         at_least: Option<Token>,
         wait: Option<Duration>,
+        began: &mut Began,
     ) -> Result<Answered, CheckError> {
-        let began = Instant::now();
         let demand = Demand { at_least, wait: Wait::NonBlocking };
+        let attempt = |began: &mut Began| self.cache.attempt(questions, allowed, demand, began);
+        self.persist(questions.len() as u64, wait, began, attempt).await
+    }
+
+    /// Repeats an `attempt` at so many `checks`. It waits here and not in the worker's library,
+    /// whose waiting would block the only thread.
+    async fn persist<T>(
+        &self,
+        checks: u64,
+        wait: Option<Duration>,
+        began: &mut Began,
+        mut attempt: impl FnMut(&mut Began) -> Result<T, CheckError>,
+    ) -> Result<T, CheckError> {
+        let called_at = Instant::now();
         let mut waited = false;
         let mut place = None;
+        let mut progress = None;
         loop {
-            let answer = self.cache.check_many(questions, allowed, demand);
+            // An attempt that succeeds clears its copy, and the request may have more to ask.
+            let mut noted = *began;
+            let answer = attempt(&mut noted);
             let Err(CheckError::NotCurrent(refusal)) = answer else {
-                self.waited.inc_by(if waited { questions.len() as u64 } else { 0 });
+                self.waited.inc_by(if waited { checks } else { 0 });
                 return answer;
             };
+            *began = noted;
+            if refusal == Refusal::Unconfirmed {
+                // A new receiver has seen nothing, so a round that was confirmed just now wakes it.
+                let progress = progress.get_or_insert_with(|| self.progress.clone());
+                if let Ok(Err(_stopped)) = timeout(POLL, progress.changed()).await {
+                    return answer;
+                }
+                continue;
+            }
             let mut left = self.cache.grace_left(refusal);
             let poll = if left.is_zero() { POLL } else { GRACE_POLL };
             // The grace period is short and ends for all at once. Only longer waits need a limit.
             if let Some(wait) = wait {
                 place = place.or_else(|| self.waiting.try_acquire().ok());
-                let asked = wait.saturating_sub(began.elapsed());
+                let asked = wait.saturating_sub(called_at.elapsed());
                 left = if place.is_some() { asked } else { asked.min(left) };
             }
             if left.is_zero() {

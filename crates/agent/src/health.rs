@@ -51,6 +51,11 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     );
     scrape.gauge("position", "The position that workers see", progress.position.0);
     scrape.gauge("region_bytes", "The size of the region in shared memory", progress.region_bytes);
+    let help = "1 for the clock that checks go by. With none, each waits for a round trip: see \
+                docs/virtual-machines.md";
+    scrape.gauges("clock", help, "trusted", [(progress.clock.as_str(), 1)]);
+    scrape.counter("round_trips", "Round trips that checks waited for", progress.round_trips);
+    scrape.seconds("round_trip_seconds", "How long the last one took", progress.last_round_trip);
     scrape.certificate(&api.credentials.certificate());
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
     scrape.counter("foreign_histories", "Reloads into another history", progress.foreign_histories);

@@ -18,10 +18,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use inforce_cache::{CacheError, Layout, RunningCache};
+use inforce_cache::{CacheError, Layout, MachineClock, RunningCache};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
-use inforce_protocol::{LeaseLength, NodeAddress};
+use inforce_protocol::{ClockSetting, LeaseLength, NodeAddress};
 use tokio::task::spawn_blocking;
 
 use crate::api::Api;
@@ -36,6 +36,8 @@ pub struct Config {
     pub nodes: Vec<NodeAddress>,
     /// The longest that this server can delay a write by falling silent.
     pub lease: Option<LeaseLength>,
+    /// Whether to trust the machine's clock.
+    pub clock: ClockSetting,
     /// Where workers find the region.
     pub cache: PathBuf,
     /// The directory for the checkpoint.
@@ -79,14 +81,16 @@ pub enum Error {
 /// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
 /// The process should end after that, since the decision log stays open.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
-    let Config { dialer, nodes, lease, cache: place, data, share, http } = config;
+    let Config { dialer, nodes, lease, clock, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
     let credentials = dialer.credentials().clone();
     let layout = Layout::Shared(place.clone());
     let data = Some(data);
-    let config = inforce_cache::Config { dialer, nodes, lease, layout, data, share };
+    let clock = MachineClock::of(clock);
+    let trust = clock.trust();
+    let config = inforce_cache::Config { dialer, nodes, lease, clock, layout, data, share };
     let cache = RunningCache::start(config)?;
-    tracing::info!(cache = %place.display(), "the agent has started");
+    tracing::info!(cache = %place.display(), clock = trust.as_str(), "the agent has started");
     let serve = async {
         let Some((listener, http)) = port else { return std::future::pending().await };
         let api = Arc::new(Api::new(place, cache.progress(), credentials, http));

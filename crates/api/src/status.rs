@@ -1,6 +1,6 @@
 //! `GET /v1/status`: the cluster and its caches, as one node sees them.
 
-use inforce_protocol::{CacheName, NodeName, Position, Version};
+use inforce_protocol::{CacheName, ClockTrust, NodeName, Position, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -154,6 +154,11 @@ pub struct CacheStatus {
     pub lease_ms: u64,
     /// The time left on its longest lease from the answering node.
     pub lease_left_ms: u64,
+    /// The clock that its checks go by: `steady` for its own, `host` for its hypervisor's too, or
+    /// `none`, with which each check waits for a round trip to the nodes.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub clock: ClockTrust,
 }
 
 /// Whether a cache answers checks.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use inforce_index::Reader;
+use inforce_index::machine::MachineClock;
 use inforce_link::Dialer;
 use inforce_protocol::{LeaseLength, NodeAddress};
 use tokio::net::lookup_host;
@@ -22,6 +23,8 @@ pub struct Config {
     pub nodes: Vec<NodeAddress>,
     /// A fixed length for its leases. Without one, the length adapts.
     pub lease: Option<LeaseLength>,
+    /// The clock that its checks go by.
+    pub clock: MachineClock,
     /// Who reads the cache.
     pub layout: Layout,
     /// A directory for the checkpoint. Without one, every start downloads a snapshot.

@@ -15,6 +15,7 @@ mod lapses;
 mod lease_links;
 mod load;
 mod region_dir;
+mod rounds;
 mod running;
 mod seeds;
 mod spare;
@@ -25,4 +26,5 @@ mod test_authority;
 mod timer;
 
 pub use config::{Config, Layout};
+pub use inforce_index::machine::MachineClock;
 pub use running::{CacheError, Progress, RunningCache};

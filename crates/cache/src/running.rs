@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use inforce_protocol::{NodeName, Position};
+use inforce_protocol::{ClockTrust, NodeName, Position};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -43,6 +43,12 @@ pub struct Progress {
     pub foreign_histories: u64,
     /// Bytes of log received since the start.
     pub feed_bytes: u64,
+    /// The clock that its checks go by.
+    pub clock: ClockTrust,
+    /// The round trips that checks have waited for (C10).
+    pub round_trips: u64,
+    /// How long the last of those took.
+    pub last_round_trip: Duration,
     /// The size of the region.
     pub region_bytes: u64,
 }
@@ -69,7 +75,8 @@ impl RunningCache {
             .on_thread_start(move || prepare_spare_thread(is_agent))
             .build()?;
         let stop = Arc::new(CancellationToken::new());
-        let (publish, progress) = watch::channel(Progress::default());
+        let (publish, progress) =
+            watch::channel(Progress { clock: config.clock.trust(), ..Progress::default() });
         let supervisor = Supervisor { config, stop: Arc::clone(&stop), progress: publish };
         let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
             // Spawned, because the runtime polls every socket each time it returns to `block_on`.
@@ -81,7 +88,8 @@ impl RunningCache {
         Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
     }
 
-    /// Watches the cache's progress. The channel closes when the cache has stopped.
+    /// Watches the cache's progress. The channel also wakes its receivers whenever a round is
+    /// confirmed, and closes when the cache has stopped.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.clone()
     }

@@ -101,7 +101,8 @@ impl Supervisor {
         lapses: &mut Lapses,
     ) -> Result<Option<Reload>, CacheError> {
         let loading = self.stop.run_until_cancelled(self.load(checkpoints, handover));
-        let Some(state) = loading.await.transpose()? else { return Ok(None) };
+        let Some(mut state) = loading.await.transpose()? else { return Ok(None) };
+        state.writer.set_clock(&self.config.clock);
         let end = self.stop.child_token();
         let _watch = self.publish(&state, &end)?;
         Driver::new(&self.config, &end, &self.progress, started, state, checkpoints, lapses)

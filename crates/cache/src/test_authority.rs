@@ -20,7 +20,15 @@ impl TestAuthority {
     /// That of a cache which knows of no node.
     pub(crate) fn config(&self, layout: Layout) -> Config {
         let dialer = Dialer::new(self.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
-        Config { dialer, nodes: Vec::new(), lease: None, layout, data: None, share: None }
+        Config {
+            dialer,
+            nodes: Vec::new(),
+            lease: None,
+            clock: crate::MachineClock::Steady,
+            layout,
+            data: None,
+            share: None,
+        }
     }
 
     pub(crate) fn issue(&self, identity: Identity) -> Credentials {

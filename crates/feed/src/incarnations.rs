@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use inforce_link::LinkError;
-use inforce_protocol::{CacheName, Incarnation};
+use inforce_protocol::{CacheName, Incarnation, ToGrantor};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -124,12 +124,19 @@ impl Server {
 }
 
 impl Permit {
-    /// Waits until the server's rate limit allows a request, which must be for this incarnation.
-    pub(crate) async fn pass(&self, incarnation: Incarnation) -> Result<(), LinkError> {
+    /// Waits until the server's rate limit allows `message`, which must be for this incarnation.
+    pub(crate) async fn pass(
+        &self,
+        incarnation: Incarnation,
+        message: &ToGrantor,
+    ) -> Result<(), LinkError> {
         if incarnation != self.incarnation {
             return Err(LinkError::OverLimit);
         }
-        let wait = self.allowance.book_request(Instant::now());
+        let wait = match message {
+            ToGrantor::Confirm(..) => self.allowance.book_confirmation(Instant::now()),
+            _ => self.allowance.book_request(Instant::now()),
+        };
         if !wait.is_zero() {
             sleep(wait).await;
         }

@@ -8,6 +8,7 @@ use inforce_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
+use crate::clock;
 use crate::feed::Feed;
 use crate::granting::Granting;
 use crate::incarnations::Incarnations;
@@ -69,9 +70,9 @@ pub(crate) async fn serve_cache(
     let mut open_link = OpenLink { granting, server, last: None };
     loop {
         let message = link.receive_within(IDLE_TIMEOUT).await?;
-        let (incarnation, request) = match message {
-            ToGrantor::Request(request) => (request.incarnation, Some(request)),
-            ToGrantor::Left(incarnation) => (incarnation, None),
+        let incarnation = match message {
+            ToGrantor::Request(request) => request.incarnation,
+            ToGrantor::Confirm(incarnation, _) | ToGrantor::Left(incarnation) => incarnation,
             ToGrantor::Heard(origin) => {
                 granting.upstream.hear_history(server, origin);
                 sleep(PAUSE_AFTER_HEARD).await;
@@ -82,31 +83,34 @@ pub(crate) async fn serve_cache(
             Some(permit) => permit,
             None => permit.insert(incarnations.admit(Instant::now(), server, incarnation)?),
         };
-        permit.pass(incarnation).await?;
-        match request {
-            Some(asked) => {
-                let incarnation = qualify(server, asked.incarnation);
-                let request = feed.load().lengthen(LeaseRequest { incarnation, ..asked });
-                let reply = open_link.request(request);
-                let mut reply = LeaseReply { incarnation: asked.incarnation, ..reply };
+        permit.pass(incarnation, &message).await?;
+        let mut reply = match message {
+            ToGrantor::Request(asked) => {
+                let request = LeaseRequest { incarnation: qualify(server, incarnation), ..asked };
+                let reply = open_link.request(feed.load().lengthen(request));
                 if reply.floor == Err(Withheld::Starting) {
                     granting.upstream.turned_away(server, &asked);
                     if let Some((origin, _)) = asked.health.follows {
                         granting.upstream.hear_history(server, origin);
                     }
-                    reply.latest = Default::default();
-                    reply.origin = Default::default();
                 }
-                timeout(IDLE_TIMEOUT, link.send(&reply))
-                    .await
-                    .map_err(|_| LinkError::TimedOut)??;
+                LeaseReply { incarnation, ..reply }
             }
-            None => {
+            ToGrantor::Confirm(_, id) => {
+                granting.grantor.lock().confirm(clock::now(), incarnation, id)
+            }
+            ToGrantor::Heard(_) => unreachable!("it names no incarnation"),
+            ToGrantor::Left(_) => {
                 if granting.is_granting() {
                     granting.report(Report::Left(qualify(server, incarnation)));
                 }
                 return Ok(());
             }
+        };
+        if reply.floor == Err(Withheld::Starting) {
+            reply.latest = Default::default();
+            reply.origin = Default::default();
         }
+        timeout(IDLE_TIMEOUT, link.send(&reply)).await.map_err(|_| LinkError::TimedOut)??;
     }
 }

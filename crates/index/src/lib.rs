@@ -22,6 +22,8 @@
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 //! | [`relate`] | what tuples mean under a model |
 
+mod began;
+mod bell;
 mod changes;
 mod decide;
 mod delta;
@@ -46,6 +48,8 @@ mod walk;
 mod write;
 mod writer;
 
+pub use began::Began;
+pub use bell::Bell;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use departures::Probe;

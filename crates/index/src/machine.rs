@@ -5,7 +5,9 @@
 //! machine. Some hosts offer their own clock, which runs on. Otherwise no clock is trusted.
 
 mod host_clock;
+mod host_watch;
 mod hypervisor;
+mod nonce;
 mod vmclock;
 
 use std::sync::Arc;
@@ -13,7 +15,9 @@ use std::sync::Arc;
 use inforce_protocol::{ClockSetting, ClockTrust};
 
 pub use self::host_clock::{HostClock, HostReading, host_clock};
+pub use self::host_watch::{HostAnchor, HostWatch};
 pub use self::hypervisor::hypervisor;
+pub use self::nonce::fresh_nonce;
 pub use self::vmclock::VmClock;
 
 /// The clock that a member of the cluster goes by.
@@ -38,6 +42,14 @@ impl MachineClock {
                 None if hypervisor().is_some() => Self::Untrusted,
                 None => Self::Steady,
             },
+        }
+    }
+
+    /// The host's clock, if it goes by that.
+    pub fn host(&self) -> Option<Arc<dyn HostClock>> {
+        match self {
+            Self::Host(clock) => Some(Arc::clone(clock)),
+            Self::Steady | Self::Untrusted => None,
         }
     }
 

@@ -10,6 +10,7 @@ use inforce_protocol::{Incarnation, Origin, Position};
 
 use crate::changes::Changes;
 use crate::layout::state::State;
+use crate::machine::MachineClock;
 use crate::region::header::MAX_POSITION;
 use crate::region::word::before_reporting;
 use crate::region::{Region, os};
@@ -156,6 +157,12 @@ impl Writer {
     /// which takes less is not overtaken. Without it, only the number of batches counts.
     pub fn give_readers_time(&mut self, time: Duration) {
         self.store.time_for_readers = time;
+    }
+
+    /// Says which clock checks go by, which is otherwise steady. Call it before anybody reads.
+    pub fn set_clock(&mut self, clock: &MachineClock) {
+        intact(self.region.header()).publish_trust(clock.trust());
+        self.reader.host = clock.host();
     }
 
     /// The handle that sets this region's deadline.

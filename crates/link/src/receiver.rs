@@ -160,7 +160,8 @@ mod tests {
 
     use futures_util::FutureExt;
     use inforce_protocol::{
-        Health, Incarnation, LeaseLength, LeaseRequest, Mark, Pause, Position, RequestId, ToFeeder,
+        Health, Incarnation, LeaseLength, LeaseRequest, Mark, Pause, Position, RequestId, Round,
+        ToFeeder,
     };
     use tokio::net::TcpListener;
 
@@ -200,7 +201,7 @@ mod tests {
         };
         Frame::encode(&ToFeeder::Renew(LeaseRequest {
             incarnation: Incarnation([0; 16]),
-            id: RequestId(u64::MAX),
+            id: RequestId { number: u64::MAX, round: Round { number: u64::MAX, nonce: u64::MAX } },
             length: LeaseLength::clamped(Duration::from_millis(1_999)),
             applied: Mark { position: Position(u64::MAX), hash: u64::MAX },
             health,

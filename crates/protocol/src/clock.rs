@@ -2,8 +2,12 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+/// The most by which the clocks of two hosts may differ, if a guest is moved between them (C11).
+pub const HOST_SKEW: Duration = Duration::from_millis(50);
 
 /// What the operator says of a machine's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +67,12 @@ pub enum ClockTrust {
 impl ClockTrust {
     /// Every kind, from the quickest to the slowest.
     pub const ALL: [Self; 3] = [Self::Steady, Self::Host, Self::None];
+
+    /// How much longer than its length a grantor waits out a lease. A guest that is moved to a host
+    /// whose clock is behind overlooks that much of its pause.
+    pub fn allowance(self) -> Duration {
+        if self == Self::Host { HOST_SKEW } else { Duration::ZERO }
+    }
 
     /// Its name in `status`, in the log and in metrics.
     pub fn as_str(self) -> &'static str {

@@ -5,8 +5,8 @@
 //! its lease let that cache answer from before the write.
 //!
 //! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
-//! Rules are cited by the names that docs/rules.md gives them: C1 to C9 for a cache, K1 to K4
-//! for a check, N1 to N5 for a node, W1 for a write, H1 to H5 for histories and R1 to R3 for the
+//! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
+//! for a check, N1 to N6 for a node, W1 for a write, H1 to H5 for histories and R1 to R3 for the
 //! roster.
 
 pub mod cache;
@@ -32,13 +32,13 @@ mod version;
 
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
-pub use clock::{BadClockSetting, ClockSetting, ClockTrust};
+pub use clock::{BadClockSetting, ClockSetting, ClockTrust, HOST_SKEW};
 pub use founding::{FoundingRecord, Foundings, SignedRecord};
 pub use head::{Head, Membership, Range};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{
     Census, FromFeeder, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause, Renewal,
-    Report, RequestId, ToFeeder, ToGrantor, Vouch, Withheld,
+    Report, RequestId, Round, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use inforce_index::{Question, Reader, Reason, is_abandoned};
+use inforce_index::{Began, Question, Reader, Reason, is_abandoned};
 use inforce_protocol::{GRACE_PERIOD, Position, Token};
 
 use crate::decisions::Decisions;
-use crate::demand::{Answered, Decision, Demand, Via};
+use crate::demand::{Answered, Decision, Demand, Via, Wait};
 use crate::error::{CheckError, Refusal, unless_refused, validate};
 use crate::floors::{Floor, Floors};
 #[cfg(feature = "private")]
@@ -138,20 +138,55 @@ impl Cache {
         allowed: &mut [bool],
         demand: Demand,
     ) -> Result<Answered, CheckError> {
-        let outcome = self.decide(questions, allowed, demand);
-        self.record(questions, allowed, &outcome);
-        outcome
+        self.conclude(questions, allowed, demand, &mut Began::default())
     }
 
     /// Like [`check_many`](Self::check_many), for a caller that will ask again after a refusal. The
     /// decision log leaves that refusal out, and so has each check once.
+    ///
+    /// All attempts of one check share `began`, so that a lease which arrives late still answers
+    /// it. With [`Wait::NonBlocking`] this never blocks: while the check's round trip is under way,
+    /// it returns [`Refusal::Unconfirmed`].
     pub fn attempt(
         &self,
         questions: &[Question],
         allowed: &mut [bool],
         demand: Demand,
+        began: &mut Began,
     ) -> Result<Answered, CheckError> {
-        let outcome = self.decide(questions, allowed, demand);
+        let may_block = demand.wait != Wait::NonBlocking;
+        let outcome = self.decide(questions, allowed, demand, began, may_block);
+        if !outcome.is_err_and(|error| error.is_retryable()) {
+            *began = Began::default();
+            self.record(questions, allowed, &outcome);
+        }
+        outcome
+    }
+
+    /// The last [`attempt`](Self::attempt) of a check. It is recorded even if it is refused, and it
+    /// blocks for the check's round trip, where no clock is trusted.
+    #[inline]
+    pub fn conclude(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        demand: Demand,
+        began: &mut Began,
+    ) -> Result<Answered, CheckError> {
+        let outcome = self.decide(questions, allowed, demand, &mut std::mem::take(began), true);
+        self.record(questions, allowed, &outcome);
+        outcome
+    }
+
+    /// Like [`attempt`](Self::attempt), for a caller that can keep nothing between attempts. Each
+    /// therefore blocks for its own round trip, where no clock is trusted.
+    pub fn attempt_blocking(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        demand: Demand,
+    ) -> Result<Answered, CheckError> {
+        let outcome = self.decide(questions, allowed, demand, &mut Began::default(), true);
         if !outcome.is_err_and(|error| error.is_retryable()) {
             self.record(questions, allowed, &outcome);
         }
@@ -171,25 +206,39 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         demand: Demand,
+        began: &mut Began,
+        may_block: bool,
     ) -> Result<Answered, CheckError> {
         let valid = questions.iter().try_for_each(validate).map_err(CheckError::from);
         let answered =
-            valid.and_then(|()| match self.answer(questions, allowed, demand.at_least) {
+            valid.and_then(|()| match self.answer(questions, allowed, demand.at_least, began) {
                 Ok(reply) => reply.answered(Via::Cache),
-                Err(refusal) => self.persist(questions, allowed, demand, refusal),
+                Err(refusal) if may_block => {
+                    self.persist(questions, allowed, demand, began, refusal)
+                }
+                Err(refusal) => Err(refusal.into()),
             });
         answered.inspect_err(|_| allowed.fill(false))
     }
 
-    /// Asks the local cache once, and records nothing. This is how an agent serves a neighbour,
-    /// which must judge even an error by the position that it comes from.
-    pub fn reply(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, Refusal> {
-        self.answer(questions, allowed, None)
+    /// Makes one attempt on the local cache, and records nothing. This is how an agent serves a
+    /// neighbour, which must judge even an error by the position that it comes from.
+    pub fn reply(
+        &self,
+        questions: &[Question],
+        allowed: &mut [bool],
+        began: &mut Began,
+    ) -> Result<Reply, Refusal> {
+        self.answer(questions, allowed, None, began)
     }
 
-    /// The local cache's position as a token if it would answer now, or else the refusal.
+    /// The local cache's position as a token if it has a lease, or else the refusal. It never
+    /// blocks, and so goes by the machine's own clock: only a check is sure to notice a pause.
     pub fn status(&self) -> Result<Token, Refusal> {
-        self.answer(&[], &mut [], None).map(|reply| reply.token)
+        let source = self.source.load();
+        let reply = Source::status(&source)
+            .or_else(|refusal| self.reconsider(&source, refusal, Source::status));
+        reply.map(|reply| reply.token)
     }
 
     /// Asks the current region, and looks for a successor only after a refusal.
@@ -198,12 +247,18 @@ impl Cache {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
+        began: &mut Began,
     ) -> Result<Reply, Refusal> {
         let source = self.source.load();
-        Source::ask(&source, questions, allowed, at_least).or_else(|refusal| {
-            self.reconsider(&source, refusal, |source| {
-                Source::ask(source, questions, allowed, at_least)
-            })
+        Source::ask(&source, questions, allowed, at_least, began).or_else(|refusal| {
+            let outcome = self.reconsider(&source, refusal, |source| {
+                Source::ask(source, questions, allowed, at_least, began)
+            });
+            // The check waits for something else than a lease, and must notice if that lapses too.
+            if outcome.is_err_and(Refusal::is_under_lease) {
+                *began = Began::default();
+            }
+            outcome
         })
     }
 
@@ -215,6 +270,9 @@ impl Cache {
         refusal: Refusal,
         mut ask: impl FnMut(&Option<Arc<Source>>) -> Result<Reply, Refusal>,
     ) -> Result<Reply, Refusal> {
+        if refusal == Refusal::Unconfirmed {
+            return Err(refusal);
+        }
         let has_moved = self.follow(source)?;
         let successor = has_moved.then(|| self.source.load());
         let source = successor.as_deref().unwrap_or(source);
@@ -240,7 +298,7 @@ impl Cache {
             return false;
         };
         // Read again after the clock: this thread may have been paused since it read `position`.
-        let Err(Refusal::Behind { position, .. }) = Source::ask(source, &[], &mut [], None) else {
+        let Err(Refusal::Behind { position, .. }) = Source::status(source) else {
             return true;
         };
         floor.overrule(lag, position).inspect(|&claim| self.neighbours.distrust(claim)).is_some()
@@ -287,11 +345,20 @@ impl Source {
         questions: &[Question],
         allowed: &mut [bool],
         at_least: Option<Token>,
+        began: &mut Began,
     ) -> Result<Reply, Refusal> {
         let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
         let level = floor.level();
         // "No such store" from before a token would be as stale as a denial.
-        let (position, unanswerable) = unless_refused(reader.check(questions, allowed))?;
+        let (position, unanswerable) = unless_refused(reader.attempt(questions, allowed, began))?;
         Ok(Reply { token: floor.admit(position, level, at_least)?, unanswerable })
+    }
+
+    /// Whether the region has a lease by the machine's own clock, and is not behind the handle.
+    fn status(source: &Option<Arc<Self>>) -> Result<Reply, Refusal> {
+        let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
+        let level = floor.level();
+        let (position, _) = unless_refused(reader.leased_position())?;
+        floor.admit(position, level, None).map(Reply::from)
     }
 }

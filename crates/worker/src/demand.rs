@@ -15,6 +15,10 @@ pub struct Demand {
 
 /// What a check does when the cache refuses, and no neighbour answers. It never answers without a
 /// lease.
+///
+/// Where no clock is trusted, a round trip is part of every check and does not count as waiting. It
+/// ends with the lease at the latest. Only [`Cache::attempt`](crate::Cache::attempt) can avoid
+/// blocking for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Wait {
     /// If the lease has only just lapsed, waits for the renewal until the grace period ends.
@@ -22,7 +26,7 @@ pub enum Wait {
     Grace,
     /// Keeps trying for this long, whatever the refusal. Zero does not wait.
     For(Duration),
-    /// Reads the local cache once, asks no neighbour, and so never blocks: for an event loop's own thread.
+    /// Does not wait, and asks no neighbour either: for an event loop's own thread.
     NonBlocking,
 }
 

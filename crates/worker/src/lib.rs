@@ -15,6 +15,7 @@
 //! A check that starts after a change was acknowledged reflects that change, or is refused. It
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
 //! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
+//! On a virtual machine that trusts no clock, each check waits for a round trip to the nodes.
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 //! With the feature `conditions`, a model's conditions are evaluated. That allocates.
 
@@ -39,9 +40,11 @@ pub use error::{BadName, CheckError, Refusal};
 pub use fallback::{BadFallback, Fallback};
 pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
-pub use inforce_index::{MAX_NAME_BYTES, OpenError, Question, Reason};
+pub use inforce_index::{Began, MAX_NAME_BYTES, OpenError, Question, Reason};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
-pub use inforce_protocol::{GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token};
+pub use inforce_protocol::{
+    ClockSetting, ClockTrust, GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token,
+};
 pub use neighbours::{Neighbour, NoReply, Reply};
 #[cfg(feature = "private")]
 pub use private::{PrivateCache, PrivateConfig, PrivateError};

@@ -4,9 +4,9 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use inforce_cache::{CacheError, Config, Layout, RunningCache};
+use inforce_cache::{CacheError, Config, Layout, MachineClock, RunningCache};
 use inforce_link::{Credentials, CredentialsError, Dialer};
-use inforce_protocol::{LeaseLength, NodeAddress};
+use inforce_protocol::{BadClockSetting, ClockSetting, LeaseLength, NodeAddress};
 
 use crate::Cache;
 use crate::mailbox::Mailbox;
@@ -30,6 +30,9 @@ pub enum PrivateError {
     /// The certificates cannot be read.
     #[error(transparent)]
     Credentials(#[from] CredentialsError),
+    /// `INFORCE_CLOCK` is misspelt.
+    #[error("{variable}: {0}", variable = ClockSetting::VARIABLE)]
+    Clock(#[from] BadClockSetting),
     /// The cache failed.
     #[error(transparent)]
     Cache(#[from] CacheError),
@@ -47,18 +50,31 @@ pub struct PrivateCache {
 
 impl PrivateCache {
     /// Starts the cache's thread. Checks are refused until it has loaded the state.
+    ///
+    /// The variable `INFORCE_CLOCK` does for it what `--clock` does for an agent.
     pub fn start(config: PrivateConfig) -> Result<Self, PrivateError> {
         Self::serve(Cache::detached(), config)
     }
 
     /// Like [`start`](Self::start), for a [detached](Cache::detached) handle with its own settings.
     pub fn serve(cache: Cache, config: PrivateConfig) -> Result<Self, PrivateError> {
+        let clock = std::env::var_os(ClockSetting::VARIABLE).map(|it| it.to_string_lossy().parse());
+        Self::serve_with_clock(cache, config, clock.transpose()?.unwrap_or_default())
+    }
+
+    /// Like [`serve`](Self::serve), whatever `INFORCE_CLOCK` says.
+    pub fn serve_with_clock(
+        cache: Cache,
+        config: PrivateConfig,
+        clock: ClockSetting,
+    ) -> Result<Self, PrivateError> {
         let mailbox = Arc::new(Mailbox::new().map_err(CacheError::Start)?);
         let cache = Arc::new(cache.following(Arc::clone(&mailbox)));
         let running = RunningCache::start(Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
             nodes: config.nodes,
             lease: config.lease,
+            clock: MachineClock::of(clock),
             layout: layout(mailbox, Arc::clone(&cache)),
             data: None,
             share: None,

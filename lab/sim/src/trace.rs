@@ -119,7 +119,7 @@ pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
 
 fn reply(LeaseReply { id, floor, length, latest, .. }: &LeaseReply) -> impl Display {
     fmt::from_fn(move |f| {
-        write!(f, "request {}, at {}, ", id.0, latest.position)?;
+        write!(f, "request {}, at {}, ", id.number, latest.position)?;
         match floor {
             Ok(floor) => write!(f, "is granted {:?} with floor {}", length.get(), floor.position),
             Err(why) => write!(f, "is withheld: {why:?}"),
@@ -129,7 +129,10 @@ fn reply(LeaseReply { id, floor, length, latest, .. }: &LeaseReply) -> impl Disp
 
 fn to_grantor(message: &ToGrantor) -> impl Display {
     fmt::from_fn(move |f| match message {
-        ToGrantor::Request(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
+        ToGrantor::Request(it) => {
+            write!(f, "request {}, has {}", it.id.number, it.applied.position)
+        }
+        ToGrantor::Confirm(_, id) => write!(f, "confirm round {}", id.round.number),
         ToGrantor::Left(_) => write!(f, "has left"),
         ToGrantor::Heard(origin) => write!(f, "has heard of {origin}"),
     })
@@ -140,7 +143,7 @@ fn to_feeder(message: &ToFeeder) -> impl Display {
         ToFeeder::StandBy => write!(f, "keeps a spare link"),
         ToFeeder::Load => write!(f, "asks for a snapshot"),
         ToFeeder::Follow { applied, .. } => write!(f, "follows from {}", applied.position),
-        ToFeeder::Renew(it) => write!(f, "request {}, has {}", it.id.0, it.applied.position),
+        ToFeeder::Renew(it) => write!(f, "request {}, has {}", it.id.number, it.applied.position),
         ToFeeder::Applied(mark) => write!(f, "has {}", mark.position),
     })
 }

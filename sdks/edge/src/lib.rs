@@ -121,7 +121,9 @@ pub fn check<'a>(
         _ => Wait::For(Duration::from_millis(wait_ms.into())),
     };
     let answered = match wait_ms {
-        NON_BLOCKING | POLLING => cache.attempt(questions, allowed, Demand { at_least, wait }),
+        NON_BLOCKING | POLLING => {
+            cache.attempt_blocking(questions, allowed, Demand { at_least, wait })
+        }
         _ => cache.check_many(questions, allowed, Demand { at_least, wait }),
     };
     Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)

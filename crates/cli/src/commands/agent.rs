@@ -84,5 +84,6 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         decision_log: args.decision_log,
         probe_report: args.probe_report,
     });
-    Ok(inforce_agent::run(Config { dialer, nodes, lease, cache, data, share, http }, stop).await?)
+    let config = Config { dialer, nodes, lease, clock: member.clock, cache, data, share, http };
+    Ok(inforce_agent::run(config, stop).await?)
 }

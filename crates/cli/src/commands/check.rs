@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow};
 use inforce_api::{CheckRequest, ContextualTuple, Given, Grant, Name, StoreName, Ulid};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
-    Cache, CheckError, Decision, Demand, Fallback, Position, PrivateCache, PrivateConfig, Question,
-    Scope, Token, Wait,
+    Cache, CheckError, ClockSetting, Decision, Demand, Fallback, Position, PrivateCache,
+    PrivateConfig, Question, Scope, Token, Wait,
 };
 use serde::Serialize;
 
@@ -89,6 +89,9 @@ pub(crate) struct Args {
     /// Fix the length of leases [default: it adapts, from 100ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length, help_heading = PRIVATE)]
     lease: Option<LeaseLength>,
+    /// Whether to trust this machine's clock, as for `inforce agent`.
+    #[arg(long, value_name = "auto|steady|none", default_value_t, help_heading = PRIVATE)]
+    clock: ClockSetting,
     #[command(flatten)]
     neighbours: Neighbours,
 }
@@ -153,7 +156,8 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
             let nodes = args.nodes.clone();
             let routes = args.routes.clone();
             let config = PrivateConfig { tls, nodes, routes, lease: args.lease };
-            ask(&*PrivateCache::serve(cache, config).context(BadInput)?, args, output)
+            let cache = PrivateCache::serve_with_clock(cache, config, args.clock);
+            ask(&*cache.context(BadInput)?, args, output)
         }
         (None, _) if args.neighbours.urls.is_empty() => {
             let hint = "give --cache, --fallback, or --tls and --node for a private cache";

@@ -1,6 +1,7 @@
 //! `inforce doctor`: looks for what would keep a member from working on this machine.
 
 mod machine;
+mod pauses;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -10,10 +11,11 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use inforce_api::{CacheState, NodeState};
 use inforce_link::{Credentials, Dialer, Identity, KEY_FILE, NodeAddress, Purpose};
-use inforce_worker::{Cache, Demand};
+use inforce_worker::{Cache, ClockSetting, Demand};
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
+pub(super) use self::pauses::QUICKER_CLOCK;
 use super::cert::Summary;
 use crate::connection::Connection;
 use crate::output::{Output, count, table, word};
@@ -44,6 +46,9 @@ pub(crate) struct Args {
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
     routes: Vec<NodeAddress>,
+    /// The member's --clock. A running agent's is read from its cache instead.
+    #[arg(long, value_name = "auto|steady|none", default_value_t)]
+    clock: ClockSetting,
     #[command(flatten)]
     connection: Connection,
 }
@@ -79,6 +84,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
     args.stand_in_for_first_server()?;
     let mut findings = vec![
         Finding::new("clock", machine::clock()),
+        Finding::new("pauses", Ok(pauses::examine(args.clock, args.cache.as_deref()))),
         Finding::new("shared memory", machine::shared_memory(args.cache.as_deref())),
         Finding::new("open files", Ok(machine::open_files())),
     ];

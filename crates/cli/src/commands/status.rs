@@ -6,7 +6,9 @@ use anyhow::Result;
 use inforce_api::{
     CacheState, CacheStatus, LeaseLengths, NodeState, Outage, StateSize, Status, TokenWarning,
 };
+use inforce_protocol::ClockTrust;
 
+use super::doctor::QUICKER_CLOCK;
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
 use crate::output::{Output, alarm, count, harmless, table, word};
@@ -133,14 +135,23 @@ fn caches(status: &Status, all: bool) -> String {
     if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
         tally += &format!("\nLeases last {shortest_ms} to {longest_ms} ms, median {median_ms}.");
     }
+    let without_clock = status.caches.iter().filter(|it| it.clock == ClockTrust::None).count();
+    if without_clock > 0 {
+        tally += &format!(
+            "\nOn {}, no clock is trusted, so each check waits for a round trip to the nodes. \
+             {QUICKER_CLOCK}",
+            count(without_clock, "cache")
+        );
+    }
     if listed.is_empty() {
         return tally;
     }
     let rows = listed.iter().map(|cache| {
         let [lease, left] = [cache.lease_ms, cache.lease_left_ms].map(|ms| format!("{ms} ms"));
-        [cache.name.to_string(), word(cache.state), cache.applied.to_string(), lease, left]
+        let [name, applied] = [cache.name.to_string(), cache.applied.to_string()];
+        [name, word(cache.state), applied, lease, left, word(cache.clock)]
     });
-    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT"], rows))
+    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT", "CLOCK"], rows))
 }
 
 fn stopped_providers(status: &Status) -> Option<String> {

@@ -68,7 +68,7 @@ async fn lie_about(
 ) -> Result<(), LinkError> {
     let mut lease = liar.dial(node, Purpose::Lease).await?;
     let mut applied = Mark::default();
-    for id in (0..2).map(RequestId) {
+    for id in (0..2).map(RequestId::from) {
         let length = Duration::from_millis(20).try_into().unwrap();
         let health = Health::default();
         let request = LeaseRequest { incarnation: victim, id, length, applied, health };

@@ -13,6 +13,7 @@ mod bad_input;
 mod break_glass;
 mod budgets;
 mod certificates;
+mod clocks;
 mod command_line;
 mod conditions;
 mod decision_log;

@@ -12,6 +12,10 @@ use inforce_link::LinkError;
 /// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.
 const REQUESTS_EACH: u32 = 50;
 
+/// Requests for empty leases, which checks wait for. A cache has one under way at a time, so an
+/// agent reaches this only with a round trip of under 50 µs.
+const CONFIRMATIONS: Rate = Rate::per_second(20_000, 20_000);
+
 /// The rates below are in KiB, for a server with up to this many caches, and grow beyond that.
 const USUAL_CACHES: u32 = 64;
 
@@ -54,6 +58,7 @@ enum Payer {
 /// One server's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
 pub(crate) struct Allowance {
     requests: Mutex<Bucket>,
+    confirmations: Mutex<Bucket>,
     snapshots: Mutex<Bucket>,
     past_ranges: Mutex<Bucket>,
     on_credit: Mutex<Bucket>,
@@ -68,6 +73,7 @@ impl Allowance {
         let bucket = |rate| Mutex::new(Bucket::full(now, rate));
         Self {
             requests: bucket(Rate::per_second(requests, requests)),
+            confirmations: bucket(CONFIRMATIONS.times(caches.div_ceil(USUAL_CACHES))),
             snapshots: bucket(SNAPSHOTS.times(caches.div_ceil(USUAL_CACHES))),
             past_ranges: bucket(PAST_RANGES.times(caches.div_ceil(USUAL_CACHES))),
             on_credit: bucket(ON_CREDIT.times(caches.div_ceil(USUAL_CACHES))),
@@ -79,6 +85,11 @@ impl Allowance {
     /// Books a lease request, direct or relayed. Returns how long the link must wait for it.
     pub(crate) fn book_request(&self, now: Instant) -> Duration {
         self.requests.lock().book(now, 1)
+    }
+
+    /// The same for an empty lease, so that a server's checks cannot use up its renewals.
+    pub(crate) fn book_confirmation(&self, now: Instant) -> Duration {
+        self.confirmations.lock().book(now, 1)
     }
 
     /// Waits until `bytes` of the log from before a link was opened may be sent, and only then

@@ -172,6 +172,9 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     ];
     let count = |state| status.caches.iter().filter(|cache| cache.state == state).count() as u64;
     scrape.gauges("caches", "Caches by state", "state", states.map(|(name, it)| (name, count(it))));
+    let count = |clock| status.caches.iter().filter(|cache| cache.clock == clock).count() as u64;
+    let clocks = inforce_protocol::ClockTrust::ALL.map(|clock| (clock.as_str(), count(clock)));
+    scrape.gauges("caches_by_clock", "Caches by the clock that they go by", "trusted", clocks);
     if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
         for (name, length) in
             [("shortest", shortest_ms), ("median", median_ms), ("longest", longest_ms)]

@@ -274,6 +274,7 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
         applied: cache.applied,
         lease_ms: cache.lease.as_millis() as u64,
         lease_left_ms: lease_left_ms(cache),
+        clock: cache.clock,
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Effect {
     },
     /// Publish this deadline, even if it is lower than the last (R2).
     SetDeadline(Moment),
+    /// Publish that this round is confirmed, even if it is lower than the last (C10).
+    SetConfirmed(u64),
     /// Publish the clock by which an expiry that the state still lacks is overdue (C8).
     SetOverdue(WallTime),
     /// Publish why checks are refused once the deadline has passed.

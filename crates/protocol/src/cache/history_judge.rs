@@ -26,7 +26,7 @@ pub(super) enum Verdict {
 }
 
 /// The histories that an incarnation has heard of, and which node serves which.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct HistoryJudge {
     /// It has heard of none while its state is in doubt (C9).
     histories: Histories,

@@ -1,20 +1,32 @@
-//! The leases that one incarnation holds from all the nodes, and the deadline that they give (C2, C3, C8).
+//! The leases that one incarnation holds from all the nodes, and the deadline that they give (C2, C3, C8, C10).
 //!
 //! A lease counts from when its request was sent, and is usable once the published state contains
 //! its floor. The deadline is the latest time until which a majority of the roster has a usable
-//! lease. Nothing here decides when to ask: that is [`Renewer`](super::renewer::Renewer)'s job.
+//! lease. When to renew is [`Renewer`](super::renewer::Renewer)'s job.
+//!
+//! A cache whose clock may stop also counts rounds. Each request carries the round in which it was
+//! made, and a round is confirmed once a majority has granted usable leases in it or later. Those
+//! were asked for after any check that saw an earlier round began, so their floors include whatever
+//! had been acknowledged by then. While checks wait for a round, every voter is asked at once.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::relayed::RelayedRequests;
 use super::{Effect, Leases};
-use crate::{Head, LeaseReply, Moment, NodeName, Reason, RequestId, WallTime, Withheld};
+use crate::{
+    Head, Incarnation, LeaseReply, Moment, NodeName, Reason, RequestId, Round, ToGrantor, WallTime,
+    Withheld,
+};
 
 /// One incarnation's requests and leases, and what it has published of them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LeaseHolder {
     pub(super) nodes: BTreeMap<NodeName, Leases>,
+    /// The last request's number, with the present round.
     last_request: RequestId,
+    /// The newest round that checks have waited for.
+    awaited: u64,
+    confirmed: u64,
     relayed: RelayedRequests,
     deadline: Moment,
     overdue: WallTime,
@@ -40,7 +52,7 @@ impl LeaseHolder {
 
     /// Numbers a request that is about to go to every node through the feeder.
     pub(super) fn ask_through_feeder(&mut self, now: Moment) -> RequestId {
-        self.last_request.0 += 1;
+        self.last_request.number += 1;
         self.relayed.note(now, self.last_request);
         self.last_request
     }
@@ -48,10 +60,46 @@ impl LeaseHolder {
     /// Numbers a request to each node whose renewal is due, for `send` to send.
     pub(super) fn ask_directly(&mut self, now: Moment, mut send: impl FnMut(NodeName, RequestId)) {
         for (&node, leases) in &mut self.nodes {
-            let id = RequestId(self.last_request.0 + 1);
+            let id = self.last_request.next();
             if leases.ask_if_due(now, id) {
                 self.last_request = id;
                 send(node, id);
+            }
+        }
+    }
+
+    /// Requests carry `round` from now on.
+    pub(super) fn begin_round(&mut self, round: Round, is_awaited: bool) {
+        assert!(round.number > self.last_request.round.number, "C10: a round begins once");
+        self.last_request.round = round;
+        if is_awaited {
+            self.awaited = round.number;
+        }
+    }
+
+    /// Whether a majority could be asked at once to confirm a round.
+    pub(super) fn can_confirm(&self, now: Moment, head: &Head) -> bool {
+        let is_free = |node: &_| self.nodes.get(node).is_some_and(|it| it.can_confirm(now));
+        head.membership.roster.reached_by_majority(is_free)
+    }
+
+    /// While checks wait for a round, asks each voter that is free and has yet to be asked.
+    pub(super) fn ask_to_confirm(
+        &mut self,
+        now: Moment,
+        incarnation: Incarnation,
+        head: &Head,
+        effects: &mut VecDeque<Effect>,
+    ) {
+        if self.awaited <= self.confirmed {
+            return;
+        }
+        for (&node, leases) in &mut self.nodes {
+            let id = self.last_request.next();
+            let is_voter = head.membership.roster.0.contains(&node);
+            if is_voter && leases.confirm_if_due(now, id, self.awaited) {
+                self.last_request = id;
+                effects.push_back(Effect::Tell(node, ToGrantor::Confirm(incarnation, id)));
             }
         }
     }
@@ -77,7 +125,7 @@ impl LeaseHolder {
     }
 
     /// C3: the time until which a majority of the published state's roster lets the cache answer.
-    /// Unless its history is `undisputed` (H1), that is never.
+    /// Unless its history is `undisputed` (H1), that is never. C10: the same for the round.
     pub(super) fn publish(
         &mut self,
         head: &Head,
@@ -86,13 +134,19 @@ impl LeaseHolder {
     ) {
         self.publish_overdue(head, effects);
         let Head { history, membership } = head;
-        let deadline = membership.roster.reached_by_majority(|node| {
-            self.nodes.get(node).map_or(Moment::ZERO, |leases| leases.usable_until(history))
-        });
-        let deadline = if membership.held { Moment::ZERO } else { deadline };
-        let deadline = if undisputed { deadline } else { Moment::ZERO };
+        self.nodes.values_mut().for_each(|leases| leases.note_applied(history));
+        let may_answer = undisputed && !membership.held;
+        let cover = |node: &_| {
+            self.nodes.get(node).filter(|_| may_answer).map(Leases::usable).unwrap_or_default()
+        };
+        let deadline = membership.roster.reached_by_majority(|node| cover(node).until);
         if std::mem::replace(&mut self.deadline, deadline) != deadline {
             effects.push_back(Effect::SetDeadline(deadline));
+        }
+        let confirmed = membership.roster.reached_by_majority(|node| cover(node).round);
+        assert!(confirmed <= self.last_request.round.number, "C10: only a round that has begun");
+        if std::mem::replace(&mut self.confirmed, confirmed) != confirmed {
+            effects.push_back(Effect::SetConfirmed(confirmed));
         }
         let reason = self.likeliest_reason(head);
         if self.reason.replace(reason) != Some(reason) {

@@ -8,7 +8,7 @@ use crate::{Moment, RequestId};
 const REMEMBERED: usize = 32;
 
 /// The latest relayed requests, oldest first. Every node answers each of them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct RelayedRequests(VecDeque<(RequestId, Moment)>);
 
 impl RelayedRequests {

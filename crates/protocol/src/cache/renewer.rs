@@ -15,8 +15,8 @@ use crate::policy::rescue::Rescues;
 use crate::policy::rota::Rota;
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
-    Head, Health, Incarnation, LeaseLength, LeaseRequest, Moment, NodeName, NodeReply, Origin,
-    Renewal, RequestId, ToFeeder, ToGrantor, Withheld,
+    ClockTrust, Head, Health, Incarnation, LeaseLength, LeaseRequest, Moment, NodeName, NodeReply,
+    Origin, Renewal, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// What the renewer may read and use of the rest of its cache.
@@ -33,9 +33,10 @@ pub(super) struct CacheParts<'a> {
 }
 
 /// One incarnation's timers and estimates.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Renewer {
     pub(super) is_agent: bool,
+    pub(super) clock: ClockTrust,
     /// When any node was last heard.
     pub(super) heard_at: Moment,
     pub(super) pauses: PauseDetector,
@@ -47,7 +48,7 @@ pub(super) struct Renewer {
 }
 
 /// How long a lease to ask for.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Length {
     /// The operator's choice. Such leases are renewed on the direct links alone.
     Fixed(LeaseLength),
@@ -66,6 +67,7 @@ impl Renewer {
         let adaptive = Length::Adaptive(LeaseBackoff::default(), Rescues::default());
         Self {
             is_agent: false,
+            clock: ClockTrust::Steady,
             heard_at: now,
             pauses: PauseDetector::new(process_started, length),
             feeders: Feeders::new(incarnation, head.history.position()),
@@ -279,7 +281,7 @@ impl Renewer {
         let feeder = self.feeders.current;
         let is_first = rescues.begin(now, length, history.position());
         let mut needed: Vec<_> = (cache.holder.nodes.iter_mut())
-            .filter(|(_, it)| it.is_ready() && it.usable_until(history) < rescues.not_before)
+            .filter(|(_, it)| it.is_ready() && it.usable().until < rescues.not_before)
             .collect();
         if is_first {
             self.rota.restart(now, roster);
@@ -350,6 +352,7 @@ impl Renewer {
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,
+                clock: self.clock,
                 distance: self.feeders.distance,
                 ..self.pauses.health(now)
             },

@@ -53,7 +53,7 @@ mod tests {
     fn a_link_counts_until_it_misses_a_keepalive() {
         let mut link = DirectLink::default();
         assert!(!link.is_open(Moment::ZERO));
-        link.carried(Moment::ZERO, RequestId(1));
+        link.carried(Moment::ZERO, RequestId::from(1));
         assert!(link.is_open(Moment::ZERO + KEEPALIVE));
         assert!(!link.is_open(Moment::ZERO + CUT_AFTER));
     }
@@ -62,12 +62,12 @@ mod tests {
     fn only_the_end_of_the_newest_link_counts() {
         let now = Moment::ZERO;
         let mut link = DirectLink::default();
-        link.carried(now, RequestId(2));
+        link.carried(now, RequestId::from(2));
         // The link that the cache gave up on delivers late, and then ends.
-        link.carried(now, RequestId(1));
-        link.closed(RequestId(1));
+        link.carried(now, RequestId::from(1));
+        link.closed(RequestId::from(1));
         assert!(link.is_open(now));
-        link.closed(RequestId(2));
+        link.closed(RequestId::from(2));
         assert!(!link.is_open(now));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::direct_link::DirectLink;
 use super::replaced_agents::AgentStatus;
-use crate::{CacheName, Health, LogPrefix, MAX_LEASE, Mark, Moment, Position};
+use crate::{CacheName, ClockTrust, Health, LogPrefix, MAX_LEASE, Mark, Moment, Position};
 
 /// A cache renews a few times in a lease. One that asks far more often gets no more.
 const MAX_LEASES: usize = 32;
@@ -36,6 +36,7 @@ pub struct Record {
     heard_at: Moment,
     /// Known from its first request until it leaves. Boxed, since a vouch scans all records.
     server: Option<Box<CacheName>>,
+    pub(super) clock: ClockTrust,
     pub(super) direct_link: DirectLink,
     pub(super) agent_status: AgentStatus,
 }
@@ -141,6 +142,7 @@ impl Record {
         // A cache that comes without a lease may only just have started or woken up.
         let first = self.refusing.map_or(now, |(first, _)| first);
         self.refusing = (health.refusing && self.holds_lease(now)).then_some((first, now));
+        self.clock = health.clock;
         self.server.get_or_insert_with(|| Box::new(server));
         self.agent_status.hear(now, health);
     }

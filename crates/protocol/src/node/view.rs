@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Record;
 use crate::timeline::Timeline;
-use crate::{CacheName, GRACE_PERIOD, Moment, Position};
+use crate::{CacheName, ClockTrust, GRACE_PERIOD, Moment, Position};
 
 /// A cache is named as delaying writes once one has waited this long for it. That must be well
 /// within the shortest lease, or a frozen server would lapse without ever being named.
@@ -30,6 +30,8 @@ pub struct CacheView {
     pub silent_for: Duration,
     /// Whether it relies on this node's leases, and has no link of its own to it (R3).
     pub unlinked: bool,
+    /// The clock that its checks go by.
+    pub clock: ClockTrust,
 }
 
 /// Where a cache stands with one node.
@@ -70,6 +72,7 @@ impl CacheView {
             lease: record.length(),
             lease_left: record.last_expiry().since(now),
             silent_for: now.since(record.heard_at()),
+            clock: record.clock,
             unlinked: record.held_lease_lately(now) && !record.direct_link.is_open(now),
         })
     }

@@ -52,7 +52,7 @@ impl FeedLoad {
 }
 
 /// What an incarnation asks for, if it was given no fixed length.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LeaseBackoff {
     /// When the newest request that a majority has answered was sent.
     renewed: Option<Moment>,

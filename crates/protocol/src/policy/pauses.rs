@@ -9,7 +9,7 @@ use super::tuning::{OUTAGE, PAUSE, Scale};
 use crate::{Health, LeaseLength, Moment, Pause};
 
 /// Finds the gaps in which an incarnation was not running, or not in touch with any node.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PauseDetector {
     process_started: Moment,
     pub(crate) scale: Scale,

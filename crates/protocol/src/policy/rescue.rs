@@ -14,7 +14,7 @@ const LEFT_ONE_IN: u32 = 5;
 const REPEAT_AFTER: Duration = Duration::from_millis(250);
 
 /// The timer of one incarnation's rescues.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Rescues {
     /// Until then the feed is trusted to bring the next renewal.
     pub(crate) feed_trusted_until: Moment,

@@ -13,7 +13,7 @@ use crate::cache::Leases;
 use crate::{LeaseLength, Moment, NodeName, Roster};
 
 /// The timetable of direct renewals. A period has one slot for each node of a majority.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Rota {
     pub(crate) period: Duration,
     next_period: Moment,

@@ -293,6 +293,7 @@ impl Suppression {
         // Promise 5 is in terms of a server's last lease, so no earlier one may outlast that.
         let is_fixed = request.health.renewal == Renewal::Fixed;
         let left = if is_fixed { Duration::ZERO } else { record.last_expiry().since(now) };
+        let left = left.saturating_sub(request.health.clock.allowance());
         LeaseLength::clamped(request.length.get().max(left).min(allowed).saturating_sub(deaf_for))
     }
 
@@ -310,6 +311,7 @@ impl Suppression {
             && request.health.renewal != Renewal::Fixed
         {
             let usable = self.progress.until_overdue(now, self.fleet.position_of(record));
+            let usable = usable.saturating_sub(request.health.clock.allowance());
             let usable = usable.saturating_sub(SURVEY_EVERY).max(SHORTEST_ADAPTIVE);
             let excess = length.get().saturating_sub(usable);
             if request.health.distance.is_some() {

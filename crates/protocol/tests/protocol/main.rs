@@ -18,6 +18,7 @@ mod races;
 mod recoveries;
 mod reference_models;
 mod relayed;
+mod rounds;
 mod stage;
 mod stragglers;
 mod suppression;

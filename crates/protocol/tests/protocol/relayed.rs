@@ -236,7 +236,7 @@ fn the_time_that_a_node_takes_over_a_heavy_batch_shortens_no_lease() {
     asked.health.renewal = Renewal::Relayed;
     let mut renew_after = |stage: &mut Stage, span| {
         stage.wait(span);
-        asked.id.0 += 1;
+        asked.id.number += 1;
         stage.nodes[0].request(stage.now, server("ward"), asked)
     };
     renew_after(&mut stage, ms(0));

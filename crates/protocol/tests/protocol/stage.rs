@@ -52,7 +52,7 @@ pub(crate) fn log_on(size: usize, length: usize, run_id: u64) -> Vec<Head> {
 pub(crate) fn request(incarnation: u8, applied: Mark, length: LeaseLength) -> LeaseRequest {
     let incarnation = Incarnation([incarnation; 16]);
     let health = Health::default();
-    LeaseRequest { incarnation, id: RequestId(1), length, applied, health }
+    LeaseRequest { incarnation, id: RequestId::from(1), length, applied, health }
 }
 
 pub(crate) struct Stage<const NODES: usize = 3> {

@@ -4,6 +4,7 @@ mod grace;
 mod handle;
 mod namespaces;
 mod neighbours;
+mod pauses;
 mod stress;
 
 use std::path::{Path, PathBuf};

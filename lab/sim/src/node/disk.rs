@@ -40,7 +40,7 @@ impl Disk {
         let named = match message {
             ToGrantor::Request(request) => request.health.follows.map(|(origin, _)| origin),
             ToGrantor::Heard(origin) => Some(*origin),
-            ToGrantor::Left(_) => None,
+            ToGrantor::Confirm(..) | ToGrantor::Left(_) => None,
         };
         self.reported.extend(named.filter(|it| !self.reported.contains(it)));
     }

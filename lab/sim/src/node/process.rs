@@ -145,6 +145,14 @@ impl<L: Ledger> Process<L> {
                     ToServer::Reply(self.id, env.disks[self.id.0].show(), reply),
                 );
             }
+            ToGrantor::Confirm(incarnation, id) => {
+                let reply = self.grantor.confirm(self.clock.read(env.now), incarnation, id);
+                env.tell_server(
+                    self.id,
+                    from,
+                    ToServer::Reply(self.id, env.disks[self.id.0].show(), reply),
+                );
+            }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
             ToGrantor::Heard(_) => {}
         }

@@ -244,7 +244,7 @@ impl<I: Index> Process<I> {
                 host.set_timer(env, takes, CacheTimer::Publish);
             }
             Effect::SetDeadline(deadline) => self.set_deadline(env, host, deadline)?,
-            Effect::Explain(_) | Effect::SetOverdue(_) => {}
+            Effect::Explain(_) | Effect::SetOverdue(_) | Effect::SetConfirmed(_) => {}
             Effect::Close => self.region.set_deadline(Moment::ZERO),
             Effect::Tell(node, message) => {
                 host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));

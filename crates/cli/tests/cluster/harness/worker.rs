@@ -53,7 +53,8 @@ impl Worker {
         let wait = if leases_are_fixed() { "--wait 0s" } else { "" };
         let line =
             format!("check --stdin {wait} {} --node {} --tls", lease_flag(), nodes.join(","));
-        Self::start(inforce(&line).arg(&server.tls))
+        let clock = fleet.config().clock.unwrap_or_else(super::clock);
+        Self::start(inforce(&line).arg(&server.tls).arg(format!("--clock={clock}")))
     }
 
     fn start(command: Inforce) -> Self {

@@ -1,0 +1,86 @@
+//! How a deadline on the guest's clock is held to the host's clock too (C11).
+//!
+//! The host's clock leads the guest's by some amount, and each pause adds its length to that lead.
+//! The cache reads both before it sends any request, and publishes the lowest lead under which a
+//! lease that may still be running was asked for. A check subtracts that lead from the host's time,
+//! and so learns what the guest's clock would show if it had not stopped since. Once the host's
+//! clock has gone back, or may be another host's, nothing is published until those leases are over.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use inforce_protocol::{MAX_LEASE, Moment};
+
+use super::HostReading;
+
+/// A reading matters for as long as a lease that was asked for after it may run.
+const REMEMBERED: Duration = MAX_LEASE.saturating_add(Duration::from_secs(1));
+
+/// Readings that are this close together are kept as one, with the lower lead.
+const GRAIN: Duration = Duration::from_millis(100);
+
+/// Expiries are timed on the guest's clock alone (C8), so it may not have lost more than this.
+const MOST_LOST: Duration = Duration::from_millis(10);
+
+/// What a check needs to make use of the host's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostAnchor {
+    /// The least by which the host's clock has lately led the guest's.
+    pub(crate) lead_ns: u64,
+    /// The cache's last reading of the host's clock.
+    pub(crate) latest_ns: u64,
+    /// The marker of that reading.
+    pub(crate) marker: u64,
+}
+
+impl HostAnchor {
+    /// `now`, with the time added that the guest's clock has lost. `None` if that is too much or
+    /// cannot be told. The anchor must have been read first, then `now`, and then the host.
+    pub fn correct(self, now: Moment, host: HostReading) -> Option<Moment> {
+        let is_same_clock =
+            host.unix_ns >= self.latest_ns && (self.marker == 0 || host.marker == self.marker);
+        let corrected = Moment(host.unix_ns.checked_sub(self.lead_ns)?);
+        (is_same_clock && corrected.since(now) <= MOST_LOST).then_some(corrected)
+    }
+}
+
+/// One incarnation's recent readings of its host's clock.
+#[derive(Clone, Debug, Default)]
+pub struct HostWatch {
+    /// Oldest first. Each lasts until the next begins.
+    spells: VecDeque<Spell>,
+    last: Option<HostReading>,
+    distrusted_until: Moment,
+}
+
+#[derive(Clone, Debug)]
+struct Spell {
+    since: Moment,
+    lowest_lead_ns: u64,
+}
+
+impl HostWatch {
+    /// Notes what the `host` answered just after `now`, and returns what to publish.
+    pub fn observe(&mut self, now: Moment, host: Option<HostReading>) -> Option<HostAnchor> {
+        let last = std::mem::replace(&mut self.last, host);
+        let continues = |host: &HostReading| {
+            last.is_none_or(|last| last.unix_ns <= host.unix_ns && last.marker == host.marker)
+        };
+        let Some(host) = host.filter(continues) else {
+            self.spells.clear();
+            self.distrusted_until = now + REMEMBERED;
+            return None;
+        };
+        let lead_ns = host.unix_ns.saturating_sub(now.0);
+        match self.spells.back_mut().filter(|spell| now < spell.since + GRAIN) {
+            Some(spell) => spell.lowest_lead_ns = spell.lowest_lead_ns.min(lead_ns),
+            None => self.spells.push_back(Spell { since: now, lowest_lead_ns: lead_ns }),
+        }
+        while self.spells.get(1).is_some_and(|next| next.since + REMEMBERED <= now) {
+            self.spells.pop_front();
+        }
+        let lead_ns = self.spells.iter().map(|spell| spell.lowest_lead_ns).min()?;
+        let anchor = HostAnchor { lead_ns, latest_ns: host.unix_ns, marker: host.marker };
+        (now >= self.distrusted_until).then_some(anchor)
+    }
+}
