@@ -3,6 +3,7 @@
 //! This crate knows how to inject a fault. Each caller decides when, and into which victim.
 
 pub mod disk;
+mod guest;
 mod hoarder;
 mod network;
 mod process;
@@ -10,6 +11,7 @@ mod proxy;
 mod throttle;
 
 pub use disk::{DiskFault, Wipe};
+pub use guest::{Guest, GuestConfig};
 pub use hoarder::{Hoarder, Unread};
 pub use network::Network;
 pub use process::ProcessFault;

@@ -25,6 +25,7 @@ mod enrolment;
 mod expiry;
 mod fallback;
 mod formats;
+mod guests;
 mod harness;
 mod holds;
 mod idempotency;
