@@ -21,15 +21,16 @@ pub struct LogQuery {
     pub backup_unix_ms: u64,
 }
 
-/// The query of `POST /v1/release`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+/// The body of `POST /v1/amend`. A history is named by 16 hexadecimal digits, as in the status.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct ReleaseQuery {
-    /// Confirms that this cluster is the right one, and that no node of another history that servers
-    /// know of runs, or will again. A release replaces none without it.
-    #[serde(default)]
-    pub other_nodes_are_stopped: bool,
+pub struct AmendRequest {
+    /// The right history. A node of any other refuses the request.
+    pub keep: String,
+    /// The histories whose nodes are stopped for good.
+    #[serde(deserialize_with = "crate::bounded::list::<128, _, _>")]
+    #[schema(max_items = 128)]
+    pub replace: Vec<String>,
 }
 
 /// The body of `POST /v1/seal`.

@@ -97,6 +97,8 @@ pub enum Administration {
     RevokeServer { server: CacheName },
     /// A new ceiling on the size of the state.
     SetCeiling { bytes: u64 },
+    /// This history replaces these others too. Their nodes retire, and their servers follow this one.
+    Amend { replaces: Vec<String> },
 }
 
 impl Administration {

@@ -101,6 +101,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Skip { .. }
         | Administration::Restore {}
         | Administration::Release {}
+        | Administration::Amend { .. }
         | Administration::Seal {}
         | Administration::IssueEnrolmentTokens { .. }
         | Administration::Enrol { .. }

@@ -5,7 +5,6 @@
 
 mod conveyor;
 mod format;
-mod histories;
 mod impatient;
 
 use std::fs::{self, File};
@@ -16,14 +15,14 @@ use std::time::{Duration, Instant};
 
 use inforce_files::AtomicFile;
 use inforce_index::Writer;
-use inforce_protocol::cache::Histories;
 use inforce_protocol::{Head, NodeAddress};
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::conveyor::Conveyor;
 use self::format::{decode, encode};
-use self::impatient::{ImpatientFile, unless_hung};
+use self::impatient::ImpatientFile;
+pub(crate) use self::impatient::unless_hung;
 use crate::seeds::may_lead_elsewhere;
 use crate::state::State;
 
@@ -38,7 +37,7 @@ const RANGE_OVERHEAD: usize = 64;
 const COOLDOWN_FACTOR: u32 = 4;
 
 /// A disk that takes this long over one step of a start is taken to have hung.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// The checkpoint in one data directory, which this process owns.
 #[derive(Default)]
@@ -127,28 +126,18 @@ impl Checkpoints {
         }));
     }
 
-    /// What the last process knew of histories, if it was loading and had the same seeds.
-    pub(crate) async fn histories(&self) -> Histories {
-        let Some(file) = self.file.clone() else { return Histories::default() };
-        let seeds = Arc::clone(&self.seeds);
-        let read = unless_hung(self.patience, move || histories::read(&file, &seeds));
-        read.await.unwrap_or_default()
+    /// The directory, if this process has been able to lock it.
+    pub(crate) fn directory(&self) -> Option<&Path> {
+        self.file.as_deref()?.parent()
     }
 
-    /// Deletes the checkpoint, and makes the next one due at once. Until then the disk keeps what
-    /// is `known`, so that no restart takes the cache back to the history that it has left (H1).
-    pub(crate) fn discard(&mut self, known: &Histories) {
+    /// Deletes the checkpoint, and makes the next one due at once.
+    pub(crate) fn discard(&mut self) {
         self.discarded = true;
         self.make_due();
         let Some(file) = self.file.clone() else { return };
         let disk = Arc::clone(&self.disk);
-        let known = known.clone();
-        let seeds = Arc::clone(&self.seeds);
-        let replace = move || {
-            let kept = histories::write(&file, &known, &seeds);
-            fs::remove_file(file).and(kept)
-        };
-        tokio::spawn(async move { on_disk(&disk, replace).await });
+        tokio::spawn(async move { on_disk(&disk, || fs::remove_file(file)).await });
     }
 
     pub(crate) fn make_due(&mut self) {
@@ -172,9 +161,7 @@ async fn on_disk(
 fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
     let mut out = AtomicFile::create(file)?;
     conveyor.unload(&mut out)?;
-    out.commit()?;
-    histories::remove(file);
-    Ok(())
+    out.commit()
 }
 
 /// Loads a checkpoint for a cache that has been given `seeds`.
@@ -215,32 +202,12 @@ mod tests {
         let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
         let (head, state) = halves(&file, 1, "ana");
         assert!(checkpoints.load(None).await.is_some());
-        checkpoints.discard(&Histories::default());
+        checkpoints.discard();
         while file.exists() {
             tokio::task::yield_now().await;
         }
         fs::write(&file, [head, state].concat()).unwrap();
         assert!(checkpoints.load(None).await.is_none());
-    }
-
-    #[tokio::test]
-    async fn a_restart_between_two_checkpoints_forgets_no_history_unless_the_seeds_have_changed() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        let seeds = |seed: &str| vec![seed.parse().unwrap()];
-        let mut checkpoints =
-            Checkpoints::open(Some(directory.path()), seeds("a=a:1")).await.unwrap();
-        halves(&file, 1, "ana");
-        let mut known = Histories::following(&Head::default());
-        known.hear(Origin(7));
-        checkpoints.discard(&known);
-        while file.exists() {
-            tokio::task::yield_now().await;
-        }
-        assert_eq!(checkpoints.histories().await, known);
-        assert_eq!(histories::read(&file, &seeds("a=b:1")).unwrap(), Histories::default());
-        halves(&file, 2, "bo");
-        assert_eq!(checkpoints.histories().await, Histories::default());
     }
 
     /// Opening a named pipe waits for a writer.
@@ -316,7 +283,7 @@ mod tests {
             assert!(began.elapsed() < Duration::from_secs(60), "the pin is still held");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        checkpoints.discard(&Histories::default());
+        checkpoints.discard();
         assert!(file.exists(), "the cache's own thread has touched the disk");
     }
 }

@@ -164,7 +164,7 @@ impl Ranges {
                 }
                 FromFeeder::Grants(grants) => self.pass_on_grants(grants),
                 FromFeeder::Compacted => self.pass_on(Event::Compacted(self.node)).await?,
-                FromFeeder::Snapshot(_) => return Err(LinkError::Closed),
+                FromFeeder::Snapshot(_) | FromFeeder::Records(_) => return Err(LinkError::Closed),
             }
         }
     }

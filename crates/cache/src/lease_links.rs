@@ -1,13 +1,12 @@
-//! A cache's persistent links to every node, which carry only lease requests and replies.
+//! A cache's persistent links to every node, which carry leases and founding records.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{Incarnation, LeaseReply, NodeAddress, NodeName, Origin, ToGrantor};
+use inforce_protocol::{FromGrantor, Incarnation, NodeAddress, NodeName, ToGrantor};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::backoff;
@@ -19,13 +18,10 @@ const QUEUE: usize = 8;
 /// run out by then anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// How often a cache that is loading tells the nodes of the histories that it has heard of.
-const TELL_EVERY: Duration = Duration::from_secs(1);
-
 /// What happens on the link to a node.
 pub(crate) enum Event {
     Opened,
-    Reply(LeaseReply),
+    Message(FromGrantor),
     Closed,
 }
 
@@ -130,8 +126,8 @@ async fn carry(
     loop {
         tokio::select! {
             Some(message) = queue.recv() => link.send(&message).await?,
-            reply = link.receive() => {
-                events.send((node, Event::Reply(reply?))).await.ok();
+            message = link.receive() => {
+                events.send((node, Event::Message(message?))).await.ok();
                 *failures = 0;
             }
         }
@@ -146,32 +142,4 @@ pub(crate) async fn tell_left(
 ) -> Result<(), LinkError> {
     let mut link = dialer.dial(&node, Purpose::Lease).await?;
     link.send(&ToGrantor::Left(incarnation)).await
-}
-
-/// H1: if a cache has `heard` of several histories, the right one must learn which it has to replace.
-/// The nodes are told until the result is dropped.
-pub(crate) fn keep_telling(
-    dialer: &Dialer,
-    nodes: &[NodeAddress],
-    heard: &[Origin],
-) -> JoinSet<()> {
-    let nodes = nodes.iter().filter(|_| heard.len() > 1);
-    nodes.map(|node| tell_heard(dialer.clone(), node.clone(), heard.to_vec())).collect()
-}
-
-async fn tell_heard(dialer: Dialer, node: NodeAddress, heard: Vec<Origin>) {
-    let mut link = None;
-    loop {
-        if link.is_none() {
-            link = backoff::dial(&dialer, &node, Purpose::Lease, 0).await.ok();
-        }
-        for &origin in &heard {
-            if let Some(open) = &mut link
-                && open.send(&ToGrantor::Heard(origin)).await.is_err()
-            {
-                link = None;
-            }
-        }
-        sleep(TELL_EVERY).await;
-    }
 }

@@ -14,6 +14,7 @@ mod handover;
 mod lapses;
 mod lease_links;
 mod load;
+mod records;
 mod region_dir;
 mod rounds;
 mod running;

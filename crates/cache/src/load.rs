@@ -11,8 +11,8 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Head, NodeName};
+use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
+use inforce_protocol::{FromFeeder, Head, Origin, ToFeeder};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -22,8 +22,9 @@ use self::relay::Relay;
 use self::stream::SnapshotStream;
 use crate::backoff::HedgedDials;
 use crate::handover::Handover;
+use crate::records::Records;
 use crate::state::State;
-use crate::{CacheError, Config, lease_links};
+use crate::{CacheError, Config};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
@@ -39,35 +40,23 @@ enum Failure {
     Silent,
     #[error("the node stalled or sent something else")]
     NoSnapshot,
-    #[error("the node holds a history that has been replaced")]
-    Stray,
+    #[error("the node holds the history {0}, which {1} has replaced")]
+    Replaced(Origin, Origin),
     #[error(
-        "the node is of another cluster. If that is the right one, and it does not have the place \
-         of most old nodes, stop this process, empty its data directory, and start it with the new \
-         nodes' addresses. If not, stop the node for good, and then run `inforce release \
-         --other-nodes-are-stopped` at the right one"
+        "this cache knows of two histories, {0} and {1}, and neither has replaced the other. Stop \
+         the nodes of the wrong one for good, and then run `inforce amend` at the right one"
     )]
-    Outsider,
-    #[error(
-        "this cache knows of two histories, and the node's has not replaced the other. Stop the \
-         nodes of the wrong one for good, and then run `inforce release --other-nodes-are-stopped` \
-         at the right one"
-    )]
-    Contested,
+    Contested(Origin, Origin),
     #[error(transparent)]
     Cache(#[from] CacheError),
 }
 
-/// Tries the nodes in turn until a whole snapshot has come, of a history that may be followed (H1, C9).
-/// It returns none if it hears of another history first, so that the caller can keep that in mind.
+/// Tries the nodes in turn until a whole snapshot has come, of a history that may be followed (H1).
 pub(crate) async fn download(
     config: &Config,
     handover: &mut Handover,
-    may_share: bool,
-) -> Result<Option<State>, CacheError> {
-    let heard = handover.histories().heard().to_vec();
-    let _telling = lease_links::keep_telling(&config.dialer, &handover.nodes, &heard);
-    let mut relay = if may_share { open_relay(config) } else { None };
+) -> Result<State, CacheError> {
+    let mut relay = open_relay(config);
     let mut dials = HedgedDials::default();
     let mut contested = BTreeSet::new();
     let mut nodes = handover.nodes.clone();
@@ -76,23 +65,18 @@ pub(crate) async fn download(
         let attempt = async {
             let purpose = if relay.is_some() { Purpose::Share } else { Purpose::Feed };
             let link = dials.dial(&config.dialer, node, purpose, failures).await;
-            let frames = ask(link.ok_or(Failure::Silent)??, &config.dialer, relay.as_ref()).await?;
+            let link = link.ok_or(Failure::Silent)??;
+            let frames = ask(link, &config.dialer, relay.as_ref(), handover).await?;
             dials = HedgedDials::default();
-            let loaded = load(frames, config, node.name, handover).await;
+            let loaded = load(frames, config, &mut handover.records).await;
             // A peer may have caused a failure, so any retry downloads straight from a node.
             relay = None;
             loaded
         };
         match attempt.await {
-            Ok(state) => return Ok(Some(state)),
+            Ok(state) => return Ok(state),
             Err(Failure::Cache(error)) => return Err(error),
-            Err(error) if handover.histories().heard() != heard => {
-                tracing::warn!(%node, %error, "no snapshot yet");
-                return Ok(None);
-            }
-            Err(error @ (Failure::Contested | Failure::Outsider))
-                if contested.insert(node.name) =>
-            {
+            Err(error @ Failure::Contested(..)) if contested.insert(node.name) => {
                 tracing::error!(%node, %error, "refusing checks")
             }
             Err(error) if failures % LOG_ONE_IN == 0 => {
@@ -113,32 +97,49 @@ fn open_relay(config: &Config) -> Option<Relay> {
 }
 
 async fn ask(
-    link: Link,
+    mut link: Link,
     dialer: &Dialer,
     relay: Option<&Relay>,
+    handover: &mut Handover,
 ) -> Result<SnapshotStream, Failure> {
-    let Some(relay) = relay else { return SnapshotStream::direct(link).await };
+    let Some(relay) = relay else {
+        link.send(&ToFeeder::Load).await?;
+        hear_records(&mut link, handover).await?;
+        return Ok(SnapshotStream::direct(link));
+    };
     let (offer, spooler) = relay.begin();
-    SnapshotStream::shared(link, dialer, offer, spooler).await
+    link.send(&offer).await?;
+    hear_records(&mut link, handover).await?;
+    SnapshotStream::shared(link, dialer, spooler).await
+}
+
+/// H1: even a node that sends no snapshot shows its records.
+async fn hear_records(link: &mut Link, handover: &mut Handover) -> Result<(), Failure> {
+    let FromFeeder::Records(shown) = stream::receive_frame(link).await?.decode()? else {
+        return Err(Failure::NoSnapshot);
+    };
+    let holder = &link.peer_certificate().holder;
+    handover
+        .records
+        .hear(handover.nodes.iter().find(|it| Identity::Node(it.name) == *holder), shown);
+    Ok(())
 }
 
 async fn load(
     mut frames: SnapshotStream,
     config: &Config,
-    node: NodeName,
-    handover: &mut Handover,
+    records: &mut Records,
 ) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = frames.next().await? else {
         return Err(Failure::NoSnapshot);
     };
-    if !handover.admits(node, &head) {
-        return Err(if handover.histories().is_replaced(head.history.origin()) {
-            Failure::Stray
-        } else if handover.is_lone_outsider(node) {
-            Failure::Outsider
-        } else {
-            Failure::Contested
-        });
+    if !records.admit(&head) {
+        let own = head.history.origin();
+        let rival = records.foundings().unreplaced().find(|it| *it != own).unwrap_or(own);
+        let replacer = records.foundings().replacer_of(own);
+        return Err(
+            replacer.map_or(Failure::Contested(own, rival), |it| Failure::Replaced(own, it))
+        );
     }
     // The relay's port is already open, so revoked certificates must be refused from now on.
     config.dialer.credentials().revoke(&head.membership.revoked);

@@ -51,9 +51,11 @@ impl Supervisor {
             self.leave_for_predecessor(path).await?;
         }
         let seeds = self.config.seeds().await;
-        let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds).await?;
-        let mut handover = Handover::new(self.config.nodes.clone());
-        handover.follow(&checkpoints.histories().await);
+        let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds.clone()).await?;
+        let mut handover = Handover::new(&self.config);
+        if let Some(directory) = checkpoints.directory() {
+            handover.records.keep_in(directory.to_owned(), seeds).await;
+        }
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {
@@ -70,7 +72,7 @@ impl Supervisor {
                 }
                 tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
                 // The log since the checkpoint leads through the state that did not fit.
-                checkpoints.discard(handover.histories());
+                checkpoints.discard();
                 self.wait_for_room(pause, needed_mb * 1_000_000).await?;
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
@@ -80,14 +82,17 @@ impl Supervisor {
                     tracing::warn!("loading the state again: {reload}");
                     let is_foreign = u64::from(reload == Reload::Foreign);
                     self.progress.send_modify(|progress| progress.foreign_histories += is_foreign);
-                    checkpoints.discard(handover.histories());
+                    checkpoints.discard();
                 }
                 (None, Some(path)) if !self.stop.is_cancelled() => {
                     tracing::warn!(?path, "the region was deleted or replaced: making a new one");
                     // Fails if another agent owns the path, so the two never alternate.
                     self.leave_for_predecessor(path).await?;
                 }
-                (None, _) => return Ok(()),
+                (None, _) => {
+                    handover.records.close().await;
+                    return Ok(());
+                }
             }
         }
     }
@@ -174,8 +179,12 @@ impl Supervisor {
         let path = self.config.layout.path();
         let mut checkpoint = checkpoints.load(path).await;
         // A crash may have undone the removal of a checkpoint whose history the cache had left (H1).
-        if checkpoint.take_if(|it| !handover.histories().admit(&it.head)).is_some() {
-            checkpoints.discard(handover.histories());
+        let is_barred = |state: &mut State| match state.is_doubtful {
+            true => !handover.records.foundings().allows(state.head.history.origin()),
+            false => !handover.records.admit(&state.head),
+        };
+        if checkpoint.take_if(is_barred).is_some() {
+            checkpoints.discard();
         }
         if let Some(state) = checkpoint {
             tracing::info!(position = %state.head.history.position(), "loaded the checkpoint");
@@ -186,14 +195,7 @@ impl Supervisor {
             }
             return Ok(state);
         }
-        // A peer may have spoilt an attempt, so only the first is shared.
-        let mut may_share = true;
-        let state = loop {
-            match load::download(&self.config, handover, std::mem::take(&mut may_share)).await? {
-                Some(state) => break state,
-                None => checkpoints.discard(handover.histories()),
-            }
-        };
+        let state = load::download(&self.config, handover).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

@@ -2,6 +2,7 @@
 
 mod admin;
 mod agent;
+mod amend;
 mod apply;
 mod archive;
 mod audit;
@@ -76,6 +77,7 @@ pub(crate) enum Command {
     Seal(seal::Args),
     Restore(restore::Args),
     Release(release::Args),
+    Amend(amend::Args),
     #[command(subcommand)]
     Cert(cert::Command),
     Completions(completions::Args),
@@ -111,6 +113,7 @@ impl Command {
             Self::Restore(args) => block_on(restore::run(args, output))?,
             Self::Archive(args) => block_on(archive::run(args, output))?,
             Self::Seal(args) => block_on(seal::run(args, output))?,
+            Self::Amend(args) => block_on(amend::run(args, output))?,
             Self::Release(args) => block_on(release::run(args, output))?,
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,

@@ -94,6 +94,9 @@ pub(crate) fn administration(action: &Administration) -> String {
             format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
         }
         Administration::Restore {} => "restore (held)".to_owned(),
+        Administration::Amend { replaces } => {
+            format!("replace the history {}", replaces.join(", "))
+        }
         Administration::Release {} => "release".to_owned(),
         Administration::BreakGlass { action, resource, seconds, store, via } => {
             let flags = emergency_flags(store.as_ref(), via.as_ref());

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use inforce_protocol::node::{Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::Suppression;
 use inforce_protocol::{
-    CacheName, LeaseReply, LeaseRequest, Moment, NodeName, Origin, Position, Report, Vouch,
+    CacheName, LeaseReply, LeaseRequest, Moment, NodeName, Position, Report, SignedRecord, Vouch,
 };
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::clock;
@@ -25,9 +26,6 @@ pub trait Upstream: Send + Sync {
     /// N5: puts a request to the other grantors, whose replies go to [`Granting::route`].
     fn relay(&self, server: CacheName, request: LeaseRequest);
 
-    /// H1: `server` holds this history, or has heard of it.
-    fn hear_history(&self, server: CacheName, origin: Origin);
-
     /// `server` got no lease, because the grantor is starting.
     fn turned_away(&self, server: CacheName, request: &LeaseRequest);
 
@@ -41,13 +39,21 @@ pub struct Granting {
     pub(crate) grantor: Mutex<Grantor>,
     pub(crate) relays: Relays,
     pub(crate) upstream: Arc<dyn Upstream>,
+    /// The founding records that caches are shown (H1).
+    pub(crate) records: watch::Sender<Vec<SignedRecord>>,
 }
 
 impl Granting {
     /// A grantor called `name` that has just started (N4). Run [`Self::keep_time`] beside it.
     pub fn new(name: NodeName, policy: Suppression, upstream: Arc<dyn Upstream>) -> Self {
         let grantor = Mutex::new(Grantor::with_policy(clock::now(), policy));
-        Self { name, grantor, relays: Relays::default(), upstream }
+        Self {
+            name,
+            grantor,
+            relays: Relays::default(),
+            upstream,
+            records: watch::Sender::default(),
+        }
     }
 
     /// Looks at the grantor.
@@ -77,6 +83,17 @@ impl Granting {
     /// The log is about to be applied up to `position`.
     pub fn expect(&self, position: Position) {
         self.grantor.lock().expect(clock::now(), position);
+    }
+
+    /// Shows these founding records to every cache, now and on each new link (H1).
+    pub fn show(&self, records: Vec<SignedRecord>, serves_caches: bool) {
+        self.grantor.lock().set_serves_caches(serves_caches);
+        self.records.send_replace(records);
+    }
+
+    /// The records that it shows.
+    pub fn shown(&self) -> Vec<SignedRecord> {
+        self.records.borrow().clone()
     }
 
     /// Says whether replies should tell caches to prefer another feeder.

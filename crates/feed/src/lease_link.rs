@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use inforce_link::{Link, LinkError};
 use inforce_protocol::{
-    CacheName, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor, Withheld,
+    CacheName, FromGrantor, Incarnation, LeaseReply, LeaseRequest, Report, ToGrantor, Withheld,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::clock;
 use crate::feed::Feed;
@@ -15,9 +15,6 @@ use crate::incarnations::Incarnations;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A cache that is loading has no incarnation to be charged to, so this limits its messages.
-const PAUSE_AFTER_HEARD: Duration = Duration::from_millis(50);
 
 /// The name by which nodes know an incarnation: the one that it chose, bound to its certificate's.
 /// No cache can therefore report or leave for one on another server.
@@ -68,16 +65,22 @@ pub(crate) async fn serve_cache(
 ) -> Result<(), LinkError> {
     let mut permit = None;
     let mut open_link = OpenLink { granting, server, last: None };
+    let mut records = granting.records.subscribe();
+    records.mark_changed();
     loop {
-        let message = link.receive_within(IDLE_TIMEOUT).await?;
+        let message = tokio::select! {
+            biased;
+            message = link.receive_within(IDLE_TIMEOUT) => message?,
+            // Not before a request, since a cache that only leaves reads nothing.
+            _ = records.changed(), if open_link.last.is_some() => {
+                let shown = records.borrow_and_update().clone();
+                send(&mut link, FromGrantor::Records(shown)).await?;
+                continue;
+            }
+        };
         let incarnation = match message {
             ToGrantor::Request(request) => request.incarnation,
             ToGrantor::Confirm(incarnation, _) | ToGrantor::Left(incarnation) => incarnation,
-            ToGrantor::Heard(origin) => {
-                granting.upstream.hear_history(server, origin);
-                sleep(PAUSE_AFTER_HEARD).await;
-                continue;
-            }
         };
         let permit = match &permit {
             Some(permit) => permit,
@@ -90,16 +93,12 @@ pub(crate) async fn serve_cache(
                 let reply = open_link.request(feed.load().lengthen(request));
                 if reply.floor == Err(Withheld::Starting) {
                     granting.upstream.turned_away(server, &asked);
-                    if let Some((origin, _)) = asked.health.follows {
-                        granting.upstream.hear_history(server, origin);
-                    }
                 }
                 LeaseReply { incarnation, ..reply }
             }
             ToGrantor::Confirm(_, id) => {
                 granting.grantor.lock().confirm(clock::now(), incarnation, id)
             }
-            ToGrantor::Heard(_) => unreachable!("it names no incarnation"),
             ToGrantor::Left(_) => {
                 if granting.is_granting() {
                     granting.report(Report::Left(qualify(server, incarnation)));
@@ -111,6 +110,14 @@ pub(crate) async fn serve_cache(
             reply.latest = Default::default();
             reply.origin = Default::default();
         }
-        timeout(IDLE_TIMEOUT, link.send(&reply)).await.map_err(|_| LinkError::TimedOut)??;
+        if records.has_changed().is_ok_and(|it| it) {
+            let shown = records.borrow_and_update().clone();
+            send(&mut link, FromGrantor::Records(shown)).await?;
+        }
+        send(&mut link, FromGrantor::Reply(reply)).await?;
     }
+}
+
+async fn send(link: &mut Link, message: FromGrantor) -> Result<(), LinkError> {
+    timeout(IDLE_TIMEOUT, link.send(&message)).await.map_err(|_| LinkError::TimedOut)?
 }

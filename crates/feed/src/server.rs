@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Link, LinkError};
-use inforce_protocol::{CacheName, ToFeeder};
+use inforce_protocol::{CacheName, FromFeeder, Origin, ToFeeder};
 use tokio::runtime::Handle;
 
 use crate::feed::{Feed, Snapshot, Snapshots, Subscriber};
@@ -47,9 +47,11 @@ impl CacheServer {
         mut link: Link,
     ) -> Result<(), LinkError> {
         match stand_by(&mut link).await? {
-            _ if !self.may_feed() => {}
-            ToFeeder::Load => self.lend_snapshot(name, async |it| it.send(link).await).await?,
-            ToFeeder::Follow { incarnation, applied, relayed } => {
+            ToFeeder::Load => {
+                self.lend_snapshot(name, link, async |it, link| it.send(link).await).await?
+            }
+            ToFeeder::Follow { origin, .. } if self.fed_history() != Some(origin) => {}
+            ToFeeder::Follow { incarnation, applied, relayed, .. } => {
                 let allowance =
                     self.incarnations.admit(Instant::now(), name, incarnation)?.allowance;
                 hand_over(&self.feed_runtime.clone(), link, async move |link| {
@@ -70,30 +72,36 @@ impl CacheServer {
     /// Serves a link on which the server `name` asks for a snapshot, and offers to pass it on.
     pub async fn share_snapshot(&self, name: CacheName, mut link: Link) -> Result<(), LinkError> {
         let offer = link.receive_within(HELLO_TIMEOUT).await?;
-        if self.may_feed() {
-            self.lend_snapshot(name, async |it| it.share(name, offer, link).await).await?;
-        }
-        Ok(())
+        self.lend_snapshot(name, link, async |it, link| it.share(name, offer, link).await).await
     }
 
-    /// Charges the server for as much of the snapshot as was written, whether it has read that or not.
+    /// Shows the founding records, and then sends a snapshot if it may. It charges the server for as
+    /// much of that as was written, whether the server has read it or not.
     async fn lend_snapshot(
         &self,
         name: CacheName,
-        send: impl AsyncFnOnce(&Snapshot) -> Result<(), LinkError>,
+        mut link: Link,
+        send: impl AsyncFnOnce(&Snapshot, Link) -> Result<(), LinkError>,
     ) -> Result<(), LinkError> {
+        let records = self.granting.records.borrow().clone();
+        link.send(&FromFeeder::Records(records)).await?;
+        if self.fed_history().is_none() {
+            return Ok(());
+        }
         let allowance = self.incarnations.allowance(Instant::now(), name);
         allowance.admit_snapshot(Instant::now())?;
         let snapshot = self.snapshots.recent();
-        let sent = send(&snapshot).await;
+        let sent = send(&snapshot, link).await;
         allowance.charge_snapshot(Instant::now(), snapshot.bytes());
         sent
     }
 
-    /// Whether it is known which servers are revoked. The state may be far behind until leases are
-    /// granted, and a restore may have lost a revocation until the release (H2).
-    fn may_feed(&self) -> bool {
-        self.granting.is_granting() && !self.granting.upstream.is_held()
+    /// The history that caches may be fed, once it is known which servers are revoked. The state may be
+    /// far behind until leases are granted, and a restore may have lost a revocation until the release (H2).
+    fn fed_history(&self) -> Option<Origin> {
+        self.granting
+            .read(|grantor, _| grantor.served())
+            .filter(|_| !self.granting.upstream.is_held())
     }
 }
 

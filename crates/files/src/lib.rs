@@ -4,12 +4,14 @@
 //! with 0600, whatever the umask.
 
 mod atomic;
+mod checked;
 mod directory;
 mod format;
 mod pending;
 mod text;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
+pub use checked::{read_checked, write_checked};
 pub use directory::{create_dir, lock_dir, sync_dir};
 pub use format::{other_format, refuse_other_version};
 pub use pending::{overdue, timed};

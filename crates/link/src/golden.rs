@@ -2,7 +2,9 @@
 
 use inforce_golden::Golden;
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
-use inforce_protocol::{FromFeeder, Head, LeaseReply, ToFeeder, ToGrantor, Version};
+use inforce_protocol::{
+    Foundings, FromFeeder, FromGrantor, Head, RecordRequest, ToFeeder, ToGrantor, Version,
+};
 
 use crate::chunk::Chunk;
 use crate::handshake::Verdict;
@@ -15,10 +17,11 @@ fn links() {
         .bytes("a protocol", &Purpose::Feed.protocols(Version::OLDEST).next().unwrap())
         .shape::<Verdict>("the end of a handshake")
         .shape::<Chunk>("a piece of a long message")
-        .shape::<(ToGrantor, LeaseReply)>("a lease link")
+        .shape::<(ToGrantor, FromGrantor)>("a lease link")
         .shape::<(ToFeeder, FromFeeder)>("a feed link")
         .shape::<(Offer, Source, Ticket, Digests, Fallback)>("a share link")
         .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")
-        .shape::<inforce_protocol::cache::Histories>("what a cache knows while it loads")
+        .shape::<RecordRequest>("a link for founding records")
+        .shape::<(Foundings, Vec<crate::NodeAddress>)>("a cache's founding records")
         .check("link");
 }

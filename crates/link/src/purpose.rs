@@ -19,6 +19,9 @@ const MAX_CACHE_FRAME_BYTES: usize = 256;
 /// Room for a certificate and its chain.
 const MAX_ENROL_FRAME_BYTES: usize = 16 << 10;
 
+/// Room for the founding records that a cache carries, each with a chain of certificates.
+const MAX_RECORDS_FRAME_BYTES: usize = 64 << 10;
+
 /// Room for a part of a snapshot, or for its head.
 const MAX_SHARED_FRAME_BYTES: usize = 1 << 20;
 
@@ -43,11 +46,13 @@ pub enum Purpose {
     Share,
     /// A server's request for its first certificate, or for its next.
     Enrol,
+    /// Founding records, from anybody to a node.
+    Records,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Raft,
         Self::Operate,
         Self::Vouch,
@@ -57,6 +62,7 @@ impl Purpose {
         Self::AuditUpload,
         Self::Share,
         Self::Enrol,
+        Self::Records,
     ];
 
     /// Whether `dialer` may open a link for this purpose.
@@ -68,6 +74,9 @@ impl Purpose {
             }
             Self::Lease | Self::Feed | Self::Share => matches!(dialer, Identity::Cache(_)),
             Self::Enrol => dialer.server().is_some(),
+            Self::Records => {
+                matches!(dialer, Identity::Node(_) | Identity::Operator(_) | Identity::Cache(_))
+            }
         }
     }
 
@@ -81,6 +90,7 @@ impl Purpose {
         match (self, sender) {
             (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
             (Self::Enrol, _) => MAX_ENROL_FRAME_BYTES,
+            (Self::Records, _) => MAX_RECORDS_FRAME_BYTES,
             (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
             (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::AuditUpload, _) => {
@@ -123,6 +133,7 @@ impl fmt::Display for Purpose {
             Self::AuditUpload => "audit-upload",
             Self::Share => "share",
             Self::Enrol => "enrol",
+            Self::Records => "records",
         })
     }
 }

@@ -193,10 +193,7 @@ mod tests {
             distance: Some(Duration::MAX),
             unheard_for: Duration::MAX,
             term: u64::MAX,
-            follows: Some((
-                inforce_protocol::Origin(u64::MAX),
-                inforce_protocol::Generation(u64::MAX),
-            )),
+            generation: Some(inforce_protocol::Generation(u64::MAX)),
             ..Health::default()
         };
         Frame::encode(&ToFeeder::Renew(LeaseRequest {

@@ -120,9 +120,9 @@ async fn each_role_gets_only_its_own_purposes() {
     let world = World::new();
     let node = world.member(NODE);
     let roles: [(&str, &[Purpose]); 3] = [
-        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, AuditUpload]),
-        (CACHE, &[Lease, Feed, Share, Enrol]),
-        ("ana.operator.inforce", &[Operate, AuditUpload]),
+        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, AuditUpload, Purpose::Records]),
+        (CACHE, &[Lease, Feed, Share, Enrol, Purpose::Records]),
+        ("ana.operator.inforce", &[Operate, AuditUpload, Purpose::Records]),
     ];
     for (name, allowed) in roles {
         let dialer = world.member(name);

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_link::{
-    Authority, BadSignature, CA_FILE, CERT_FILE, Credentials, Identity, Signature, Signers,
+    Authority, BadSignature, CA_FILE, CERT_FILE, Certificate, Credentials, Identity, Signature,
+    Signers,
 };
+use inforce_protocol::{FoundingRecord, Origin, SignedRecord};
 use tempfile::TempDir;
 
 const HASH: [u8; 32] = [7; 32];
@@ -67,4 +69,28 @@ fn a_signature_outlives_its_certificate() {
     std::thread::sleep(Duration::from_millis(1_100));
     let mut signers = Signers::trusted_by(&cluster.place("a.node")).unwrap();
     assert_eq!(signers.verify(&HASH, &signature), Ok(()));
+}
+
+#[test]
+fn a_founding_record_is_believed_only_as_a_node_signed_it_and_until_that_is_revoked() {
+    let cluster = Cluster::new();
+    let stranger = Cluster::new();
+    let member = |cluster: &Cluster, holder| {
+        cluster.signature(holder, Authority::DEFAULT_LIFETIME);
+        Credentials::load(cluster.place(holder)).unwrap()
+    };
+    let [signer, judge] = ["a.node", "b.node"].map(|holder| member(&cluster, holder));
+    let record = |history, replaced| FoundingRecord {
+        history: Origin(history),
+        replaces: vec![Origin(replaced)],
+    };
+    let signed = signer.sign_record(record(2, 1)).unwrap();
+    assert!(judge.believes(&signed));
+    for record in [record(1, 2), record(2, 3), record(3, 1)] {
+        assert!(!judge.believes(&SignedRecord { record, ..signed.clone() }));
+    }
+    assert!(!judge.believes(&member(&stranger, "a.node").sign_record(record(2, 1)).unwrap()));
+    let pem = std::fs::read_to_string(cluster.place("a.node").join(CERT_FILE)).unwrap();
+    judge.revoke(&[Certificate::from_pem(&pem).unwrap().id]);
+    assert!(!judge.believes(&signed));
 }

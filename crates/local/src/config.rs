@@ -27,10 +27,6 @@ pub struct Config {
     pub spare_nodes: usize,
     /// Appended to each node's command line.
     pub node_args: Vec<String>,
-    /// Appended to the command line of `inforce init`.
-    pub init_args: Vec<String>,
-    /// Whether the nodes take requests at once after a restore or an `init`.
-    pub skips_founding_wait: bool,
     /// The `--clock` of every member. Without it, they take that of any [`Process`](crate::Process).
     pub clock: Option<ClockSetting>,
     /// Required if any member is proxied.
@@ -54,8 +50,6 @@ impl Config {
             nodes: 3,
             spare_nodes: 0,
             node_args: Vec::new(),
-            init_args: Vec::new(),
-            skips_founding_wait: false,
             clock: None,
             router: None,
             proxied_nodes: false,

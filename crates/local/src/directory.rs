@@ -40,6 +40,8 @@ pub(crate) struct Directory {
     path: PathBuf,
     memory: Memory,
     authority: Authority,
+    /// Whether this process has made the authority.
+    pub(crate) has_new_authority: bool,
     ports: Vec<Port>,
     _regions: Watchdog,
 }
@@ -59,9 +61,17 @@ impl Directory {
         made.context("cannot use shared memory")?;
         let _regions = Watchdog::remove(&memory.regions, lock)?;
         let ca = path.join("ca");
-        let open = if ca.join(CA_FILE).exists() { Authority::open } else { Authority::create };
+        let has_new_authority = !ca.join(CA_FILE).exists();
+        let open = if has_new_authority { Authority::create } else { Authority::open };
         let authority = open(&ca)?;
-        Ok(Self { path: path.to_owned(), memory, authority, ports: Vec::new(), _regions })
+        Ok(Self {
+            path: path.to_owned(),
+            memory,
+            authority,
+            has_new_authority,
+            ports: Vec::new(),
+            _regions,
+        })
     }
 
     pub(crate) fn token_file(&self) -> PathBuf {

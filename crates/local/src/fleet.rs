@@ -188,7 +188,6 @@ impl Fleet {
             .flag("--token-file", [directory.token_file().display()])
             .flag("--peer", peers)
             .flag("--route", routes)
-            .switch("--skip-founding-wait", self.config.skips_founding_wait)
             .finish(&self.config.node_args);
         let process = Process::new(argv, directory.log(&name));
         Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
@@ -201,10 +200,12 @@ impl Fleet {
     }
 
     async fn init(&self) -> Result<()> {
+        if self.directory.lock().has_new_authority {
+            std::fs::write(self.operator_tls.join(crate::NEW_AUTHORITY_FILE), "")?;
+        }
         let founders = self.founders().iter().map(|node| &node.address);
         let argv = self.command("init", &self.operator_tls).flag("--peer", founders);
-        let init =
-            Process::new(argv.finish(&self.config.init_args), self.directory.lock().log("init"));
+        let init = Process::new(argv.finish(&[]), self.directory.lock().log("init"));
         init.start()?;
         let status = init.ended_by(Instant::now() + self.config.timeout).await;
         self.founders().iter().try_for_each(|node| crate::ready::alive(&node.name, node))?;
@@ -234,11 +235,6 @@ impl Argv {
     /// Repeats the flag for each of `values`.
     fn flag(mut self, flag: &str, values: impl IntoIterator<Item: Display>) -> Self {
         self.0.extend(values.into_iter().flat_map(|value| [flag.to_owned(), value.to_string()]));
-        self
-    }
-
-    fn switch(mut self, flag: &str, is_on: bool) -> Self {
-        self.0.extend(is_on.then(|| flag.to_owned()));
         self
     }
 

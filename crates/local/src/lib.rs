@@ -21,3 +21,7 @@ pub use fleet::Fleet;
 pub use member::{Node, Server};
 pub use port::Port;
 pub use process::Process;
+
+/// A note among an operator's credentials, by which a fleet tells the `init` that it runs that the
+/// authority is new. No old node can then exist, so that one `init` neither listens nor waits (H4).
+pub const NEW_AUTHORITY_FILE: &str = "new-authority";

@@ -43,6 +43,6 @@ pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
 pub use operate::REDIAL_TIME;
 pub use poison::{Skip, Skipped, skip};
 pub use recovery::excuse::{Excused, excuse};
-pub use recovery::init::{await_founding_wait, init};
-pub use recovery::restore::restore;
+pub use recovery::init::{FirstEntry, await_founding_wait, init, listen_for_caches};
+pub use recovery::restore::{Restoration, restore, rule_out_old_nodes};
 pub use status::{CachesSeen, Members, Phase, Status};

@@ -169,6 +169,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(archive::log))
         .routes(routes!(archive::seal))
         .routes(routes!(archive::release))
+        .routes(routes!(archive::amend))
         .routes(routes!(roster::members, roster::change))
         .routes(routes!(roster::drain))
         .routes(routes!(questions::permissions))

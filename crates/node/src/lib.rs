@@ -7,6 +7,7 @@
 
 mod audit;
 mod cache_server;
+mod founding;
 #[cfg(test)]
 mod golden;
 pub mod http;
@@ -28,5 +29,7 @@ mod upgrade;
 mod write;
 
 pub use audit::upload_segments;
+pub use founding::{Plan, histories_to_replace, init, restore};
+pub use inforce_state::FoundingKind;
 pub use node::{Config, Node, StartError};
 pub use replay::Replay;

@@ -55,6 +55,7 @@ async fn greet(
         (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.trail.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
+        (Purpose::Records, peer) => node.leases.records.serve(&node.log, peer, link).await?,
         (Purpose::Enrol, _) => {
             let request = link.receive_within(HELLO_TIMEOUT).await?;
             let reply = node.registrar.answer(link.peer_certificate(), &request).await;

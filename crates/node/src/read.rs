@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::leases::Leases;
 use crate::peers::Peers;
 use crate::shared_state::{SharedRights, SharedState, with_state};
-use crate::write::{WriteError, wait_until_in_force};
+use crate::write::{WriteError, refuse_if_retired, wait_until_in_force};
 
 /// A node that takes longer to apply a committed entry had better send its client to another.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -101,7 +101,7 @@ impl StateReader {
         while began.elapsed() < EXPIRY_TIMEOUT {
             let (pin, next) = self.read(|it| (it.ledger.pin(), it.ledger.next_expiry())).await?;
             if next.is_none_or(|due_ms| due_ms > overdue_ms) {
-                return Ok(Some(pin));
+                return refuse_if_retired(&self.leases).map(|()| Some(pin));
             }
             drop(pin);
             sleep(EXPIRY_POLL).await;

@@ -9,10 +9,12 @@ use std::path::Path;
 use inforce_api::{Administration, AuditEntry};
 use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
-use inforce_protocol::{LogPrefix, Position};
+use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
 use inforce_state::command::Command;
-use inforce_state::{Consequences, State};
+use inforce_state::{Consequences, FoundingKind, State};
+
+use crate::Plan;
 
 /// A backup's state and audit trail, and the entries applied to them since. Every call blocks.
 pub struct Replay {
@@ -36,6 +38,11 @@ impl Replay {
     /// How far it has got, and in which log.
     pub fn history(&self) -> &LogPrefix {
         &self.state.head.history
+    }
+
+    /// The cluster's members at this position.
+    pub fn nodes(&self) -> &[NodeAddress] {
+        &self.state.head.membership.nodes
     }
 
     /// Whether the cluster could acknowledge no change after this position (H3).
@@ -68,8 +75,15 @@ impl Replay {
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
-    /// to found a cluster from, as a temporary file beside `path`.
-    pub fn finish(mut self, path: &Path) -> io::Result<Backup> {
+    /// to found a cluster from, as a temporary file beside `path`. That cluster is to replace the
+    /// backup's history, all that this had replaced, and `replaces`.
+    pub fn finish(
+        mut self,
+        path: &Path,
+        kind: FoundingKind,
+        replaces: Vec<Origin>,
+    ) -> io::Result<(Backup, Plan)> {
+        self.state.found(kind, replaces);
         let action = Administration::Restore {};
         let act = Act::new(Actor::root(), action, None);
         let command = Some(Command::Act(Box::new(act), InForceStamp::default(), None).encode());
@@ -78,6 +92,8 @@ impl Replay {
         let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
         self.apply(&last)?;
         let state = self.state.snapshot(self.trail_writer.copy());
-        Backup::of(path, &last, &self.state.head.membership.nodes, state)
+        let id = rand::random();
+        let record = FoundingRecord::of(&self.state.head.restored(id, 0));
+        Ok((Backup::of(path, &last, self.nodes(), state)?, Plan { id, kind, record }))
     }
 }

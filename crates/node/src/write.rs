@@ -17,7 +17,9 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_link::Credentials;
 use inforce_log::{Cost, Log, ProposeError, SHORT_COMMAND_BYTES};
 use inforce_protocol::node::InForce;
-use inforce_protocol::{Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Position, Roster, Token};
+use inforce_protocol::{
+    Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Origin, Position, Roster, Token,
+};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use inforce_state::command::{self, Command, FirstSent, Write};
@@ -224,6 +226,11 @@ pub(crate) enum WriteError {
         FOUNDING_WAIT.as_secs()
     )]
     JustFounded,
+    /// Nothing was applied, since the servers follow another history (H5).
+    #[error(
+        "this node has retired, because the history {0} has replaced its own; use the new nodes"
+    )]
+    Retired(Origin),
     /// The error says whether anything may have been applied.
     #[error(transparent)]
     Log(#[from] ProposeError),
@@ -337,6 +344,7 @@ impl Writer {
             here = wait_until_in_force(&self.leases, position) => here?,
             elsewhere = elsewhere, if !proposal.awaits_this_node => elsewhere,
         };
+        refuse_if_retired(&self.leases).map_err(|_| ProposeError::Unknown)?;
         Ok((reply, position, census))
     }
 
@@ -405,7 +413,7 @@ impl Writer {
             sleep(START_TIMEOUT).await;
             self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
         }
-        Ok(())
+        refuse_if_retired(&self.leases)
     }
 
     async fn admit(&self, proposal: &Proposal) -> Result<Permit, WriteError> {
@@ -445,6 +453,11 @@ fn decode<Reply: DeserializeOwned>(
 ) -> Result<(Position, Reply), WriteError> {
     let reply = postcard::from_bytes(&reply).map_err(|_| WriteError::NotInForce(position))?;
     Ok((position, reply))
+}
+
+/// H5. What a retired node holds can still be backed up, exported and audited.
+pub(crate) fn refuse_if_retired(leases: &Leases) -> Result<(), WriteError> {
+    leases.retired_by().map_or(Ok(()), |replacer| Err(WriteError::Retired(replacer)))
 }
 
 /// Waits until no check can be answered from before `position`.

@@ -1,8 +1,6 @@
 //! The rules for a cache: it applies the log, holds leases and publishes a deadline.
 
 mod effect;
-mod histories;
-mod history_judge;
 mod holder;
 mod leases;
 mod relayed;
@@ -10,6 +8,5 @@ mod renewer;
 mod replica;
 
 pub use effect::{Effect, Reload};
-pub use histories::Histories;
 pub(crate) use leases::Leases;
 pub use replica::Replica;

@@ -73,11 +73,15 @@ pub struct Foundings {
 }
 
 impl Foundings {
-    /// Takes in a record, and says whether that changed anything.
+    /// Takes in a record, and says whether it was news.
     pub fn learn(&mut self, signed: SignedRecord) -> bool {
         let history = signed.record.history;
         let has_returned = self.left_behind.extract_if(.., |it| *it == history).count() > 0;
         if self.has(&signed) {
+            // The certificate behind the earlier signature may have been revoked since.
+            if let Some(same) = self.records.iter_mut().find(|it| signed.outdates(it)) {
+                *same = signed;
+            }
             return has_returned;
         }
         self.records.retain(|it| !signed.outdates(it));

@@ -80,6 +80,14 @@ impl Range {
 }
 
 impl Head {
+    /// The head of the history that is [founded](LogPrefix::restored) on this one, and replaces it.
+    #[must_use]
+    pub fn restored(&self, id: u64, unix_ms: u64) -> Self {
+        let mut membership = Membership::clone(&self.membership);
+        membership.replace([self.history.origin()]);
+        Self { history: self.history.restored(id, unix_ms), membership: Arc::new(membership) }
+    }
+
     /// The range that leads from `earlier`, a past state of this head, to this one.
     pub fn range_since(&self, earlier: &Self, delta: Bytes) -> Range {
         // Not by value: nodes that changed and changed back are news to a cache in between.

@@ -37,8 +37,8 @@ pub use founding::{FoundingRecord, Foundings, SignedRecord};
 pub use head::{Head, Membership, Range};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{
-    Census, FromFeeder, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause, Renewal,
-    Report, RequestId, Round, ToFeeder, ToGrantor, Vouch, Withheld,
+    Census, FromFeeder, FromGrantor, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause,
+    RecordRequest, Renewal, Report, RequestId, Round, ToFeeder, ToGrantor, Vouch, Withheld,
 };
 pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
 pub use position::Position;
@@ -48,5 +48,5 @@ pub use time::{
     ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment,
     OVERDUE_AFTER, WallTime,
 };
-pub use token::{BadToken, Origin, Token};
+pub use token::{BadOrigin, BadToken, Origin, Token};
 pub use version::{BadVersion, Version};

@@ -32,6 +32,19 @@ impl fmt::Display for Origin {
     }
 }
 
+/// A string that names no history.
+#[derive(Debug, thiserror::Error)]
+#[error("a history is named by 16 hexadecimal digits")]
+pub struct BadOrigin;
+
+impl FromStr for Origin {
+    type Err = BadOrigin;
+
+    fn from_str(hex: &str) -> Result<Self, BadOrigin> {
+        u64::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 16).map(Self).ok_or(BadOrigin)
+    }
+}
+
 /// A position together with the log that it is a position in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -57,10 +70,9 @@ impl FromStr for Token {
     type Err = BadToken;
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
-        let (position, origin) =
-            text.split_once('-').filter(|(_, hex)| hex.len() == 16).ok_or(BadToken)?;
+        let (position, origin) = text.split_once('-').ok_or(BadToken)?;
         Ok(Self {
-            origin: Origin(u64::from_str_radix(origin, 16).map_err(|_| BadToken)?),
+            origin: origin.parse().map_err(|_| BadToken)?,
             position: Position(position.parse().map_err(|_| BadToken)?),
         })
     }

@@ -334,7 +334,10 @@ impl Administrators {
                 self.issue(position, context.now_ms, token)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
-            Administration::Restore {} | Administration::Release {} | Administration::Seal {} => {
+            Administration::Restore {}
+            | Administration::Release {}
+            | Administration::Seal {}
+            | Administration::Amend { .. } => {
                 let is_root = act.actor.credential == Credential::Root;
                 is_root.then_some(()).ok_or(Refusal::RootOnly)
             }

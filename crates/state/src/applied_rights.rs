@@ -31,6 +31,8 @@ pub struct AppliedRights {
     pub size: StateSize,
     /// Whether the cluster is held or sealed.
     pub mode: Mode,
+    /// How the history began.
+    pub founding_kind: crate::FoundingKind,
     /// Whether the audit trail has ever had a record, which the state alone does not tell.
     pub has_records: bool,
 }

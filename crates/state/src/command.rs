@@ -10,6 +10,8 @@ use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
 
+use crate::FoundingKind;
+
 /// The rules by which an entry is judged, which every entry names first. A node that replays its log
 /// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,8 +62,10 @@ pub enum Command {
     /// The command that follows this, unless that would cost more. Then nothing is applied, and the
     /// reply is empty. Only the state at an entry's own position tells what it costs.
     Within(Cost),
-    /// Records that this history has replaced those others (H1).
+    /// Records that this history has replaced those others (H1). Only release 0.1 wrote it.
     Replace(Vec<Origin>),
+    /// The first command after an `init`, with the histories that it replaces (H1, H4).
+    Found(FoundingKind, Vec<Origin>),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -129,6 +133,7 @@ impl Command {
             | Self::Upgrade(_)
             | Self::Sweep(_)
             | Self::Replace(_)
+            | Self::Found(..)
             | Self::Within(_) => None,
         }
     }

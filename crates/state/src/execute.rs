@@ -86,6 +86,10 @@ impl State {
                 self.replace(origins);
                 return Ok(Bytes::new());
             }
+            Command::Found(kind, replaces) => {
+                self.found(kind, replaces);
+                return Ok(Bytes::new());
+            }
             Command::Upgrade(version) => {
                 self.version = self.version.max(version);
                 return Ok(Bytes::new());

@@ -11,6 +11,7 @@ pub mod command;
 mod cost;
 pub mod enrolments;
 mod execute;
+mod founding;
 pub mod mode;
 pub mod provision;
 mod skip;
@@ -26,10 +27,10 @@ use bytes::Bytes;
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
 use inforce_ledger::{Baseline, Ledger, Op, Pin, Threads};
-use inforce_log::{Body, Committed, Founding};
+use inforce_log::{Body, Committed};
 use inforce_protocol::{
-    Author, CertificateId, Head, Membership, NodeAddress, NodeName, Origin, Position, Roster,
-    Rosters, Version,
+    Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
+    Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -40,6 +41,7 @@ use self::capacity::Ceiling;
 use self::command::Edition;
 use self::enrolments::Enrolments;
 use self::execute::unreadable;
+pub use self::founding::FoundingKind;
 use self::mode::Mode;
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -66,6 +68,8 @@ pub struct State {
     pub enrolments: Enrolments,
     /// What each administrator has been charged.
     pub accounts: Accounts,
+    /// How the history began.
+    pub founding_kind: FoundingKind,
     ceiling: Ceiling,
 }
 
@@ -141,6 +145,7 @@ impl State {
             version: Version::default(),
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
+            founding_kind: FoundingKind::default(),
             ceiling: Ceiling::default(),
         })
     }
@@ -156,6 +161,7 @@ impl State {
             accounts: self.accounts.clone(),
             size: self.size(),
             mode: self.mode,
+            founding_kind: self.founding_kind,
             has_records: false,
         }
     }
@@ -165,32 +171,12 @@ impl State {
         (self.head.clone(), self.ledger.pin())
     }
 
-    /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
-    pub(crate) fn begin_anew(&mut self, Founding { id, generation, nodes }: Founding) {
-        let history = self.head.history.restored(id, generation);
-        let roster = Roster(nodes.iter().map(|node| node.name).collect());
-        self.rosters = Rosters::default();
-        self.rosters.change(history.position(), roster.clone());
-        let old = std::mem::replace(&mut self.head.history, history);
-        self.replace([old.origin()]);
-        self.mode.refounded = true;
-        self.set_membership(nodes, roster);
-    }
-
     /// Sets the nodes and voters that the caches are told of.
     pub fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
         let revoked = self.revoked_certificates.clone();
         let replaced = self.head.membership.replaced.clone();
         self.head.membership =
             Arc::new(Membership { nodes, roster, revoked, held: self.mode.held, replaced });
-    }
-
-    /// H1: the caches of `origins` may follow this history, and its caches ignore their nodes.
-    fn replace(&mut self, origins: impl IntoIterator<Item = Origin>) {
-        let mut membership = Membership::clone(&self.head.membership);
-        // A node that is still loading cannot tell which of the servers' reports is its own history.
-        membership.replace(origins.into_iter().filter(|it| *it != self.head.history.origin()));
-        self.head.membership = Arc::new(membership);
     }
 
     /// Tells the caches of a change to what travels with the membership.

@@ -79,9 +79,9 @@ impl Mode {
 
     /// A seal stops only the acts that a restore could undo to somebody's advantage.
     pub(super) fn admit_act(self, action: &Administration) -> Result<(), Refusal> {
-        use Administration::{Backup, Release, Restore, Roster, Seal};
+        use Administration::{Amend, Backup, Release, Restore, Roster, Seal};
         match action {
-            Backup {} | Roster(_) | Restore {} | Release {} | Seal {} => Ok(()),
+            Backup {} | Roster(_) | Restore {} | Release {} | Seal {} | Amend { .. } => Ok(()),
             _ => self.admit_change(),
         }
     }
@@ -96,6 +96,9 @@ impl State {
             }
             Administration::Release {} => self.mode.held = false,
             Administration::Seal {} => self.mode.sealed = true,
+            Administration::Amend { replaces } => {
+                self.replace(replaces.iter().flat_map(|it| it.parse()))
+            }
             _ => return,
         }
         self.renew_membership();

@@ -14,11 +14,11 @@ use inforce_rights::Administrators;
 use inforce_scim::Directory;
 use serde::{Deserialize, Serialize};
 
-use super::State;
 use super::accounts::Accounts;
 use super::capacity::Ceiling;
 use super::enrolments::Enrolments;
 use super::mode::Mode;
+use super::{FoundingKind, State};
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +37,12 @@ pub struct Snapshot {
     enrolments: Enrolments,
     accounts: Accounts,
     ceiling: Ceiling,
+}
+
+/// Follows the [`Snapshot`], except in one that release 0.1 wrote.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Additions {
+    founding_kind: FoundingKind,
 }
 
 impl State {
@@ -62,10 +68,11 @@ impl State {
             accounts: self.accounts.clone(),
             ceiling: self.ceiling,
         };
+        let additions = Additions { founding_kind: self.founding_kind };
         Box::new(move |out| {
             ledger.write(&mut *out)?;
             trail()?.write(&mut *out)?;
-            postcard::to_io(&snapshot, out).map(drop).map_err(io::Error::other)
+            postcard::to_io(&(snapshot, additions), out).map(drop).map_err(io::Error::other)
         })
     }
 
@@ -76,7 +83,12 @@ impl State {
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let snapshot: Snapshot = postcard::from_bytes(&rest).map_err(io::Error::other)?;
+        let (snapshot, rest) =
+            postcard::take_from_bytes::<Snapshot>(&rest).map_err(io::Error::other)?;
+        let additions = match rest {
+            [] => Additions::default(),
+            rest => postcard::from_bytes(rest).map_err(io::Error::other)?,
+        };
 
         let mut state = Self {
             ledger,
@@ -90,6 +102,7 @@ impl State {
             version: snapshot.version,
             enrolments: snapshot.enrolments,
             accounts: snapshot.accounts,
+            founding_kind: additions.founding_kind,
             ceiling: snapshot.ceiling,
         };
         state.set_membership(snapshot.nodes, snapshot.roster);

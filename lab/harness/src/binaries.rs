@@ -3,7 +3,6 @@
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use inforce_local::Config;
 
 /// The programs of one build of inforce.
 #[derive(Clone, Debug)]
@@ -34,12 +33,4 @@ impl Build {
         };
         Ok(Self { inforce, worker })
     }
-}
-
-/// A cluster in `dir`. Its authority is its own, so it skips the founding wait, unless `inforce` is
-/// of another build, which may not know the flag.
-pub(crate) fn cluster_config(inforce: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Config {
-    let inforce = inforce.into();
-    let is_own = std::env::current_exe().is_ok_and(|it| it.with_file_name("inforce") == inforce);
-    Config { skips_founding_wait: is_own, ..Config::new(inforce, dir) }
 }

@@ -93,8 +93,8 @@ calls! {
     set_ceiling(request: CeilingRequest) = post "/v1/ceiling" -> WriteReply;
     /// Lets servers answer again after a restore that held them.
     release() = post "/v1/release" -> WriteReply;
-    /// The same, and confirms that the nodes of any other history that servers know of are stopped.
-    release_over_others() = post "/v1/release?other_nodes_are_stopped=true" -> WriteReply;
+    /// Says which history is the right one, when servers know of two.
+    amend(request: AmendRequest) = post "/v1/amend" -> WriteReply;
 }
 
 impl Client {

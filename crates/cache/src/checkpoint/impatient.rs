@@ -20,7 +20,7 @@ fn hung() -> io::Error {
 }
 
 /// The outcome of `work`, unless that takes longer than `patience`. It is then dropped when it comes.
-pub(super) async fn unless_hung<T: Send + 'static>(
+pub(crate) async fn unless_hung<T: Send + 'static>(
     patience: Duration,
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {

@@ -8,10 +8,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use inforce_link::{Dialer, Frame, Link, LinkError, Spooler};
-use inforce_protocol::sharing::{
-    Digests, Fallback, Offer, PASSED_ON_WITHIN, SAMPLE_FRAMES, Source,
-};
-use inforce_protocol::{FromFeeder, ToFeeder};
+use inforce_protocol::FromFeeder;
+use inforce_protocol::sharing::{Digests, Fallback, PASSED_ON_WITHIN, SAMPLE_FRAMES, Source};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Failure;
@@ -60,20 +58,17 @@ impl SnapshotStream {
         Self { node, peer, digests, has_all_digests: false, unread: 0, received: 0, spooler }
     }
 
-    /// Asks the node for the whole snapshot.
-    pub(super) async fn direct(mut node: Link) -> Result<Self, Failure> {
-        node.send(&ToFeeder::Load).await?;
-        Ok(Self::new(node, None, None))
+    /// From a node that has been asked for the whole snapshot.
+    pub(super) fn direct(node: Link) -> Self {
+        Self::new(node, None, None)
     }
 
-    /// Asks the node for a peer to load from, and offers to relay.
+    /// From a node that has been sent an offer to relay, and names a peer to load from.
     pub(super) async fn shared(
         mut node: Link,
         dialer: &Dialer,
-        offer: Offer,
         spooler: Spooler,
     ) -> Result<Self, Failure> {
-        node.send(&offer).await?;
         let source: Option<Source> = receive_frame(&mut node).await?.decode()?;
         let source_name = source.as_ref().map_or("the node", |source| source.name.as_str());
         tracing::info!(source = source_name, "sharing a snapshot");
@@ -186,7 +181,7 @@ impl SnapshotStream {
     }
 }
 
-async fn receive_frame(node: &mut Link) -> Result<Frame, Failure> {
+pub(super) async fn receive_frame(node: &mut Link) -> Result<Frame, Failure> {
     Ok(timeout(NODE_TIMEOUT, node.receive_frame()).await.map_err(|_| Failure::NoSnapshot)??)
 }
 

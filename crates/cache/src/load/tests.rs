@@ -124,7 +124,9 @@ async fn load(hops: u32, interval: Duration, sample_takes: Duration) -> Load {
     let node = tokio::spawn(stand_by(accepted, source, encoded.clone(), sample_takes));
 
     let offer = Offer { port: 1, ticket: Ticket([0; 16]) };
-    let stream = SnapshotStream::shared(dialed.unwrap(), &pair.dialer, offer, Spooler::default());
+    let mut link = dialed.unwrap();
+    link.send(&offer).await.unwrap();
+    let stream = SnapshotStream::shared(link, &pair.dialer, Spooler::default());
     let mut stream = stream.await.unwrap();
     pair.spooler.push(&encoded[0]);
     assert_eq!(stream.next().await.unwrap(), frames[0]);

@@ -1,6 +1,10 @@
 //! `inforce init`: creates a cluster, which nothing else ever does (D3).
 
+use std::fs;
+
 use anyhow::Result;
+use inforce_local::NEW_AUTHORITY_FILE;
+use inforce_node::{FoundingKind, Plan};
 use serde_json::json;
 
 use crate::operator::Operator;
@@ -18,7 +22,8 @@ use crate::output::Output;
   inforce init --tls tls/operator \\
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
-    /// Go on even if servers hold a history. They drop it, and deny every check until there are grants.
+    /// Go on even if servers hold a history. They drop it, and deny every check until there are
+    /// grants. Any node that still has that history retires.
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -26,8 +31,17 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    // Whoever has just made the authority leaves this note, and removing it lets it count only once.
+    let plan = if fs::remove_file(args.operator.tls.join(NEW_AUTHORITY_FILE)).is_ok() {
+        Plan::of_init(FoundingKind::First, Vec::new())
+    } else {
+        let listening = args.operator.command(async |dialer, nodes| {
+            inforce_node::histories_to_replace(dialer, nodes, args.force).await
+        });
+        Plan::of_init(FoundingKind::Ordinary, listening.await?)
+    };
     args.operator
-        .command(async |dialer, nodes| inforce_log::init(dialer, nodes, args.force).await)
+        .command(async |dialer, nodes| inforce_node::init(dialer, nodes, &plan).await)
         .await?;
     let names: Vec<&str> = args.operator.peers.iter().map(|peer| peer.name.as_str()).collect();
     output.show(&json!({"nodes": names}), format!("created a cluster of {}", names.join(", ")))

@@ -68,10 +68,6 @@ pub(crate) struct Args {
     /// for a round trip of up to a third of it. Set it if a few servers are far more distant than the rest.
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     trusted_lease: Option<LeaseLength>,
-    /// Take requests at once after a restore or an `init`. Only a program that runs every node
-    /// under the authority, as `inforce up` does, can know that no old one still feeds a server.
-    #[arg(long, hide = true)]
-    skip_founding_wait: bool,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
     #[arg(long, value_name = "ADDR")]
     http: Endpoint,
@@ -204,7 +200,6 @@ async fn serve(args: Args) -> Result<()> {
         certificate_lifetime: args.certificate_lifetime,
         caches_per_server,
         trusted_lease: args.trusted_lease,
-        skips_founding_wait: args.skip_founding_wait,
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");

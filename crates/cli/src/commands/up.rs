@@ -98,9 +98,6 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
         nodes: shape.nodes.into(),
         clock: Some(args.clock),
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
-        // The authority is this directory's own, so no server holds a history to listen for.
-        init_args: vec!["--force".to_owned()],
-        skips_founding_wait: true,
         ..Config::new(std::env::current_exe()?, &args.dir)
     })
     .await?;

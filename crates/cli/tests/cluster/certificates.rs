@@ -13,8 +13,8 @@ use inforce_link::{
     Purpose,
 };
 use inforce_protocol::{
-    FromFeeder, Health, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark, RequestId,
-    ToFeeder, ToGrantor, Withheld,
+    FromFeeder, FromGrantor, Health, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
+    Origin, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -42,7 +42,15 @@ fn request(incarnation: u8) -> LeaseRequest {
 
 async fn ask(link: &mut Link, incarnation: u8) -> Result<LeaseReply, LinkError> {
     link.send(&ToGrantor::Request(request(incarnation))).await?;
-    link.receive().await
+    next_reply(link).await
+}
+
+async fn next_reply(link: &mut Link) -> Result<LeaseReply, LinkError> {
+    loop {
+        if let FromGrantor::Reply(reply) = link.receive().await? {
+            return Ok(reply);
+        }
+    }
 }
 
 #[tokio::test]
@@ -68,15 +76,16 @@ async fn lie_about(
 ) -> Result<(), LinkError> {
     let mut lease = liar.dial(node, Purpose::Lease).await?;
     let mut applied = Mark::default();
+    let mut origin = Origin::default();
     for id in (0..2).map(RequestId::from) {
         let length = Duration::from_millis(20).try_into().unwrap();
         let health = Health::default();
         let request = LeaseRequest { incarnation: victim, id, length, applied, health };
         lease.send(&ToGrantor::Request(request)).await?;
-        applied = lease.receive::<LeaseReply>().await?.latest;
+        LeaseReply { latest: applied, origin, .. } = next_reply(&mut lease).await?;
     }
     let mut feed = liar.dial(node, Purpose::Feed).await?;
-    feed.send(&ToFeeder::Follow { incarnation: victim, applied, relayed: false }).await?;
+    feed.send(&ToFeeder::Follow { incarnation: victim, origin, applied, relayed: false }).await?;
     feed.send(&ToFeeder::Applied(applied)).await?;
     lease.send(&ToGrantor::Left(victim)).await
 }
@@ -157,6 +166,7 @@ async fn a_revocation_in_the_log_closes_idle_links_is_audited_and_outlasts_a_sna
             let mut feed =
                 dialer(&cluster.server(1).tls).dial(&node.address, Purpose::Feed).await?;
             feed.send(&ToFeeder::Load).await?;
+            let _records = feed.receive_frame().await?;
             feed.receive::<FromFeeder>().await
         };
         eventually("the node passes the list on", async || {
@@ -193,6 +203,7 @@ async fn a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing() {
     let thief = dialer(&cluster.server(0).tls);
     let nodes = cluster.nodes();
     cluster.inforce("cert revoke tls/server-1/cert.pem").run().await.ended(0, "in force");
+    let origin = cluster.write([]).await.token.origin;
     nodes.iter().for_each(|node| node.kill());
     std::fs::remove_dir_all(&nodes[0].data).unwrap();
     nodes[0].start().unwrap();
@@ -200,9 +211,16 @@ async fn a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing() {
     eventually("it listens", async || dial(Purpose::Lease).await.is_ok()).await;
 
     let LeaseRequest { incarnation, applied, .. } = request(0);
-    for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, applied, relayed: true }] {
+    for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, origin, applied, relayed: true }]
+    {
         let mut feed = dial(Purpose::Feed).await.unwrap();
         feed.send(&first).await.unwrap();
+        if first == ToFeeder::Load {
+            assert_eq!(
+                feed.receive::<FromFeeder>().await.unwrap(),
+                FromFeeder::Records(Vec::new())
+            );
+        }
         feed.receive_frame().await.unwrap_err();
     }
     let mut lease = dial(Purpose::Lease).await.unwrap();
@@ -230,6 +248,7 @@ async fn relayed_and_direct_requests_share_one_rate_limit() {
             break link;
         }
     };
+    let origin = cluster.write([]).await.token.origin;
     let answered = Cell::new(0.0);
     let start = Instant::now();
     let direct = async {
@@ -244,7 +263,7 @@ async fn relayed_and_direct_requests_share_one_rate_limit() {
         let request = request(id);
         let incarnation = request.incarnation;
         let applied = request.applied;
-        link.send(&ToFeeder::Follow { incarnation, applied, relayed: true }).await.unwrap();
+        link.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: true }).await.unwrap();
         let length = Duration::from_millis(20).try_into().unwrap();
         while answered.get() < 8.0 * A_SECOND {
             if let FromFeeder::Grants(_) = link.receive().await.unwrap() {
@@ -315,11 +334,12 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     assert!((1..20).contains(&answered.len()), "{answered:?}");
     // The node remembers only the last 4, and admits another each second.
     let known = answered[answered.len() - 1];
-    let applied = ask(&mut dial(Purpose::Lease).await, known).await.unwrap().latest;
+    let LeaseReply { latest: applied, origin, .. } =
+        ask(&mut dial(Purpose::Lease).await, known).await.unwrap();
 
     let mut feed = dial(Purpose::Feed).await;
     let incarnation = Incarnation([known; 16]);
-    feed.send(&ToFeeder::Follow { incarnation, applied, relayed: false }).await.unwrap();
+    feed.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: false }).await.unwrap();
     feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); 1_000]).await.unwrap();
     let closed = async { while feed.receive_frame().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
@@ -335,13 +355,14 @@ async fn a_cache_cannot_save_up_reports_to_send_at_once() {
     cluster.server(0).kill();
     let rogue = dialer(&cluster.server(0).tls);
     let LeaseRequest { incarnation, applied, .. } = request(0);
+    let origin = cluster.write([]).await.token.origin;
     // Nearly every write makes a frame of its own.
     for _ in 0..SAVED * 5 / 4 {
         let write = WriteRequest::new(vec![reader("ana").grant()]);
         cluster.client.only(0).write(&write).await.unwrap();
     }
     let mut feed = rogue.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
-    feed.send(&ToFeeder::Follow { incarnation, applied, relayed: true }).await.unwrap();
+    feed.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: true }).await.unwrap();
     for _ in 0..SAVED {
         feed.receive_frame().await.unwrap();
     }
@@ -355,10 +376,16 @@ async fn a_spare_feed_link_can_be_put_to_use_and_cannot_be_flooded() {
     let cluster = Cluster::start(1).await;
     let cache = dialer(&cluster.server(0).tls);
     let LeaseRequest { incarnation, applied, .. } = request(0);
+    let origin = cluster.write([]).await.token.origin;
     let is_fed_after = async |stand_bys| {
         let mut feed = cache.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
         let mut frames = vec![Frame::encode(&ToFeeder::StandBy); stand_bys];
-        frames.push(Frame::encode(&ToFeeder::Follow { incarnation, applied, relayed: true }));
+        frames.push(Frame::encode(&ToFeeder::Follow {
+            incarnation,
+            origin,
+            applied,
+            relayed: true,
+        }));
         feed.send_frames(&frames).await.is_ok() && feed.receive_frame().await.is_ok()
     };
     // A write's reply shows that this node has started, and so feeds.

@@ -74,10 +74,6 @@ impl Cluster {
         let dir = TempDir::with_prefix("inforce-test-").unwrap();
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
         config.server.lease = lease_if_fixed(LEASE);
-        // This saves 4 s of listening for servers. The deployment tests run a plain `init`.
-        config.init_args = vec!["--force".to_owned()];
-        // And this saves 10 s at each founding. The deployment tests wait, as does one in `histories`.
-        config.skips_founding_wait = true;
         let network = Arc::new(Network::default());
         config.router = Some(network.clone());
         shape(&mut config);

@@ -14,12 +14,17 @@ use crate::backups::{CONFIRMED, restore};
 use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, TIMEOUT, http, reader, reply};
 
-/// Whether the first node sends a server anything in answer to `request`.
+/// Whether the first node sends a server anything but its records in answer to `request`.
 async fn feeds(cluster: &Cluster, request: ToFeeder) -> bool {
     let dialer = Dialer::new(Credentials::load(&cluster.server(0).tls).unwrap(), Vec::new());
     let mut link = dialer.dial(&cluster.node_addresses()[0], Purpose::Feed).await.unwrap();
     link.send(&request).await.unwrap();
-    link.receive_within::<FromFeeder>(TIMEOUT).await.is_ok()
+    loop {
+        match link.receive_within(TIMEOUT).await {
+            Ok(FromFeeder::Records(_)) => {}
+            other => return other.is_ok(),
+        }
+    }
 }
 
 #[tokio::test]
@@ -65,7 +70,8 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
     assert_eq!((status, &document["displayName"]), (200, &Value::Null));
 
     let incarnation = Incarnation([7; 16]);
-    let follow = ToFeeder::Follow { incarnation, applied: Mark::default(), relayed: false };
+    let origin = cluster.write([]).await.token.origin;
+    let follow = ToFeeder::Follow { incarnation, origin, applied: Mark::default(), relayed: false };
     assert!(!feeds(&cluster, ToFeeder::Load).await && !feeds(&cluster, follow).await);
     cluster.inforce("release").run().await.succeeded();
     cluster.client.only(0).audit_segments().await.unwrap();
@@ -108,7 +114,7 @@ async fn a_backup_that_no_node_of_the_authority_has_signed_is_not_restored() {
     attempt(&format!("forged {CONFIRMED}")).await.ended(2, "not signed under this cluster's");
     attempt(&format!("unsigned {CONFIRMED}")).await.ended(2, "no signature");
     attempt("monday --signed-by her-ca/ca.pem").await.ended(2, "not signed under");
-    // These get as far as asking for the confirmation.
-    attempt("monday").await.ended(2, CONFIRMED);
-    attempt("forged --signed-by her-ca/ca.pem").await.ended(2, CONFIRMED);
+    // These get as far as the nodes.
+    attempt("monday").await.ended(1, "has a log already");
+    attempt("forged --signed-by her-ca/ca.pem").await.ended(1, "has a log already");
 }

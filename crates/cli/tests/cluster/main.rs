@@ -25,6 +25,7 @@ mod enrolment;
 mod expiry;
 mod fallback;
 mod formats;
+mod foundings;
 mod guests;
 mod harness;
 mod holds;

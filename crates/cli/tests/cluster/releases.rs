@@ -26,21 +26,34 @@ async fn the_disks_backup_and_archive_of_0_1_0_give_the_answers_that_it_gave() {
     answers_as_before("0.1.0").await;
 }
 
+/// Its disks come back as that release left them, with no founding record.
+#[tokio::test]
+async fn a_restore_replaces_a_history_of_0_1_0_whose_nodes_then_retire() {
+    let cluster = Cluster::start_with(|config| resume(config, "0.1.0")).await;
+    restore_fixture(&cluster).await;
+    let ana = Grant::new("ana-1", "read", "chart/1").unwrap();
+    let mut worker = cluster.worker(0);
+    assert_eq!(worker.check_waiting(&ana).await, Allow);
+    cluster.inforce("suspend ana-1").run().await.succeeded();
+
+    for node in cluster.nodes() {
+        node.kill();
+        fs::remove_dir_all(&node.data).unwrap();
+        inforce_faults::disk::reboot(node).unwrap();
+    }
+    unpack("0.1.0", cluster.dir());
+    cluster.nodes().iter().for_each(|node| node.start().unwrap());
+    for node in 0..3 {
+        crate::foundings::reports(&cluster, node, "has retired").await;
+        assert_ne!(worker.check(&ana).await, Allow);
+    }
+}
+
 async fn answers_as_before(release: &str) {
     let cluster = Cluster::start_with(|config| resume(config, release)).await;
     assert_answers(&cluster).await;
 
-    cluster.lose_every_disk();
-    let flags = "backup --replay --old-nodes-are-stopped --signed-by authority.pem";
-    let renew = cluster.inforce("cert renew tls/operator --ca ca");
-    for command in [renew, restore(&cluster, 0..3, flags)] {
-        let command = command.env("LD_PRELOAD", cluster.dir().join("clock.so"));
-        command.env("AHEAD", cluster.dir().join("ahead")).run().await.succeeded();
-    }
-    cluster.inforce("release").run().await.succeeded();
-    for node in 0..3 {
-        cluster.wait_for_node(node).await.unwrap();
-    }
+    restore_fixture(&cluster).await;
     assert_answers(&cluster).await;
 
     set_clock(cluster.dir(), "2026-02-01T00:00:01Z");
@@ -48,6 +61,25 @@ async fn answers_as_before(release: &str) {
         let is_gone = async || !cluster.inforce(export).run().await.succeeded().contains("locum");
         eventually("the old expiries have come", is_gone).await;
     }
+}
+
+async fn restore_fixture(cluster: &Cluster) {
+    cluster.lose_every_disk();
+    let flags = "backup --replay --old-nodes-are-stopped --signed-by authority.pem";
+    let renew = cluster.inforce("cert renew tls/operator --ca ca");
+    for command in [renew, restore(cluster, 0..3, flags)] {
+        let command = command.env("LD_PRELOAD", cluster.dir().join("clock.so"));
+        command.env("AHEAD", cluster.dir().join("ahead")).run().await.succeeded();
+    }
+    cluster.inforce("release").run().await.succeeded();
+    for node in 0..3 {
+        cluster.wait_for_node(node).await.unwrap();
+    }
+}
+
+fn unpack(release: &str, dir: &Path) {
+    let fixture = format!("{FIXTURES}/{release}.tar.xz");
+    assert!(Command::new("tar").args(["xf", &fixture, "-C"]).arg(dir).status().unwrap().success());
 }
 
 fn set_clock(dir: &Path, time: &str) {
@@ -58,8 +90,7 @@ fn set_clock(dir: &Path, time: &str) {
 /// Makes the fleet resume a fixture, at the fixture's time and with certificates of that time.
 fn resume(config: &mut Config, release: &str) {
     let dir = config.dir.clone();
-    let fixture = format!("{FIXTURES}/{release}.tar.xz");
-    assert!(Command::new("tar").args(["xf", &fixture, "-C"]).arg(&dir).status().unwrap().success());
+    unpack(release, &dir);
     let regions = Path::new("/dev/shm").join(dir.file_name().unwrap());
     let memory = json!({"nodes": 3, "created": true, "regions": regions, "ports": {}});
     fs::write(dir.join("fleet.json"), memory.to_string()).unwrap();

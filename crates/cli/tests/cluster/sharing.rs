@@ -51,6 +51,7 @@ impl Fixture {
         let mut link = self.new_server().dial(node, Purpose::Share).await.unwrap();
         let port = self.listener.local_addr().unwrap().port();
         link.send(&Offer { port, ticket: TICKET }).await.unwrap();
+        let _records = link.receive_frame().await.unwrap();
         let source = link.receive().await.unwrap();
         (link, source)
     }

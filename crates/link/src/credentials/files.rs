@@ -49,6 +49,7 @@ pub(super) struct Loaded {
     pub(super) key: Arc<CertifiedKey>,
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
+    pub(super) roots: Arc<RootCertStore>,
     pub(super) revoked: Vec<CertificateId>,
     pub(super) prover: Prover,
 }
@@ -71,7 +72,7 @@ impl Loaded {
             .allow_unknown_revocation_status();
         let dialers = Dated::new(dialers.build().map_err(blame(dir))?, &certificate, time);
         let (client, mut server) =
-            configure(provider, roots, lists, dialers.clone(), key.clone(), time)
+            configure(provider, roots.clone(), lists, dialers.clone(), key.clone(), time)
                 .map_err(blame(dir))?;
         let key = Arc::new(key);
         server.alpn_protocols = Purpose::ALL.iter().flat_map(|it| it.protocols(newest)).collect();
@@ -82,6 +83,7 @@ impl Loaded {
             key,
             client: Arc::new(client),
             server: Arc::new(server),
+            roots,
             revoked,
         })
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use inforce_protocol::CertificateId;
+use inforce_protocol::{CertificateId, FoundingRecord, SignedRecord};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::sign::CertifiedKey;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use webpki::{EndEntityCert, KeyUsage};
 
 use super::files::{provider, read_revoked, read_roots};
-use super::{CA_FILE, CRL_FILE, CredentialsError};
+use super::{CA_FILE, CRL_FILE, Credentials, CredentialsError};
 use crate::Identity;
 use crate::certificate::certificate_id;
 
@@ -36,6 +36,10 @@ impl Signature {
         let signer = key.key.choose_scheme(&schemes).ok_or(io::ErrorKind::Unsupported)?;
         let bytes = signer.sign(&[context, hash].concat()).map_err(io::Error::other)?;
         Ok(Self { chain: key.cert.iter().map(|it| it.to_vec()).collect(), bytes })
+    }
+
+    fn certificates(&self) -> Vec<CertificateDer<'_>> {
+        self.chain.iter().map(|it| CertificateDer::from(&it[..])).collect()
     }
 
     /// Whether the key in `leaf` has made it.
@@ -85,7 +89,7 @@ impl Signers {
 
     /// Checks that one of them has signed `hash`.
     pub fn verify(&mut self, hash: &[u8; 32], signature: &Signature) -> Result<(), BadSignature> {
-        let chain = Vec::from_iter(signature.chain.iter().map(|it| CertificateDer::from(&it[..])));
+        let chain = signature.certificates();
         let leaf = chain.first().and_then(|it| EndEntityCert::try_from(it).ok());
         let leaf = leaf.ok_or(BadSignature::Stranger)?;
         if self.known.as_ref() != Some(&signature.chain) {
@@ -102,10 +106,8 @@ impl Signers {
     ) -> Result<(), BadSignature> {
         let holder = Identity::of(leaf).filter(|_| self.was_issued(leaf, &chain[1..]));
         let holder = holder.ok_or(BadSignature::Stranger)?;
-        let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
-        let mut ids = parsed.map(|it| certificate_id(it.issuer(), it.serial()));
         match holder {
-            Identity::Node(_) if ids.any(|id| self.revoked.contains(&id)) => {
+            Identity::Node(_) if ids(chain).any(|id| self.revoked.contains(&id)) => {
                 Err(BadSignature::Revoked(holder))
             }
             Identity::Node(_) => Ok(()),
@@ -129,4 +131,35 @@ impl Signers {
         }
         false
     }
+}
+
+fn ids(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = CertificateId> {
+    let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
+    parsed.map(|it| certificate_id(it.issuer(), it.serial()))
+}
+
+impl Credentials {
+    /// Signs a founding record (H1).
+    pub fn sign_record(&self, record: FoundingRecord) -> io::Result<SignedRecord> {
+        let signature = postcard::to_stdvec(&self.sign(&hash_of(&record))?);
+        Ok(SignedRecord { record, signature: signature.map_err(io::Error::other)?.into() })
+    }
+
+    /// Whether a node of this member's authority has signed the record, with a certificate that
+    /// neither the log nor a revocation list has revoked.
+    pub fn believes(&self, signed: &SignedRecord) -> bool {
+        let Ok(signature) = postcard::from_bytes::<Signature>(&signed.signature) else {
+            return false;
+        };
+        let loaded = self.current();
+        let roots = RootCertStore::clone(&loaded.roots);
+        let mut signers = Signers { roots, revoked: loaded.revoked.clone(), known: None };
+        signers.verify(&hash_of(&signed.record), &signature).is_ok()
+            && !ids(&signature.certificates()).any(|id| self.is_revoked(id))
+    }
+}
+
+fn hash_of(record: &FoundingRecord) -> [u8; 32] {
+    let names = Vec::from_iter(record.names().flat_map(|it| it.0.to_le_bytes()));
+    blake3::derive_key("inforce founding record", &names)
 }

@@ -17,7 +17,7 @@ use crate::leader::{Done, LeaderRequest};
 use crate::recovery::ballot::Ballot;
 use crate::repair::{Piece, Report};
 use crate::types::{Addresses, LogId, Types, Vote, weight};
-use crate::{ChangeError, OperateError, Skip, Skipped};
+use crate::{ChangeError, FirstEntry, OperateError, Restoration, Skip, Skipped};
 
 /// How many bytes of entries or of a snapshot one message carries, unless one entry is larger.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
@@ -49,7 +49,7 @@ pub(crate) enum Request {
         offset: u64,
     },
     /// D3.
-    Found(Addresses),
+    Found(Addresses, Option<FirstEntry>),
     /// D4.
     Excuse {
         member: NodeName,
@@ -62,6 +62,7 @@ pub(crate) enum Request {
     BeginRestore {
         members: Addresses,
         header: Header,
+        restoration: Restoration,
     },
     Restore(Bytes),
     EndRestore,
@@ -190,7 +191,7 @@ mod tests {
             Request::Append(append),
             Request::Vote(VoteRequest::new(vote, log.last())),
             Request::Leader(LeaderRequest::HandOver(1.into())),
-            Request::Found(members),
+            Request::Found(members, None),
         ];
         let replies = [
             Reply::Appended(Err(Rejection::Conflict { log_id: log_id(3, 1), hint: Some(vec![]) })),

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress};
 use inforce_protocol::{FOUNDING_WAIT, Position};
 use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::OperateError;
 use crate::clock::median_ms;
 use crate::disk::{Disk, Edit};
 use crate::health::Health;
@@ -17,7 +18,8 @@ use crate::net::{Reply, Request, RpcClient};
 use crate::operate::{FORMATION_POLL, REDIAL_TIME, call, client, command, report, starting};
 use crate::repair::Report;
 use crate::run::Run;
-use crate::types::{Addresses, Entry, Membership, Vote, addresses, log_id, node_address};
+use crate::types::{Addresses, Entry, Membership, Proposal, Vote, addresses, log_id, node_address};
+use crate::{OperateError, Stamp};
 
 /// How long the members of a new cluster get to find each other and elect a leader.
 pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,41 +27,25 @@ pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A year. It bounds how far a server that lies can push the generations into the future.
 const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
 
+/// A command that `init` puts into the log ahead of any leader's entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirstEntry {
+    /// For its [`Stamp`].
+    pub run_id: u64,
+    /// For the machine.
+    pub command: Bytes,
+}
+
 /// Creates a cluster of `members`, unless one of them has a log or does not answer (D3).
-///
-/// It first listens for caches. Unless `force` is set, it is refused if one holds a history.
 pub async fn init(
     dialer: &Dialer,
     members: &[NodeAddress],
-    force: bool,
+    first: Option<FirstEntry>,
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
-    if force {
-        await_reports(dialer, members).await?;
-    } else {
-        rule_out_history(dialer, members).await?;
-    }
-    command(&founder, Request::Found(addresses(members))).await?;
+    command(&founder, Request::Found(addresses(members), first)).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT).await?;
     await_founding_wait(dialer, members).await;
-    Ok(())
-}
-
-/// H1: a founding replaces only what was reported before it, so the servers get the time to report.
-/// Nodes that skip the founding wait also take later reports, and need none.
-///
-/// A node that does not answer yet hears no server either, and might still be up for the founding.
-pub(crate) async fn await_reports(
-    dialer: &Dialer,
-    members: &[NodeAddress],
-) -> Result<(), OperateError> {
-    if !health(&client(dialer, founder(members)?)).await?.is_in_founding_wait {
-        return Ok(());
-    }
-    for member in members {
-        health(&client(dialer, member)).await?;
-    }
-    sleep(REDIAL_TIME).await;
     Ok(())
 }
 
@@ -84,8 +70,16 @@ pub async fn await_founding_wait(dialer: &Dialer, members: &[NodeAddress]) {
     }
 }
 
-/// Empty disks may be lost ones, and then only the caches remember that there was a cluster.
-async fn rule_out_history(dialer: &Dialer, members: &[NodeAddress]) -> Result<(), OperateError> {
+/// Gives every running cache the time to reach `members`, which must be up and empty throughout.
+///
+/// Empty disks may be lost ones, and then only the caches remember that there was a cluster. So
+/// unless `force` is set, it is refused if one holds a history (D3).
+pub async fn listen_for_caches(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+    force: bool,
+) -> Result<(), OperateError> {
+    founder(members)?;
     let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
     let deadline = Instant::now() + REDIAL_TIME;
     loop {
@@ -99,7 +93,7 @@ async fn rule_out_history(dialer: &Dialer, members: &[NodeAddress]) -> Result<()
             }
             seen = seen.max(health.caches_seen.highest);
         }
-        if seen > Position::ZERO {
+        if seen > Position::ZERO && !force {
             return Err(OperateError::NeedsRestore(seen));
         } else if is_last_round {
             return Ok(());
@@ -146,29 +140,45 @@ async fn has_majority_loaded(members: &[RpcClient]) -> bool {
     healths.iter().flatten().filter(|health| health.has_leader).count() > members.len() / 2
 }
 
+/// The history that `init` or a restore is about to found.
+pub(crate) struct Lineage {
+    pub(crate) history: HistoryId,
+    /// The median of the members' clocks.
+    unix_ms: u64,
+    /// Whether a server has told a member of an earlier history.
+    has_predecessor: bool,
+}
+
 impl Run {
-    /// D3. Writes the log's first entry here; the others then get it by their ordinary repair.
-    pub(crate) async fn found(&self, members: Addresses) -> Result<(), OperateError> {
+    /// D3. Writes the log's first entries here; the others then get them by their ordinary repair.
+    pub(crate) async fn found(
+        &self,
+        members: Addresses,
+        first: Option<FirstEntry>,
+    ) -> Result<(), OperateError> {
         let _turn = self.repairing.founding.lock().await;
-        let (history, has_predecessor) = self.new_lineage(&members, 0).await;
+        let Lineage { history, unix_ms, has_predecessor } = self.new_lineage(&members, 0).await;
         let disk = self.disk_to_found_on(&members, history).await?;
         disk.write(Edit::Join(history));
-        // The term tells the machine of the generation, and so the caches (H1).
+        // The term tells the machine of the generation, and so the caches (D8).
         if has_predecessor && disk.contents().term() < history.generation {
             disk.write(Edit::Vote(Vote::new(history.generation, self.name)));
         }
         let payload = EntryPayload::Membership(Membership::from(members));
-        disk.write(Edit::Append(vec![Entry { log_id: log_id(0, 0), payload }]));
+        let mut entries = vec![Entry { log_id: log_id(0, 0), payload }];
+        if let Some(FirstEntry { run_id, command }) = first {
+            // No majority of a running cluster has witnessed this time.
+            let stamp = Stamp { run_id, unix_ms, lead_ms: unix_ms, steady_ms: 0 };
+            let payload = EntryPayload::Normal(Proposal { stamp, command: Some(command) });
+            entries.push(Entry { log_id: log_id(0, 1), payload });
+        }
+        disk.write(Edit::Append(entries));
         disk.sync().await.map_err(|error| OperateError::Failed(error.to_string()))
     }
 
-    /// H1: a history that is later than `generation`, and than any that was founded since, though
-    /// one clock be wrong. Also whether a server has told one of `members` of an earlier history.
-    pub(crate) async fn new_lineage(
-        &self,
-        members: &Addresses,
-        generation: u64,
-    ) -> (HistoryId, bool) {
+    /// D8: a history that is later than `generation`, and than any that was founded since, though
+    /// one clock be wrong.
+    pub(crate) async fn new_lineage(&self, members: &Addresses, generation: u64) -> Lineage {
         let others = members.iter().filter(|(name, _)| **name != self.name);
         let healths = others.map(async |it| self.client(node_address(it)).health().await);
         let healths: Vec<_> = join_all(healths).await.into_iter().flatten().collect();
@@ -177,7 +187,8 @@ impl Run {
         let caches = healths.iter().map(|it| it.caches_seen).chain([own]);
         let seen = caches.map(|it| it.generation.max(it.term)).max().unwrap_or_default();
         let credible = generation.max(now_ms).saturating_add(MAX_CLOCK_LAG_MS);
-        (HistoryId::after(generation.max(seen.min(credible)), now_ms), seen > 0)
+        let history = HistoryId::after(generation.max(seen.min(credible)), now_ms);
+        Lineage { history, unix_ms: now_ms, has_predecessor: seen > 0 }
     }
 
     /// This node's disk, if it is one of `members` and all their logs are empty (D3). They

@@ -6,43 +6,56 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use inforce_link::{Dialer, NodeAddress};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::init::{FORMATION_TIMEOUT, await_formation, await_reports, founder};
+use super::init::{FORMATION_TIMEOUT, await_formation, founder};
 use crate::disk::{Draft, Edit, Header, off_thread};
 use crate::history::HistoryId;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{client, command, report, unreachable};
 use crate::run::Run;
-use crate::types::{Addresses, Vote, addresses, node_address};
+use crate::types::{Addresses, Vote, addresses};
 use crate::{Backup, OperateError};
 
 /// After an upload, every member copies the state and loads it, which takes longer the larger it is.
 const LOADS_PER_UPLOAD: u32 = 100;
 
-/// Creates a cluster of `members` that holds the state in `backup`, and goes on from its position
-/// in a new history. Like [`init`](crate::init), it is refused unless all their logs are empty.
-///
-/// The caller must know that the old nodes are stopped, and that their leases have run out. This
-/// only refuses if it finds one of them running.
-pub async fn restore(
-    dialer: &Dialer,
-    members: &[NodeAddress],
-    backup: &Backup,
-) -> Result<(), OperateError> {
-    let founder = client(dialer, founder(members)?);
-    let old = backup.0.header.members.nodes().map(node_address);
-    let old: Vec<_> = old.map(|node| client(dialer, &node)).collect();
+/// The history that a restore founds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restoration {
+    /// A random number, which the machine is told as [`Founding::id`](crate::Founding::id).
+    pub id: u64,
+    /// A rehearsal counts as earlier than every real history, so no node gives up its log for it (D8).
+    pub is_rehearsal: bool,
+}
+
+/// Refuses if one of the `old` nodes is found running with a log. One that is cut off is not found.
+pub async fn rule_out_old_nodes(dialer: &Dialer, old: &[NodeAddress]) -> Result<(), OperateError> {
+    let old: Vec<_> = old.iter().map(|node| client(dialer, node)).collect();
     for (client, report) in old.iter().zip(join_all(old.iter().map(report)).await) {
         if report.is_ok_and(|report| report.last.is_some()) {
             return Err(OperateError::StillRunning(client.peer().name));
         }
     }
-    await_reports(dialer, members).await?;
+    Ok(())
+}
 
-    let members_named = addresses(members);
+/// Creates a cluster of `members` that holds the state in `backup`, and goes on from its position
+/// in a new history. Like [`init`](crate::init), it is refused unless all their logs are empty.
+///
+/// `before_founding` runs once the backup is uploaded. If it fails, nothing is founded.
+pub async fn restore(
+    dialer: &Dialer,
+    members: &[NodeAddress],
+    backup: &Backup,
+    restoration: Restoration,
+    before_founding: impl Future<Output = Result<(), OperateError>>,
+) -> Result<(), OperateError> {
+    let founder = client(dialer, founder(members)?);
     let header = backup.0.header.clone();
-    command(&founder, Request::BeginRestore { members: members_named, header }).await?;
+    command(&founder, Request::BeginRestore { members: addresses(members), header, restoration })
+        .await?;
     let mut state = backup.0.body();
     let started = Instant::now();
     loop {
@@ -57,6 +70,7 @@ pub async fn restore(
     let changed =
         |error| OperateError::Failed(format!("the backup changed as it was read: {error}"));
     backup.0.verify().map_err(changed)?;
+    before_founding.await?;
     command(&founder, Request::EndRestore).await?;
     await_formation(dialer, members, FORMATION_TIMEOUT + started.elapsed() * LOADS_PER_UPLOAD).await
 }
@@ -71,9 +85,12 @@ impl Upload {
         run: &Run,
         members: Addresses,
         backup: Header,
+        Restoration { id, is_rehearsal }: Restoration,
     ) -> Result<(), OperateError> {
         let term = backup.last.map_or(0, |id| id.leader_id.term);
-        let (history, _) = run.new_lineage(&members, backup.unix_ms.max(term)).await;
+        let later = run.new_lineage(&members, backup.unix_ms.max(term)).await.history;
+        let generation = if is_rehearsal { 0 } else { later.generation };
+        let history = HistoryId { generation, random: id, parent: None };
         let disk = run.disk_to_found_on(&members, history).await?;
         let header = backup.refounded(members.clone(), history);
         let draft = off_thread(move || disk.draft()?.with_header(header)).await.map_err(failed)?;

@@ -1,7 +1,6 @@
 //! What a run keeps until its repair ends.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use inforce_protocol::NodeName;
 use parking_lot::Mutex;
@@ -17,8 +16,6 @@ use crate::types::Addresses;
 pub(crate) struct Repairing {
     /// A history that was founded during the repair, with this node as a voter (D8).
     pub(crate) joins: Mutex<Option<HistoryId>>,
-    /// When the node was asked to join it, as a time since boot.
-    pub(super) joined_at: Mutex<Duration>,
     /// The history that an operator wants this node to found from its log (D4).
     pub(crate) to_found: Mutex<Option<HistoryId>>,
     pub(crate) ballots: Ballots,

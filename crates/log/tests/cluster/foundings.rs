@@ -5,9 +5,9 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
-use inforce_log::{CachesSeen, OperateError, Phase, WallClock, excuse, init, restore};
+use inforce_log::{CachesSeen, OperateError, Phase, WallClock, excuse, init};
 
-use crate::harness::{Cluster, copy_dir, name};
+use crate::harness::{Cluster, copy_dir, name, restore};
 
 fn awaits_the_third(phase: &Phase) -> bool {
     *phase == Phase::WaitingFor([name(2)].into())
@@ -47,7 +47,7 @@ async fn an_init_on_a_clock_that_is_behind_is_later_than_what_the_servers_follow
     cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
     let generation = WallClock::local_ms() + 86_400_000;
     cluster.log(2).note_caches(CachesSeen { generation, term: 1, ..CachesSeen::default() });
-    init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
+    init(&cluster.operator, &cluster.seeds(), None).await.unwrap();
     cluster.log(0).barrier().await.unwrap();
     assert!(cluster.log(0).status().term > generation);
 }

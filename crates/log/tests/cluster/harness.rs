@@ -120,7 +120,7 @@ impl Cluster {
         let cluster = Self::prepare(founders, snapshot_every).await;
         (0..founders).for_each(|node| cluster.boot(node));
         cluster.reaches(0..founders, |phase| *phase == Phase::AwaitingInit).await;
-        inforce_log::init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
+        inforce_log::init(&cluster.operator, &cluster.seeds(), None).await.unwrap();
         cluster.runs(0..founders).await;
         cluster
     }
@@ -353,4 +353,14 @@ pub(crate) fn copy_dir(from: &Path, to: &Path) {
         std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
         std::fs::copy(file, copy).unwrap();
     }
+}
+
+/// Restores for real.
+pub(crate) async fn restore(
+    operator: &Dialer,
+    members: &[NodeAddress],
+    backup: &inforce_log::Backup,
+) -> Result<(), inforce_log::OperateError> {
+    let restoration = inforce_log::Restoration { id: rand::random(), is_rehearsal: false };
+    inforce_log::restore(operator, members, backup, restoration, async { Ok(()) }).await
 }

@@ -5,9 +5,9 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
-use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init, restore};
+use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init};
 
-use crate::harness::{Cluster, copy_dir, name, until};
+use crate::harness::{Cluster, copy_dir, name, restore, until};
 
 fn empty(cluster: &Cluster, node: usize) {
     fs::remove_dir_all(cluster.data(node)).unwrap();
@@ -420,7 +420,7 @@ async fn a_disk_from_before_init_is_replaced() {
     (0..3).for_each(|node| empty(&cluster, node));
     (0..3).for_each(|node| cluster.boot(node));
     cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
-    init(&cluster.operator, &cluster.seeds(), true).await.unwrap();
+    init(&cluster.operator, &cluster.seeds(), None).await.unwrap();
     cluster.write(0, 5).await;
     cluster.agree(0..3).await;
     for node in 0..3 {
@@ -466,6 +466,35 @@ async fn a_rehearsal_among_the_seeds_overrules_nobody_and_is_not_added() {
     assert!(matches!(added, Err(ChangeError::BadAddress(_))), "{added:?}");
 }
 
+/// The rehearsal ran on the same three machines, and two of them still have its disks.
+#[tokio::test]
+async fn a_node_does_not_give_up_its_log_for_a_rehearsal_that_names_it_as_a_voter() {
+    let cluster = Cluster::start(3, None).await;
+    let backup = cluster.log(0).backup().await.unwrap();
+    cluster.write(0, 5).await;
+    cluster.agree(0..3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    copy_dir(&cluster.data(0), &cluster.data(3));
+    (0..3).for_each(|node| empty(&cluster, node));
+    (0..3).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
+    let rehearsal = inforce_log::Restoration { id: 7, is_rehearsal: true };
+    inforce_log::restore(&cluster.operator, &cluster.seeds(), &backup, rehearsal, async { Ok(()) })
+        .await
+        .unwrap();
+    cluster.runs(0..3).await;
+
+    cluster.stop(0).await;
+    cluster.log(1).barrier().await.unwrap();
+    empty(&cluster, 0);
+    cluster.reboot(0);
+    copy_dir(&cluster.data(3), &cluster.data(0));
+    cluster.boot(0);
+    cluster.reaches([0], |phase| matches!(phase, Phase::OtherHistory(_))).await;
+}
+
 /// Node 0's disk is of a later `init`, which says nothing about whose log is the real one.
 #[tokio::test]
 async fn neither_a_forced_excuse_nor_a_skip_chooses_between_two_clusters() {
@@ -479,7 +508,7 @@ async fn neither_a_forced_excuse_nor_a_skip_chooses_between_two_clusters() {
     empty(&cluster, 0);
     cluster.boot(0);
     cluster.reaches([0], |phase| *phase == Phase::AwaitingInit).await;
-    init(&cluster.operator, &[cluster.address(0)], true).await.unwrap();
+    init(&cluster.operator, &[cluster.address(0)], None).await.unwrap();
     cluster.runs([0]).await;
     cluster.stop(0).await;
     cluster.reboot(0);

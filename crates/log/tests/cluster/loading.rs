@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use inforce_log::{Phase, restore};
+use inforce_log::Phase;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, files, until};
+use crate::harness::{Cluster, files, restore, until};
 
 /// Time for what must not happen to happen.
 const SETTLING: Duration = Duration::from_millis(500);

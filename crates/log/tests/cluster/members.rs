@@ -24,13 +24,13 @@ async fn only_init_creates_a_cluster_and_only_once() {
     let members = cluster.seeds();
     (0..2).for_each(|node| cluster.boot(node));
     cluster.reaches(0..2, |phase| *phase == Phase::AwaitingInit).await;
-    let absent = init(operator, &members, true).await;
+    let absent = init(operator, &members, None).await;
     assert!(matches!(absent, Err(OperateError::Unreachable { node, .. }) if node == name(2)));
 
     cluster.boot(2);
     cluster.reaches(0..3, |phase| *phase == Phase::AwaitingInit).await;
     let (first, second) =
-        tokio::join!(init(operator, &members, true), init(operator, &members, true));
+        tokio::join!(init(operator, &members, None), init(operator, &members, None));
     assert!(first.is_ok() != second.is_ok(), "{first:?} and {second:?}");
     cluster.write(1, 10).await;
 
@@ -40,7 +40,7 @@ async fn only_init_creates_a_cluster_and_only_once() {
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
     cluster.boot(0);
     cluster.reaches([0], |phase| matches!(phase, Phase::WaitingFor(_))).await;
-    assert_eq!(init(operator, &members, true).await, Err(OperateError::NotEmpty(name(1))));
+    assert_eq!(init(operator, &members, None).await, Err(OperateError::NotEmpty(name(1))));
     cluster.boot(2);
     cluster.agree(0..3).await;
 }
@@ -134,7 +134,8 @@ async fn init_forms_a_cluster_of_nodes_that_were_given_no_peers() {
         cluster.boot_with(node, inforce_log::Config { seeds: Vec::new(), ..cluster.config(node) });
     }
     cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
-    inforce_log::init(&cluster.operator, &cluster.seeds(), false).await.unwrap();
+    inforce_log::listen_for_caches(&cluster.operator, &cluster.seeds(), false).await.unwrap();
+    inforce_log::init(&cluster.operator, &cluster.seeds(), None).await.unwrap();
     cluster.write(2, 1).await;
     cluster.agree(0..3).await;
 }
@@ -149,7 +150,7 @@ async fn init_fails_if_a_member_answers_but_cannot_reach_the_others() {
     cluster.boot_with(2, config);
     cluster.reaches(0..3, |phase| *phase == inforce_log::Phase::AwaitingInit).await;
     let seeds = cluster.seeds();
-    let (outcome, ()) = tokio::join!(inforce_log::init(&cluster.operator, &seeds, true), async {
+    let (outcome, ()) = tokio::join!(inforce_log::init(&cluster.operator, &seeds, None), async {
         cluster.runs(0..2).await;
         tokio::time::pause();
         tokio::time::advance(Duration::from_secs(30)).await;
@@ -175,7 +176,7 @@ async fn a_founder_that_missed_the_first_question_founds_nothing_unless_it_is_as
         }
     });
     let operator = Dialer::new(cluster.operator.credentials().clone(), vec![route]);
-    let early = init(&operator, &cluster.seeds(), true).await;
+    let early = init(&operator, &cluster.seeds(), None).await;
     assert!(matches!(early, Err(OperateError::Unreachable { .. })), "{early:?}");
-    init(&operator, &cluster.seeds(), true).await.unwrap();
+    init(&operator, &cluster.seeds(), None).await.unwrap();
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use inforce_link::NodeAddress;
-use inforce_log::{Change, Excused, OperateError, Phase, Skip, excuse, restore};
+use inforce_log::{Change, Excused, OperateError, Phase, Skip, excuse};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, name, until};
+use crate::harness::{Cluster, name, restore, until};
 use crate::members::change;
 use crate::poison::{POLL, supervised};
 

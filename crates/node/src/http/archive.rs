@@ -6,20 +6,19 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    Administration, LogQuery, Problem, ProblemKind, ReleaseQuery, SealRequest, WriteReply,
+    Administration, AmendRequest, LogQuery, Problem, ProblemKind, SealRequest, WriteReply,
 };
 use inforce_archive::Batch;
 use inforce_http::{Charge, Failures, Query};
 use inforce_log::{Committed, Phase};
+use inforce_protocol::Origin;
 use inforce_rights::{Act, Credential, Need, Refusal};
 use tokio::time::timeout;
 
-use super::Shared;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
-use crate::leases::rivals;
+use super::{Api, Shared};
 use crate::shared_state::with_state;
-use crate::write::WriteError;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
 /// node that is cut off fails rather than saying that there is no news.
@@ -108,33 +107,55 @@ pub(super) async fn seal(
 
 /// Let servers answer again, after a restore that held them
 ///
-/// Needs the root token. If servers know of a history that this cluster has not replaced, it is
-/// refused without `other_nodes_are_stopped`, and changes nothing.
+/// Needs the root token.
 #[utoipa::path(
     post,
     path = "/v1/release",
-    params(ReleaseQuery),
     responses((status = OK, description = "In force.", body = WriteReply), Failures)
 )]
 pub(super) async fn release(
     State(api): Shared,
     caller: Caller,
-    Query(ReleaseQuery { other_nodes_are_stopped }): Query<ReleaseQuery>,
 ) -> Result<Json<WriteReply>, Problem> {
-    if caller.0.credential != Credential::Root {
-        api.admit(&caller, Need::Nothing).await?;
-        return Err(Refusal::RootOnly.into());
+    admit_root(&api, &caller).await?;
+    api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
+}
+
+/// Say which history is the right one, when servers know of two
+///
+/// Needs the root token. It cannot be undone: the nodes of the replaced histories retire.
+#[utoipa::path(
+    post,
+    path = "/v1/amend",
+    request_body = AmendRequest,
+    responses((status = OK, description = "In force.", body = WriteReply), Failures)
+)]
+pub(super) async fn amend(
+    State(api): Shared,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<WriteReply>, Problem> {
+    admit_root(&api, &caller).await?;
+    let AmendRequest { keep, replace } = api.bodies.json(body).await?;
+    let parse = |name: &String| name.parse::<Origin>().map_err(Problem::bad_request);
+    let keep = parse(&keep)?;
+    let replaces = replace.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+    if replaces.is_empty() || replaces.contains(&keep) {
+        return Err(Problem::bad_request("name a history to replace, and not the one to keep"));
     }
-    if other_nodes_are_stopped {
-        rivals::replace(api.node.log(), api.leases.rivals()).await.map_err(WriteError::from)?;
-    } else if rivals::is_contested(api.node.log(), &api.leases) {
-        // The release may have come to old nodes that have returned. Those of a restore that was
-        // given up are still held, so a hold proves nothing.
-        let why = "servers know of a history that this cluster has not replaced, so these may be \
-                   old nodes. Check that the last restore or `init` was made on them. If not, stop \
-                   them. If so, stop the other history's nodes for good, and add \
-                   --other-nodes-are-stopped";
+    api.node.writer.await_recovery().await?;
+    if api.leases.records.own() != Some(keep) {
+        let why = format!("this node does not hold the history {keep}: send this to one that does");
         return Err(Problem::bad_request(why));
     }
-    api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
+    let replaces = replaces.iter().map(Origin::to_string).collect();
+    api.act(Act::new(caller.0, Administration::Amend { replaces }, None)).await.map(Json)
+}
+
+async fn admit_root(api: &Api, caller: &Caller) -> Result<(), Problem> {
+    if caller.0.credential != Credential::Root {
+        api.admit(caller, Need::Nothing).await?;
+        return Err(Refusal::RootOnly.into());
+    }
+    Ok(())
 }

@@ -70,6 +70,7 @@ pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     let log = api.node.log().status();
     let why = match log.phase {
         phase @ Phase::Parked(_) => return Err(unavailable(format!("the node is {phase}"))),
+        Phase::Running if api.leases.retired_by().is_some() => "the node has retired",
         Phase::Running if api.node.writer.is_off_the_roster() => "the node is not on the roster",
         Phase::Running if log.leader.is_none() => "the node knows no leader",
         Phase::Running if api.state_of(&api.node.name()) == NodeState::Serving => {

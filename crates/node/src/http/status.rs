@@ -10,16 +10,10 @@ use inforce_api::{
 use inforce_log::{CachesSeen, Phase};
 use inforce_protocol::node::{CacheView, Standing};
 use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
-use inforce_state::AppliedRights;
+use inforce_state::{AppliedRights, FoundingKind};
 
 use super::Api;
-use crate::leases::rivals;
 use crate::upgrade;
-
-const CONTESTED: &str = "If the last restore or `init` made this cluster, stop the other history's \
-    nodes for good, and then run `inforce release --other-nodes-are-stopped` with the root token. \
-    If these are the old nodes, stop them. See \"When servers know of two histories\" in \
-    docs/nodes.md.";
 
 /// How many of the caches that a position or an upgrade waits for are named.
 const WAITING_NAMED: usize = 12;
@@ -48,9 +42,10 @@ impl Api {
             state,
             waiting_for,
             reaches_majority: membership.roster.reached_by_majority(hears),
-            outage: membership
-                .held
-                .then(|| self.hold())
+            outage: self
+                .retired()
+                .or((rights.founding_kind == FoundingKind::Rehearsal).then(rehearsal))
+                .or_else(|| membership.held.then(|| self.hold()))
                 .or(emptied)
                 .or_else(|| self.contested(caches))
                 .or_else(|| {
@@ -110,25 +105,48 @@ impl Api {
         stopped
     }
 
-    /// H2, with a warning if a plain release would be refused.
+    /// H5.
+    fn retired(&self) -> Option<Outage> {
+        let replacer = self.leases.retired_by()?;
+        let summary = format!(
+            "This node has retired, because the history {replacer} has replaced its own, {}.",
+            self.leases.origin()
+        );
+        let advice = "Use the new nodes, and stop this one. It has erased nothing, and still gives \
+                      backups. See \"Retired nodes\" in docs/backups.md.";
+        Some(Outage { summary, advice: advice.to_owned() })
+    }
+
+    /// H2, with a warning if a release will not be enough.
     fn hold(&self) -> Outage {
         let mut outage = held();
-        if rivals::is_contested(self.node.log(), &self.leases) {
-            outage.advice =
-                format!("{} Servers also know of another history. {CONTESTED}", outage.advice);
+        if let Some(advice) = self.advice_to_amend() {
+            outage.advice += &format!(" Servers also know of another history. {advice}");
         }
         outage
     }
 
     /// H1: such servers are loading, and so are not among the `caches`.
     fn contested(&self, caches: &[CacheView]) -> Option<Outage> {
-        let is_any_served = caches.iter().any(|it| cache_status(it).state != CacheState::Refusing);
-        if is_any_served || !self.leases.is_granting() || self.leases.rivals().is_empty() {
-            return None;
-        }
+        let advice = self.advice_to_amend()?;
         let summary = "Servers refuse checks, because they know of another history, which this one \
                        has not replaced.";
-        Some(Outage { summary: summary.to_owned(), advice: CONTESTED.to_owned() })
+        let is_any_served = caches.iter().any(|it| cache_status(it).state != CacheState::Refusing);
+        (!is_any_served).then(|| Outage { summary: summary.to_owned(), advice })
+    }
+
+    fn advice_to_amend(&self) -> Option<String> {
+        let own = self.leases.records.own().filter(|_| self.leases.is_granting())?;
+        let rivals = Vec::from_iter(self.leases.records.rivals().iter().map(ToString::to_string));
+        (!rivals.is_empty()).then(|| {
+            format!(
+                "If the last restore or `init` made this cluster, stop the other history's nodes for \
+                 good, and then run `inforce amend --keep {own} --replace {}` with the root token. If \
+                 these are the old nodes, stop them. See \"When servers know of two histories\" in \
+                 docs/nodes.md.",
+                rivals.join(",")
+            )
+        })
     }
 
     fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {
@@ -202,6 +220,14 @@ impl Api {
             None => NodeState::Unreachable,
         }
     }
+}
+
+/// H6. It counts as an outage, in case the operator meant to restore for real.
+fn rehearsal() -> Outage {
+    let summary = "This cluster is a rehearsal of a restore, and no server follows it.";
+    let advice = "To restore for real, stop these nodes, empty their directories, and repeat \
+                  `inforce restore` with --old-nodes-are-stopped.";
+    Outage { summary: summary.to_owned(), advice: advice.to_owned() }
 }
 
 fn held() -> Outage {

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_feed::clock;
-use inforce_index::boottime;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
 use inforce_log::WallClock;
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Origin, Report, Vouch,
+    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,8 +46,6 @@ pub(crate) struct Message {
     unix_ms: u64,
     probe: Option<Probe>,
     in_force: Finding,
-    /// The histories that servers have reported to the sender.
-    rivals: Vec<Origin>,
 }
 
 /// What a [`Message`] asked of one peer.
@@ -143,7 +140,6 @@ pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
             service: leases.service(),
             unix_ms: WallClock::local_ms(),
             probe: leases.upstream.outbox.probe.lock().take(),
-            rivals: leases.upstream.rivals.first_hand(boottime()),
         };
         leases.upstream.outbox.messages.send(Frame::encode(&message)).ok();
     }
@@ -194,7 +190,7 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
         listeners.retain(|peer, _| nodes.contains(peer));
         for peer in nodes.into_iter().filter(|peer| peer.name != leases.name) {
             listeners.entry(peer.clone()).or_insert_with(|| {
-                AbortOnDropHandle::new(tokio::spawn(keep_hearing(
+                AbortOnDropHandle::new(tokio::spawn(follow(
                     Arc::clone(&leases),
                     dialer.clone(),
                     peer,
@@ -204,9 +200,13 @@ pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
     }
 }
 
-async fn keep_hearing(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) -> Infallible {
+async fn follow(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) {
+    tokio::join!(keep_hearing(&leases, &dialer, &peer), leases.records.keep_asking(&dialer, &peer));
+}
+
+async fn keep_hearing(leases: &Leases, dialer: &Dialer, peer: &NodeAddress) -> Infallible {
     loop {
-        let Err(error) = hear(&leases, &dialer, &peer).await;
+        let Err(error) = hear(leases, dialer, peer).await;
         leases.upstream.tally.lock().forget_finding(peer.name);
         tracing::debug!(%peer, %error, "no vouches from this node for now");
         sleep(REDIAL_BACKOFF).await;
@@ -221,11 +221,10 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, unix_ms, probe, in_force, rivals } =
+        let Message { gossip, service, unix_ms, probe, in_force } =
             link.receive_within(PEER_TIMEOUT).await?;
         leases.hear_clock(peer.name, unix_ms);
         dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
-        rivals.into_iter().for_each(|origin| leases.upstream.rivals.note(boottime(), None, origin));
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
         }

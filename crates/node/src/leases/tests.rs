@@ -49,16 +49,17 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
     for (nodes, is_replaying) in [1, 3, 5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
         let lock = tempfile::tempfile().unwrap();
-        let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+        let leases =
+            start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
         let roster = Roster((0..nodes).map(name).collect());
         let membership = Arc::new(Membership { roster, ..Membership::default() });
         let mut head = Head { history: Default::default(), membership };
         head.history.append(Author::Leader { term: 1, run_id: 1 });
         if is_replaying {
             leases.confirm_read_index(head.history.position());
-            leases.advance(&head, &Rosters::default());
+            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)));
         } else {
-            leases.advance(&head, &Rosters::default());
+            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)));
             leases.confirm_read_index(head.history.position());
         }
 
@@ -84,10 +85,10 @@ fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_la
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
-    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default());
+    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
 
     let right = WallClock::local_ms() + 3_600_000;
     let [expired, lasting] = [right, right + 3_600_000].map(Some);
@@ -110,7 +111,7 @@ fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
     leases.hear_finding(name(1), Position(7));
 
     let leader = Cell::new(None);
@@ -133,12 +134,12 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
     assert!(!leases.are_all_granting());
 
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
-    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default());
+    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
     leases.granting.update(|grantor, _| grantor.confirm_read_index(Position::ZERO));
     assert!(leases.are_all_granting(), "a dead node is waited for");
     for granting in [false, true] {

@@ -26,7 +26,7 @@ impl TurnedAway {
         seen.count = servers.len();
         seen.highest = seen.highest.max(request.applied.position);
         seen.term = seen.term.max(request.health.term);
-        let generation = request.health.follows.map_or(0, |(_, generation)| generation.0);
+        let generation = request.health.generation.unwrap_or_default().0;
         seen.generation = seen.generation.max(generation);
     }
 }

@@ -4,13 +4,11 @@ use std::fs::File;
 use std::sync::Arc;
 
 use inforce_feed::Upstream;
-use inforce_index::boottime;
-use inforce_protocol::{CacheName, LeaseRequest, Membership, NodeName, Origin, Report, Vouch};
+use inforce_protocol::{CacheName, LeaseRequest, Membership, NodeName, Report, Vouch};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::gossip::Outbox;
-use super::rivals::Rivals;
 use super::tally::Tally;
 use super::turned_away::TurnedAway;
 
@@ -21,7 +19,6 @@ pub(super) struct ToCluster {
     /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
     pub(super) tally: Mutex<Tally>,
     pub(super) outbox: Outbox,
-    pub(super) rivals: Rivals,
     pub(super) turned_away: TurnedAway,
     pub(super) membership: watch::Sender<Arc<Membership>>,
 }
@@ -33,7 +30,6 @@ impl ToCluster {
             _lock: lock,
             tally: Mutex::default(),
             outbox: Outbox::default(),
-            rivals: Rivals::default(),
             turned_away: TurnedAway::default(),
             membership: watch::Sender::default(),
         }
@@ -52,10 +48,6 @@ impl Upstream for ToCluster {
 
     fn relay(&self, server: CacheName, request: LeaseRequest) {
         self.outbox.relay(server, request);
-    }
-
-    fn hear_history(&self, server: CacheName, origin: Origin) {
-        self.rivals.note(boottime(), Some(server), origin);
     }
 
     fn turned_away(&self, server: CacheName, request: &LeaseRequest) {

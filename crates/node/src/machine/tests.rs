@@ -37,7 +37,14 @@ fn start() -> Lone {
     let dialer = Dialer::new(credentials.clone(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
     let runtimes = Runtimes::start().unwrap();
-    let leases = crate::leases::start(name, lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases = crate::leases::start(
+        name,
+        data.path(),
+        lock,
+        Suppression::trusting(None),
+        dialer,
+        &runtimes,
+    );
     leases.confirm_read_index(Position::ZERO);
     let (feed, batcher) = Feed::start(data.path(), leases.watch_in_force()).unwrap();
     let (trail_writer, trail) = TrailWriter::start(&data.path().join("audit")).unwrap();

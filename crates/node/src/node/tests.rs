@@ -57,14 +57,14 @@ impl Cluster {
             certificate_lifetime: Authority::DEFAULT_LIFETIME,
             caches_per_server: NonZeroU32::new(64).unwrap(),
             trusted_lease: None,
-            skips_founding_wait: true,
         };
         let nodes = peers.iter().zip(&sockets).map(|it| Node::start(config(it)).unwrap());
         let nodes = Vec::from_iter(nodes);
         let operator = Dialer::new(issue(Identity::Operator("ops".parse().unwrap())), Vec::new());
         eventually(async || nodes.iter().all(|it| it.log().status().phase == Phase::AwaitingInit))
             .await;
-        inforce_log::init(&operator, &peers, true).await.unwrap();
+        let plan = crate::Plan::of_init(crate::FoundingKind::First, Vec::new());
+        crate::init(&operator, &peers, &plan).await.unwrap();
         for node in &nodes {
             eventually(async || {
                 node.reader.leases.is_granting() && node.reader.catch_up().await.is_ok()

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use inforce_protocol::FOUNDING_WAIT;
+use inforce_state::FoundingKind;
 use tokio::time::sleep;
 
 use super::Writer;
@@ -20,7 +21,8 @@ impl Writer {
     /// Only a request that some node has let in ends this, and no restart does.
     fn is_new(&self) -> bool {
         let applied = self.rights.get();
-        applied.mode.held || !applied.has_records
+        applied.founding_kind == FoundingKind::Ordinary
+            && (applied.mode.held || !applied.has_records)
     }
 
     /// Until the node grants, its state may be of another history than the one that it will serve.
@@ -29,14 +31,10 @@ impl Writer {
     }
 }
 
-/// Begins the wait, unless the node was told to skip it.
+/// Begins the wait.
 pub(crate) fn begin(writer: &Arc<Writer>) {
-    if writer.has_waited.load(Ordering::Relaxed) {
-        writer.leases.take_late_reports();
-    } else {
-        writer.log.note_founding_wait(true);
-        tokio::spawn(run(writer.clone()));
-    }
+    writer.log.note_founding_wait(true);
+    tokio::spawn(run(writer.clone()));
 }
 
 /// Lets requests in once the wait is over, or has turned out to be needless.

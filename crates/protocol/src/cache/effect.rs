@@ -28,8 +28,6 @@ pub enum Effect {
     Close,
     /// Send this on the lease link to a node.
     Tell(NodeName, ToGrantor),
-    /// Tell the operator that this node holds a history which the cache will not follow (H1).
-    Ignore(NodeName),
     /// The lease link to this node seems dead: replace it.
     Redial(NodeName),
     /// Replace the feed link with one to this node, and send it this first message.

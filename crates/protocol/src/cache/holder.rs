@@ -125,17 +125,12 @@ impl LeaseHolder {
     }
 
     /// C3: the time until which a majority of the published state's roster lets the cache answer.
-    /// Unless its history is `undisputed` (H1), that is never. C10: the same for the round.
-    pub(super) fn publish(
-        &mut self,
-        head: &Head,
-        undisputed: bool,
-        effects: &mut VecDeque<Effect>,
-    ) {
+    /// C10: the same for the round.
+    pub(super) fn publish(&mut self, head: &Head, effects: &mut VecDeque<Effect>) {
         self.publish_overdue(head, effects);
         let Head { history, membership } = head;
         self.nodes.values_mut().for_each(|leases| leases.note_applied(history));
-        let may_answer = undisputed && !membership.held;
+        let may_answer = !membership.held;
         let cover = |node: &_| {
             self.nodes.get(node).filter(|_| may_answer).map(Leases::usable).unwrap_or_default()
         };

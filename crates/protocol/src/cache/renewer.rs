@@ -16,7 +16,7 @@ use crate::policy::rota::Rota;
 use crate::policy::tuning::SHORTEST_ADAPTIVE;
 use crate::{
     ClockTrust, Head, Health, Incarnation, LeaseLength, LeaseRequest, Moment, NodeName, NodeReply,
-    Origin, Renewal, RequestId, ToFeeder, ToGrantor, Withheld,
+    Renewal, RequestId, ToFeeder, ToGrantor, Withheld,
 };
 
 /// What the renewer may read and use of the rest of its cache.
@@ -24,8 +24,6 @@ pub(super) struct CacheParts<'a> {
     pub(super) incarnation: Incarnation,
     /// Describes the published state.
     pub(super) head: &'a Head,
-    /// The history that the cache follows, unless that is in doubt.
-    pub(super) follows: Option<Origin>,
     pub(super) is_applying: bool,
     pub(super) has_left: bool,
     pub(super) holder: &'a mut LeaseHolder,
@@ -317,7 +315,8 @@ impl Renewer {
         let incarnation = cache.incarnation;
         let applied = cache.head.history.mark();
         let relayed = self.is_relayed();
-        let first = ToFeeder::Follow { incarnation, applied, relayed };
+        let origin = cache.head.history.origin();
+        let first = ToFeeder::Follow { incarnation, origin, applied, relayed };
         cache.effects.extend(feeder.map(|node| Effect::Follow(node, first)));
     }
 
@@ -338,7 +337,6 @@ impl Renewer {
             Length::Adaptive(length, _) => (length.ask(now), way),
         };
         let refusing = cache.holder.deadline() <= now;
-        let own = cache.follows.filter(|_| refusing);
         let unheard_for = now.since(self.heard_at);
         LeaseRequest {
             incarnation: cache.incarnation,
@@ -348,7 +346,7 @@ impl Renewer {
             health: Health {
                 refusing,
                 term: if refusing { cache.head.history.term() } else { 0 },
-                follows: own.map(|origin| (origin, cache.head.history.generation())),
+                generation: refusing.then(|| cache.head.history.generation()),
                 unheard_for,
                 renewal,
                 is_agent: self.is_agent,

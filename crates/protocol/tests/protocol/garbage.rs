@@ -99,7 +99,12 @@ fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damag
         let floor = grantor.request(now, server("ward"), request).floor;
         assert!(floor.into_iter().all(|floor| history.contains(floor)));
     }
-    let follow = ToFeeder::Follow { incarnation: who, applied: mark, relayed: false };
+    let follow = ToFeeder::Follow {
+        incarnation: who,
+        origin: Default::default(),
+        applied: mark,
+        relayed: false,
+    };
     if let Some(ToFeeder::Follow { incarnation, applied, .. }) = damaged(&follow, damage) {
         grantor.report(now, Report::Applied(incarnation, applied));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::{Incarnation, LeaseReply, Membership, Withheld};
+use inforce_protocol::{FoundingRecord, Incarnation, LeaseReply, Membership, Withheld};
 
 use crate::stage::{Stage, log_of, node, roster};
 
@@ -42,18 +42,8 @@ fn a_cache_follows_a_restore_to_a_learner_that_has_served_its_history() {
     assert!(reloads_for(stage, restored));
 }
 
-/// Its disk may have been used for a rehearsal in between.
 #[test]
-fn a_node_that_has_left_and_come_back_takes_no_cache_to_another_history() {
-    let (mut stage, rehearsed) = with_leases();
-    describe(&mut stage, false);
-    describe(&mut stage, true);
-    assert!(!reloads_for(stage, rehearsed));
-}
-
-#[test]
-#[should_panic(expected = "the cache ignores the restored node")]
-fn known_issue_a_cache_ignores_a_restore_to_a_learner_that_it_has_never_heard() {
+fn a_cache_follows_a_restore_to_a_learner_that_it_has_never_heard() {
     let (mut stage, restored) = with_leases();
     describe(&mut stage, true);
     let head = stage.cache.head().clone();
@@ -92,44 +82,38 @@ fn a_cache_refuses_once_an_unheard_learner_has_shown_another_history() {
     assert!(!answers_on_the_voters(&mut stage), "the restored node's failure ends the refusal");
     stage.deliver(vec![(2, LeaseReply { floor: Err(Withheld::Starting), ..restored })]);
     assert!(!answers_on_the_voters(&mut stage), "the restored node's restart ends the refusal");
-    describe(&mut stage, true);
-    assert!(!answers_on_the_voters(&mut stage), "any news of the members ends the refusal");
 }
 
+/// It is the only new node that the cache reaches, and has yet to load the restored state.
 #[test]
-fn a_cache_answers_again_once_a_learner_with_a_rehearsals_disk_has_joined_or_gone() {
-    for joins in [true, false] {
-        let (mut stage, rehearsed) = beside_an_unheard_learner();
-        stage.deliver(vec![(2, rehearsed)]);
-        assert!(!answers_on_the_voters(&mut stage));
-        if joins {
-            let own = &stage.cache.head().history;
-            let reply = LeaseReply { origin: own.origin(), latest: own.mark(), ..rehearsed };
-            stage.deliver(vec![(2, reply)]);
-        } else {
-            describe(&mut stage, false);
-        }
-        assert!(answers_on_the_voters(&mut stage), "joins: {joins}");
-    }
+fn a_cache_refuses_once_a_learner_that_is_starting_has_shown_its_record() {
+    let (mut stage, restored) = beside_an_unheard_learner();
+    let replaces = vec![stage.log[1].history.origin()];
+    stage.show(FoundingRecord { history: restored.origin, replaces });
+    assert_eq!(stage.check(), None, "the cache answers on the leases that it had");
+    assert!(!answers_on_the_voters(&mut stage) && stage.foundings.allows(restored.origin));
+}
+
+/// A rehearsal shows no record. Nor does it grant, but a cache would ignore it if it did.
+#[test]
+fn a_learner_with_a_rehearsals_disk_neither_takes_a_cache_nor_stops_it() {
+    let (mut stage, rehearsed) = beside_an_unheard_learner();
+    stage.tell_cache(|cache, now| cache.lease_reply(now, node(2), rehearsed));
+    assert!(stage.check().is_some() && answers_on_the_voters(&mut stage));
 }
 
 #[test]
 fn a_learner_with_a_history_that_was_replaced_stops_no_cache() {
     let (mut stage, old) = beside_an_unheard_learner();
-    let mut membership = Membership::clone(&stage.cache.head().membership);
-    membership.replace([old.origin]);
-    let position = stage.commit().0 as usize;
-    stage.log[position].membership = Arc::new(membership);
-    stage.feed(stage.range(position - 1, position));
+    stage.show(FoundingRecord { replaces: vec![old.origin], ..FoundingRecord::of(&stage.log[1]) });
     stage.deliver(vec![(2, old)]);
     assert!(answers_on_the_voters(&mut stage));
 }
 
 #[test]
-#[should_panic(expected = "the next incarnation may answer from the old history")]
-fn known_issue_a_restart_forgets_the_history_that_an_unheard_learner_has_shown() {
+fn the_next_incarnation_knows_the_history_that_an_unheard_learner_has_shown() {
     let (mut stage, restored) = beside_an_unheard_learner();
     stage.deliver(vec![(2, restored)]);
-    let may_load = stage.cache.histories().admit(stage.cache.head());
+    let may_load = stage.foundings.allows(stage.cache.head().history.origin());
     assert!(!may_load, "the next incarnation may answer from the old history");
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{
-    ASKS_WITHIN, Author, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Moment, NodeReply,
-    Position, Report, ToFeeder, Withheld,
+    ASKS_WITHIN, Author, FoundingRecord, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE,
+    Moment, NodeReply, Position, Report, ToFeeder, Withheld,
 };
 
 use crate::stage::{LEASE, ROUND, Stage, log_of, node, request, roster, server};
@@ -50,23 +50,23 @@ fn beside_a_restore(is_cache_restored: bool) -> Stage {
     stage
 }
 
+fn may_load(stage: &Stage, head: &Head) -> bool {
+    stage.foundings.allows(head.history.origin())
+}
+
 fn has_reloaded(stage: &Stage) -> bool {
     stage.effects.iter().any(|it| matches!(it, Effect::Reload(_)))
 }
 
 #[test]
-fn a_cache_never_goes_back_to_an_earlier_history_unless_its_own_is_in_doubt() {
+fn a_cache_never_goes_back_to_an_earlier_history_even_with_other_seeds() {
     let mut stage = beside_a_restore(true);
     stage.renew();
-    stage.tell_cache(|cache, now| cache.compacted(now, node(0)));
-    assert!(!has_reloaded(&stage));
+    assert!(!has_reloaded(&stage) && stage.check().is_none());
+    assert_eq!(stage.cache.feeder(), None);
 
-    let head = stage.cache.head().clone();
-    let cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
-    stage.cache = cache.in_doubt(true);
-    stage.tell_cache(|cache, now| cache.connected(now, node(0)));
-    stage.renew();
-    assert!(has_reloaded(&stage));
+    stage.foundings.move_away();
+    assert!(!may_load(&stage, &stage.log[1]));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_cache_leaves_for_a_later_history_that_is_ahead_and_then_loads_no_earlier_on
     let mut stage = beside_a_restore(false);
     stage.renew();
     assert!(has_reloaded(&stage));
-    assert!(!stage.cache.histories().admit(stage.cache.head()));
+    assert!(!may_load(&stage, stage.cache.head()));
 }
 
 /// The heads of a log that was restored at `unix_ms`, from a backup of position 1.
@@ -151,12 +151,13 @@ fn a_cache_takes_no_history_for_the_right_one_by_its_date() {
     let mut stage = Stage::with_cache(new.clone(), LeaseLength::DEFAULT);
     replace_nodes(&mut stage, old_log);
     stage.renew();
-    let known = stage.cache.histories();
-    assert!(has_reloaded(&stage) && !known.admit(&old) && !known.admit(&new));
+    assert!(has_reloaded(&stage) && !may_load(&stage, &old) && !may_load(&stage, &new));
 
-    let mut released = new;
-    Arc::make_mut(&mut released.membership).replace(known.heard()[1..].to_vec());
-    assert!(known.admit(&released));
+    stage.show(FoundingRecord {
+        history: new.history.origin(),
+        replaces: vec![old.history.origin()],
+    });
+    assert!(may_load(&stage, &new) && !may_load(&stage, &old));
 }
 
 /// Nodes 0 and 1 answer the cache's last request through the feed.
@@ -240,28 +241,26 @@ fn a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_
 }
 
 #[test]
-fn a_cache_learns_from_the_log_which_histories_its_own_has_replaced() {
+fn a_cache_learns_from_an_amendment_which_histories_its_own_has_replaced() {
     let mut stage = Stage::new();
     let mut replies = stage.grant();
     stage.deliver(replies.clone());
     let old = restored_log(5, 2_000).remove(2).history.origin();
-    let position = stage.commit().0 as usize;
-    Arc::make_mut(&mut stage.log[position].membership).replace([old]);
-    stage.feed(stage.range(position - 1, position));
+    stage.show(FoundingRecord { replaces: vec![old], ..FoundingRecord::of(&stage.log[1]) });
     replies.iter_mut().for_each(|(_, reply)| reply.origin = old);
     stage.deliver(replies);
     assert!(!has_reloaded(&stage));
 }
 
+/// H5, H6.
 #[test]
-fn a_learner_takes_no_cache_to_another_history() {
-    let mut stage = beside_a_restore(false);
-    let replies = stage.grant();
-    let mut head = stage.cache.head().clone();
-    Arc::make_mut(&mut head.membership).roster = roster(0..2);
-    stage.cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
-    stage.deliver(replies);
-    assert!(!has_reloaded(&stage));
+fn a_node_that_serves_no_cache_grants_no_lease_and_confirms_nothing() {
+    let mut stage = Stage::new();
+    stage.nodes.iter_mut().for_each(|it| it.set_serves_caches(false));
+    for (number, reply) in stage.grant() {
+        let confirmation = stage.nodes[number].confirm(stage.now, reply.incarnation, reply.id);
+        assert_eq!([reply.floor, confirmation.floor], [Err(Withheld::Starting); 2]);
+    }
 }
 
 /// A cache that has leases, and each node's next reply as another cluster would give it.
@@ -288,9 +287,8 @@ fn one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own() {
         stage.deliver(vec![(number, reply)]);
         reconnect(&mut stage);
         assert_eq!(stage.check(), None, "the cache answers from the old cluster");
-        let known = stage.cache.histories();
-        assert!(has_reloaded(&stage) && !known.admit(stage.cache.head()));
-        assert!(known.is_outsider(reply.origin) && known.heard().last() == Some(&reply.origin));
+        assert!(has_reloaded(&stage) && !may_load(&stage, stage.cache.head()));
+        assert!(!stage.foundings.allows(reply.origin));
     }
 }
 
@@ -309,10 +307,10 @@ fn a_cache_in_doubt_follows_its_seed_to_any_cluster() {
     let (mut stage, replies) = beside_another_cluster();
     let mut head = stage.cache.head().clone();
     Arc::make_mut(&mut head.membership).roster = roster(0..2);
-    stage.cache =
-        Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head).in_doubt(true);
+    stage.cache = Replica::new(stage.now, stage.now, Incarnation([0; 16]), None, head);
+    stage.foundings.move_away();
     stage.deliver(vec![(2, replies[0].1)]);
-    assert!(has_reloaded(&stage));
+    assert!(has_reloaded(&stage) && stage.foundings.allows(replies[0].1.origin));
 }
 
 /// A node that was removed and left running answers for ever, and is never worth following.

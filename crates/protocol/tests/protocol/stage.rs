@@ -7,9 +7,9 @@ use bytes::Bytes;
 use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::node::{Collector, Grantor};
 use inforce_protocol::{
-    Author, CacheName, Head, Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, MAX_LEASE,
-    Mark, Membership, Moment, NodeAddress, NodeName, Position, Range, RequestId, Roster, Rosters,
-    ToGrantor,
+    Author, CacheName, FoundingRecord, Foundings, Head, Health, Incarnation, LeaseLength,
+    LeaseReply, LeaseRequest, MAX_LEASE, Mark, Membership, Moment, NodeAddress, NodeName, Position,
+    Range, RequestId, Roster, Rosters, SignedRecord, ToGrantor,
 };
 
 pub(crate) const LEASE: Duration = LeaseLength::DEFAULT.get();
@@ -62,6 +62,8 @@ pub(crate) struct Stage<const NODES: usize = 3> {
     collector: Collector,
     committed: usize,
     pub(crate) cache: Replica,
+    /// The cache's founding records, which outlive its incarnations.
+    pub(crate) foundings: Foundings,
     deadline: Moment,
     /// The requests that the cache has sent, and that are still on their way.
     requests: Vec<(usize, LeaseRequest)>,
@@ -83,7 +85,9 @@ impl Stage {
 impl<const NODES: usize> Stage<NODES> {
     pub(crate) fn of_any_size(head: Head, lease: LeaseLength) -> Self {
         let now = Moment::ZERO + MAX_LEASE;
+        let record = FoundingRecord::of(&head);
         let mut stage = Self {
+            foundings: Foundings::default(),
             now,
             log: log_on(NODES, 100, 7),
             nodes: [(); NODES].map(|()| Grantor::new(Moment::ZERO)),
@@ -94,6 +98,7 @@ impl<const NODES: usize> Stage<NODES> {
             requests: Vec::new(),
             effects: Vec::new(),
         };
+        stage.foundings.learn(SignedRecord::unsigned(record));
         let read_index = stage.commit();
         for (number, grantor) in stage.nodes.iter_mut().enumerate() {
             grantor.confirm_read_index(read_index);
@@ -141,8 +146,19 @@ impl<const NODES: usize> Stage<NODES> {
         self.requests.drain(..).map(answer).collect()
     }
 
+    /// A node shows the cache a founding record.
+    pub(crate) fn show(&mut self, record: FoundingRecord) {
+        self.foundings.learn(SignedRecord::unsigned(record));
+        self.cache.heed(&self.foundings);
+        self.carry_out_effects();
+    }
+
+    /// As on a real link, a node that serves a history shows its record first. That replaces nothing.
     pub(crate) fn deliver(&mut self, replies: Vec<(usize, LeaseReply)>) {
         for (number, reply) in replies {
+            if reply.floor != Err(inforce_protocol::Withheld::Starting) {
+                self.show(FoundingRecord { history: reply.origin, replaces: Vec::new() });
+            }
             self.tell_cache(|cache, now| cache.lease_reply(now, node(number), reply));
         }
     }

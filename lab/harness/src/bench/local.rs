@@ -20,7 +20,7 @@ use crate::bench::size::Size;
 use crate::bench::slow_node::{Role, SlowNode};
 use crate::bench::traffic::Traffic;
 use crate::bench::{Machine, Plan, cpu_priority, hostile, starvation};
-use crate::binaries::{Build, cluster_config};
+use crate::binaries::Build;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -58,7 +58,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         nodes: args.nodes,
         router: network.clone().map(|it| it as _),
         proxied_nodes: delays,
-        ..cluster_config(&build.inforce, disk.path())
+        ..Config::new(&build.inforce, disk.path())
     }))?;
     let slow_node = SlowNode::choose(args.slow_node, &leader_first(&runtime, &fleet)?, network);
     let site = Site { route: slow_node.route()?, ..site(&fleet, &size, build) };

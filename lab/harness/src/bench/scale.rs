@@ -19,7 +19,7 @@ use self::canary::{Canary, Stalls};
 use self::phases::Phases;
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
-use crate::binaries::{Build, cluster_config};
+use crate::binaries::Build;
 use crate::chance;
 
 /// Measure a cluster that holds 60 million grants: import, memory, restarts and snapshots
@@ -76,7 +76,7 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
         return Err(Command::new(inforce).args(std::env::args_os().skip(1)).exec().into());
     }
     let disk = Scratch::new(&args.machine.scratch)?;
-    let config = Config { servers: 2, ..cluster_config(inforce, disk.path()) };
+    let config = Config { servers: 2, ..Config::new(inforce, disk.path()) };
     let fleet = Fleet::start(config).await?;
     fleet.write_cluster_file()?;
     let phases = Phases::new(&fleet, Data::new(chance::seed(args.load.seed), args.load.grants));

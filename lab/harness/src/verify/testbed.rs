@@ -24,7 +24,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::binaries::{Build, cluster_config};
+use crate::binaries::Build;
 use crate::chance;
 use crate::verify::{
     administrator::Administrator,
@@ -100,7 +100,7 @@ impl Testbed {
             node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
             router: Some(network.clone()),
             proxied_nodes: true,
-            ..cluster_config(inforce, dir)
+            ..Config::new(inforce, dir)
         })
         .await?;
 

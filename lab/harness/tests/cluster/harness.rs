@@ -56,7 +56,6 @@ impl Lab {
         let mut config = Config::new(inforce_binary(), self.dir.path());
         config.servers = servers;
         config.timeout = TIMEOUT;
-        config.skips_founding_wait = true;
         config.server.lease = fixed_lease().map(|it| it.try_into().unwrap());
         Fleet::start(config).await.unwrap()
     }

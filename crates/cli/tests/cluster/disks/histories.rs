@@ -14,7 +14,8 @@ use tokio::time::sleep;
 use super::{copy, waits_for};
 use crate::backups::{CONFIRMED, restore};
 use crate::expiry::build_false_clock;
-use crate::harness::{Answer, Cluster, Inforce, Ran, eventually, reader, reply};
+use crate::foundings::reports;
+use crate::harness::{Answer, Cluster, Inforce, Ran, eventually, logged, reader, reply};
 
 fn excuse(cluster: &Cluster, rest: &str) -> Inforce {
     let peers: Vec<_> = cluster.node_addresses().iter().map(ToString::to_string).collect();
@@ -161,7 +162,6 @@ async fn a_server_stays_with_a_restored_cluster_when_the_old_nodes_return() {
     })
     .await;
     let (old, new) = cluster.nodes().split_at(3);
-    let server = cluster.server(0);
     let mut worker = cluster.worker(0);
     cluster.write([reader("ana").grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
@@ -179,12 +179,17 @@ async fn a_server_stays_with_a_restored_cluster_when_the_old_nodes_return() {
     // With the new nodes silent, any reload would come from the old ones.
     new.iter().for_each(|node| node.freeze());
     old.iter().for_each(|node| node.start().unwrap());
-    eventually("the server has heard every old node", async || {
-        assert_ne!(worker.check(&reader("ana")).await, Answer::Allow);
-        let log = std::fs::read_to_string(server.log()).unwrap();
-        log.matches("ignoring a node of another history").count() >= old.len()
-    })
-    .await;
+    let retired = async {
+        for node in 0..old.len() {
+            reports(&cluster, node, "has retired").await;
+        }
+    };
+    let mut watcher = cluster.worker(0);
+    let is_allowed = async { while watcher.check(&reader("ana")).await != Answer::Allow {} };
+    tokio::select! {
+        () = retired => {}
+        () = is_allowed => panic!("the server follows the old nodes"),
+    }
     new.iter().for_each(|node| node.thaw());
     assert_eq!(worker.check_waiting(&reader("ana")).await, Answer::Deny);
 }
@@ -192,7 +197,7 @@ async fn a_server_stays_with_a_restored_cluster_when_the_old_nodes_return() {
 /// One backup is restored twice, first on a clock that is ahead. The server misses the second time,
 /// so nothing links the two histories.
 #[tokio::test]
-async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() {
+async fn of_two_histories_a_server_follows_neither_until_an_amendment_says_which() {
     let cluster = Cluster::start_with(|config| {
         config.nodes = 1;
         config.spare_nodes = 2;
@@ -228,13 +233,15 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
     restore_onto(2).await;
     cluster.write([ana.clone().revoke()]).await;
     tokio::time::sleep(inforce_log::REDIAL_TIME).await;
+    let records = || std::fs::read(server.data.join("foundings")).unwrap();
+    let records_before = records();
     server.thaw();
     let logs = |node: &inforce_local::Node, words: &str| {
         let log = std::fs::read_to_string(server.log()).unwrap();
         log.lines().any(|it| it.contains(words) && it.contains(&node.name))
     };
     eventually("it has heard the new node", async || logs(new, "knows of two histories")).await;
-    let says_so = async || !checkpoint.exists() && server.data.join("histories").exists();
+    let says_so = async || !checkpoint.exists() && records() != records_before;
     eventually("its disk says so", says_so).await;
 
     // It restarts after a power cut that brings a checkpoint back, and then hears only the old node.
@@ -249,30 +256,43 @@ async fn of_two_histories_a_server_follows_neither_until_a_release_says_which() 
     })
     .await;
 
-    let way_out = "release --other-nodes-are-stopped";
-    let names_the_way_out = async |index| {
-        let outage = cluster.client.only(index).status().await.ok().and_then(|it| it.outage);
-        outage.is_some_and(|it| it.advice.contains(&format!("run `inforce {way_out}`")))
-    };
-    eventually("the old node has the report", async || names_the_way_out(1).await).await;
-    let astray = cluster.client.only(1).release().await;
-    assert!(astray.unwrap_err().to_string().contains("these may be old nodes"));
+    let (old_history, new_history) = advised_amendment(&cluster, 1).await;
+    let amend = format!("amend --keep {new_history} --replace {old_history}");
+    cluster.inforce(&amend).run().await.ended(2, "does not hold the history");
     assert_ne!(worker.check(&ana).await, Answer::Allow);
 
     old.kill();
     new.thaw();
-    eventually("status names the way out", async || names_the_way_out(2).await).await;
-    cluster.inforce(way_out).run().await.succeeded();
+    assert_eq!(advised_amendment(&cluster, 2).await, (new_history, old_history.clone()));
+    cluster.inforce(&amend).run().await.succeeded();
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+    cluster.inforce("audit").run().await.ended(0, &format!("replace the history {old_history}"));
 
     old.start().unwrap();
-    eventually("it ignores the old node", async || logs(old, "ignoring a node")).await;
+    reports(&cluster, 1, "has retired").await;
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
+}
+
+/// The histories to keep and to replace, once the status of a node advises `inforce amend`.
+async fn advised_amendment(cluster: &Cluster, node: usize) -> (String, String) {
+    let mut advised = None;
+    eventually("status names the way out", async || {
+        let outage = cluster.client.only(node).status().await.ok().and_then(|it| it.outage);
+        advised = outage.and_then(|it| {
+            let command =
+                it.advice.split('`').find_map(|it| it.strip_prefix("inforce amend --keep "));
+            let (keep, replace) = command?.split_once(" --replace ")?;
+            Some((keep.to_owned(), replace.to_owned()))
+        });
+        advised.is_some()
+    })
+    .await;
+    advised.unwrap()
 }
 
 /// The server misses the first restore, which is given up while it is held.
 #[tokio::test]
-async fn a_release_that_strays_to_held_old_nodes_is_refused() {
+async fn a_release_or_an_amendment_that_strays_to_held_old_nodes_takes_no_server() {
     let cluster = Cluster::start_with(|config| {
         config.nodes = 1;
         config.spare_nodes = 2;
@@ -297,86 +317,83 @@ async fn a_release_that_strays_to_held_old_nodes_is_refused() {
     cluster.write([ana.clone().revoke()]).await;
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
 
-    // A node that has restarted replaces nothing by its founding, however recent that is.
     new.kill();
     old.start().unwrap();
-    let way_out = "release --other-nodes-are-stopped";
-    let names_the_way_out = async |index| {
-        let outage = cluster.client.only(index).status().await.ok().and_then(|it| it.outage);
-        outage.is_some_and(|it| it.advice.contains(&format!("run `inforce {way_out}`")))
-    };
-    eventually("the old node has the report", async || names_the_way_out(1).await).await;
-    let astray = cluster.client.only(1).release().await;
-    assert!(astray.unwrap_err().to_string().contains("these may be old nodes"));
+    let (old_history, new_history) = advised_amendment(&cluster, 1).await;
+    let amend = format!("amend --keep {new_history} --replace {old_history}");
+    cluster.inforce(&amend).run().await.ended(2, "does not hold the history");
+    cluster.inforce("release").run().await.succeeded();
+    logged(&cluster.server(0), "knows of two histories").await;
     assert_ne!(worker.check(&ana).await, Answer::Allow);
 
     old.kill();
     new.start().unwrap();
-    eventually("status names the way out", async || names_the_way_out(2).await).await;
-    cluster.inforce(way_out).run().await.succeeded();
+    advised_amendment(&cluster, 2).await;
+    cluster.inforce(&amend).run().await.succeeded();
     assert_eq!(worker.check_waiting(&ana).await, Answer::Deny);
 }
 
-/// H4. The old node runs on and feeds the server. One new cluster is restored and another is made by
-/// `init`, side by side to save time, and each is restarted within its wait.
 #[tokio::test]
-async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it() {
+async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_its_restore()
+ {
+    // The operator is cut off from the old node, or `restore` would refuse.
+    founding_beside_an_old_node(&format!("restore monday {CONFIRMED} --route node-1=127.0.0.1:1"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_its_init()
+{
+    founding_beside_an_old_node("init --force").await;
+}
+
+/// H4. The old node runs on and feeds the server. The new one is restarted within its wait.
+async fn founding_beside_an_old_node(command: &str) {
     let cluster = Cluster::start_with(|config| {
         config.nodes = 1;
         config.spare_nodes = 2;
         config.servers = 1;
     })
     .await;
-    let nodes = cluster.nodes();
+    let new = &cluster.nodes()[1];
     let ana = reader("ana");
-    // Or else the old node, which has only just been founded, would replace the others (H1).
-    nodes[0].kill();
-    nodes[0].start().unwrap();
+    let mut worker = cluster.worker(0);
     cluster.write([ana.clone().grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
-    assert_eq!(cluster.worker(0).check_waiting(&ana).await, Answer::Allow);
+    assert_eq!(worker.check_waiting(&ana).await, Answer::Allow);
 
     let revocation = WriteRequest::new(vec![ana.clone().revoke()]);
-    let revoke = async |index| {
-        let sent = cluster.http(index, Method::POST, "/v1/changes").json(&revocation).send().await;
+    let revoke = async || {
+        let sent = cluster.http(1, Method::POST, "/v1/changes").json(&revocation).send().await;
         let Ok(reply) = sent else { return (false, false) };
         let is_acknowledged = reply.status().is_success();
         (is_acknowledged, reply.text().await.unwrap().contains("a new cluster takes no request"))
     };
-    let found = async |index: usize, command: Inforce| {
-        let mut worker = cluster.worker(0);
-        nodes[index].edit_argv(|argv| argv.retain(|it| it != "--skip-founding-wait"));
-        nodes[index].start().unwrap();
-        let founding = command.spawn();
-        eventually("it says that it waits", async || {
-            let (is_acknowledged, waits) = revoke(index).await;
-            assert!(!is_acknowledged, "the new cluster does not wait for the servers");
-            waits
-        })
-        .await;
-        nodes[index].kill();
-        let restarted = Instant::now();
-        nodes[index].start().unwrap();
-        eventually("it acknowledges", async || revoke(index).await.0).await;
-        assert_ne!(worker.check(&ana).await, Answer::Allow);
-        assert!(restarted.elapsed() >= FOUNDING_WAIT);
-        Ran::wait(founding).await;
-    };
-    let init = format!("init --force --peer {} --tls", nodes[2].address);
-    // The operator is cut off from the old node, or `restore` would refuse.
-    let rest = format!("monday {CONFIRMED} --route node-1=127.0.0.1:1");
-    tokio::join!(
-        found(1, restore(&cluster, 1..2, &rest)),
-        found(2, cluster.inforce(&init).arg(cluster.operator_tls())),
-    );
+    new.start().unwrap();
+    let line = format!("{command} --peer {} --tls", new.address);
+    let founding = cluster.inforce(&line).arg(cluster.operator_tls()).spawn();
+    eventually("it says that it waits", async || {
+        let (is_acknowledged, waits) = revoke().await;
+        assert!(!is_acknowledged, "the new cluster does not wait for the servers");
+        waits
+    })
+    .await;
+    new.kill();
+    let restarted = Instant::now();
+    new.start().unwrap();
+    eventually("it acknowledges", async || revoke().await.0).await;
+    assert_ne!(worker.check(&ana).await, Answer::Allow);
+    assert!(restarted.elapsed() >= FOUNDING_WAIT);
+    Ran::wait(founding).await;
 
     // A cluster that has taken a request waits no more, even if only a snapshot tells of that.
-    let backup = cluster.http(2, Method::GET, "/v1/backup").send().await.unwrap();
+    cluster.client.only(1).release().await.unwrap();
+    let backup = cluster.http(1, Method::GET, "/v1/backup").send().await.unwrap();
     backup.error_for_status().unwrap().bytes().await.unwrap();
-    nodes[2].kill();
-    nodes[2].start().unwrap();
+    new.kill();
+    new.start().unwrap();
     eventually("it acknowledges again", async || {
-        let (is_acknowledged, waits) = revoke(2).await;
+        let (is_acknowledged, waits) = revoke().await;
         assert!(!waits);
         is_acknowledged
     })
@@ -398,7 +415,6 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
     };
     let server = cluster.plan_server(&cluster.config().server).unwrap();
     original.kill();
-    first.edit_argv(|argv| argv.retain(|it| it != "--skip-founding-wait"));
     first.start().unwrap();
     second.start().unwrap();
     let _founding = init(first, "").spawn();
@@ -411,13 +427,6 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
     })
     .await;
     init(second, "--force").run().await.succeeded();
-    // Restarted, it replaces nothing, so the server goes on reporting both.
-    second.kill();
-    second.start().unwrap();
     server.start().unwrap();
-    eventually("the first leaves it to root to say which is right", async || {
-        let outage = cluster.client.only(1).status().await.ok().and_then(|it| it.outage);
-        outage.is_some_and(|it| it.advice.contains("release --other-nodes-are-stopped"))
-    })
-    .await;
+    advised_amendment(&cluster, 1).await;
 }

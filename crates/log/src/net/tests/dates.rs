@@ -125,7 +125,9 @@ async fn obey(link: Link, mut health: Health, told: Arc<Mutex<Vec<Request>>>) {
 async fn an_init_or_a_restore_is_dated_by_the_median_of_the_clocks() {
     let scene = Scene::start().await;
     let members = scene.addresses();
-    scene.expect_median(async || Some(scene.run.new_lineage(&members, 0).await.0.generation)).await;
+    scene
+        .expect_median(async || Some(scene.run.new_lineage(&members, 0).await.history.generation))
+        .await;
 }
 
 #[tokio::test]

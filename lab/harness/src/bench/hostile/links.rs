@@ -7,8 +7,8 @@ use futures_util::future::{join_all, try_join_all};
 use inforce_link::{Authority, Credentials, Dialer, Identity, Link, LinkError, Purpose};
 use inforce_local::Fleet;
 use inforce_protocol::{
-    Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Mark, NodeAddress, Position,
-    RequestId, ToFeeder, ToGrantor,
+    FromGrantor, Health, Incarnation, LeaseLength, LeaseReply, LeaseRequest, Mark, NodeAddress,
+    Origin, Position, RequestId, ToFeeder, ToGrantor,
 };
 use tokio::net::TcpStream;
 use tokio::task::{LocalSet, spawn_local};
@@ -35,14 +35,15 @@ pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
     let glutton = &steal(fleet, "glutton")?;
     let nodes = fleet.node_addresses();
     let attacks = nodes.iter().map(async |node| {
+        let origin = history_of(inventor, node).await?;
         // Tasks of their own, or the first node's would use up the turns of all other attacks.
         let silence = join_all((0..SILENT).map(|_| spawn_local(keep_silent(node.clone(), until))));
         let (silent, feeds, leases, invented, downloads) = tokio::join!(
             silence,
-            hoard(hoarder, node, Purpose::Feed, until),
-            hoard(hoarder, node, Purpose::Lease, until),
+            hoard(hoarder, node, origin, Purpose::Feed, until),
+            hoard(hoarder, node, origin, Purpose::Lease, until),
             invent(inventor, node, until),
-            download(glutton, node, until),
+            download(glutton, node, origin, until),
         );
         let silent: usize = silent.into_iter().flatten().sum();
         eprintln!(
@@ -94,11 +95,23 @@ async fn keep_silent(node: NodeAddress, until: Instant) -> usize {
     repeat(until, BEFORE_RECONNECTING, attempt).await
 }
 
+async fn history_of(dialer: &Dialer, node: &NodeAddress) -> Result<Origin, LinkError> {
+    let mut link = dialer.dial(node, Purpose::Lease).await?;
+    Ok(ask(&mut link, Incarnation([0; 16]), Mark::default()).await?.origin)
+}
+
 /// Keeps every link that it gets. On a feed link it follows from a position that the log never
 /// reaches, so that each range wakes the link and none is ever sent.
-async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Instant) -> usize {
+async fn hoard(
+    dialer: &Dialer,
+    node: &NodeAddress,
+    origin: Origin,
+    purpose: Purpose,
+    until: Instant,
+) -> usize {
     let applied = Mark { position: Position(u64::MAX / 2), ..Mark::default() };
-    let follow = ToFeeder::Follow { incarnation: Incarnation([0; 16]), applied, relayed: true };
+    let follow =
+        ToFeeder::Follow { incarnation: Incarnation([0; 16]), origin, applied, relayed: true };
     let mut kept = Vec::new();
     let attempt = async || {
         let Ok(mut link) = dialer.dial(node, purpose).await else { return 0 };
@@ -112,14 +125,19 @@ async fn hoard(dialer: &Dialer, node: &NodeAddress, purpose: Purpose, until: Ins
 }
 
 /// Asks for a snapshot and for the whole log, again and again.
-async fn download(dialer: &Dialer, node: &NodeAddress, until: Instant) -> usize {
+async fn download(dialer: &Dialer, node: &NodeAddress, origin: Origin, until: Instant) -> usize {
     let incarnation = Incarnation([0; 16]);
     let applied = Mark::default();
     let attempt = async || {
         let mut served = 0;
-        for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, applied, relayed: false }] {
+        for first in
+            [ToFeeder::Load, ToFeeder::Follow { incarnation, origin, applied, relayed: false }]
+        {
             let Ok(mut link) = dialer.dial(node, Purpose::Feed).await else { continue };
             link.send(&first).await.ok();
+            if first == ToFeeder::Load {
+                let _records = link.receive_frame().await;
+            }
             served += usize::from(link.receive_frame().await.is_ok());
             let drain = async { while link.receive_frame().await.is_ok() {} };
             timeout(ONE_DOWNLOAD, drain).await.ok();
@@ -159,5 +177,9 @@ pub(super) async fn ask(
     let health = Health { running_for: Duration::from_secs(3_600), ..Health::default() };
     let request = LeaseRequest { incarnation, id, length, applied, health };
     link.send(&ToGrantor::Request(request)).await?;
-    link.receive().await
+    loop {
+        if let FromGrantor::Reply(reply) = link.receive().await? {
+            return Ok(reply);
+        }
+    }
 }

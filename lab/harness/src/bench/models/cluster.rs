@@ -15,7 +15,6 @@ use super::Args;
 use super::datasets::{Case, Dataset, Names};
 use super::openfga::Store;
 use crate::bench::rows::Times;
-use crate::binaries::cluster_config;
 use crate::models;
 
 const STORE: &str = "bench";
@@ -40,7 +39,7 @@ impl Cluster {
     pub(super) async fn fill(data: Box<dyn Dataset>, args: &Args) -> Result<Self> {
         let _disk = Scratch::new(&args.machine.scratch)?;
         let model = data.model();
-        let config = cluster_config(args.machine.build()?.inforce, _disk.path());
+        let config = Config::new(args.machine.build()?.inforce, _disk.path());
         let fleet = Fleet::start(Config { nodes: args.nodes, timeout: TIMEOUT, ..config }).await?;
         let store = model.is_some().then_some(STORE);
         let client = fleet.client().with_timeout(TIMEOUT);

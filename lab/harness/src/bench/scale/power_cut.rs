@@ -19,7 +19,6 @@ use super::Load;
 use super::phases::{Phases, until};
 use crate::bench::data::Data;
 use crate::bench::{Format, Machine};
-use crate::binaries::cluster_config;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -69,7 +68,7 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     let scratch = Scratch::new(&args.machine.scratch)?;
     let dir = args.keep.as_deref().unwrap_or(scratch.path());
     let is_new = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
-    let config = cluster_config(args.machine.build()?.inforce, dir);
+    let config = Config::new(args.machine.build()?.inforce, dir);
     let fleet = Fleet::start(Config { nodes: args.nodes, servers: 2, ..config }).await?;
     fleet.write_cluster_file()?;
     let phases = Phases::new(&fleet, Data::new(0, args.load.grants));

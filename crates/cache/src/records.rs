@@ -1,0 +1,124 @@
+//! H1: a cache's founding records, which it hears from nodes, keeps on its disk and carries on.
+//!
+//! Carrying has two uses. Old nodes retire when they get a record that replaces theirs (H5), and
+//! empty nodes learn which histories the next founding has to name. The disk and the carrying are
+//! left to other tasks, so that neither can come between a record and the zeroing of the deadline.
+
+mod store;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use inforce_link::{Dialer, LinkError, Purpose};
+use inforce_protocol::{FoundingRecord, Foundings, Head, NodeAddress, RecordRequest, SignedRecord};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use self::store::Store;
+use crate::backoff;
+
+/// The pause after each trip to a node. A cache that cannot load has a reason to go all the time.
+const CARRY_EVERY: Duration = Duration::from_secs(1);
+const CARRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A node that is gone shows its records again when it returns, and is then tried again.
+const CARRY_ATTEMPTS: usize = 5;
+
+pub(crate) struct Records {
+    foundings: Foundings,
+    dialer: Dialer,
+    nodes: BTreeMap<NodeAddress, HeardNode>,
+    store: Option<Store>,
+}
+
+struct HeardNode {
+    /// What it showed last.
+    shown: Vec<SignedRecord>,
+    /// What its task is to carry to it.
+    lacks: watch::Sender<Vec<SignedRecord>>,
+}
+
+impl Records {
+    /// An empty set, which is kept in memory only.
+    pub(crate) fn new(dialer: Dialer) -> Self {
+        Self { foundings: Foundings::default(), dialer, nodes: BTreeMap::new(), store: None }
+    }
+
+    /// Goes on from the records in `directory`, and keeps them there. Call it first.
+    pub(crate) async fn keep_in(&mut self, directory: PathBuf, seeds: Vec<NodeAddress>) {
+        let (store, foundings) = Store::open(directory, seeds).await;
+        self.foundings = foundings;
+        self.store = Some(store);
+    }
+
+    /// Gives the disk a moment to take the last records.
+    pub(crate) async fn close(self) {
+        if let Some(store) = self.store {
+            store.close().await;
+        }
+    }
+
+    pub(crate) fn foundings(&self) -> &Foundings {
+        &self.foundings
+    }
+
+    /// Takes in what a node has `shown`, and carries it the rest if its address is still known.
+    pub(crate) fn hear(&mut self, node: Option<&NodeAddress>, shown: Vec<SignedRecord>) {
+        shown.iter().for_each(|it| self.learn(it.clone()));
+        let Some(node) = node else { return };
+        let heard = self.nodes.entry(node.clone()).or_insert_with(|| {
+            let (lacks, wanted) = watch::channel(Vec::new());
+            tokio::spawn(keep_carrying(self.dialer.clone(), node.clone(), wanted));
+            HeardNode { shown: Vec::new(), lacks }
+        });
+        heard.shown = shown;
+        heard.lacks.send_replace(self.foundings.unknown_to(&heard.shown));
+    }
+
+    /// Whether the state at `head` may be loaded. A state names its history as a record does.
+    pub(crate) fn admit(&mut self, head: &Head) -> bool {
+        self.learn(SignedRecord::unsigned(FoundingRecord::of(head)));
+        self.foundings.allows(head.history.origin())
+    }
+
+    fn learn(&mut self, signed: SignedRecord) {
+        if self.foundings.learn(signed) {
+            self.store.iter().for_each(|store| store.save(&self.foundings));
+            for node in self.nodes.values() {
+                node.lacks.send_replace(self.foundings.unknown_to(&node.shown));
+            }
+        }
+    }
+}
+
+async fn keep_carrying(
+    dialer: Dialer,
+    node: NodeAddress,
+    mut lacks: watch::Receiver<Vec<SignedRecord>>,
+) {
+    while lacks.changed().await.is_ok() {
+        for _ in 0..CARRY_ATTEMPTS {
+            let records = lacks.borrow_and_update().clone();
+            if records.is_empty() {
+                break;
+            }
+            let carried = timeout(CARRY_TIMEOUT, carry(&dialer, &node, records)).await;
+            sleep(CARRY_EVERY).await;
+            if matches!(carried, Ok(Ok(()))) {
+                break;
+            }
+        }
+    }
+}
+
+async fn carry(
+    dialer: &Dialer,
+    node: &NodeAddress,
+    records: Vec<SignedRecord>,
+) -> Result<(), LinkError> {
+    let mut link = backoff::dial(dialer, node, Purpose::Records, 0).await?;
+    let latest = records.into_iter().rev().take(RecordRequest::MAX_CARRIED);
+    link.send(&RecordRequest::Carry(latest.collect())).await?;
+    link.receive::<bool>().await.map(drop)
+}

@@ -1,0 +1,177 @@
+//! Rehearsals (H6), and old nodes that retire (H5), as servers and operators see them.
+
+use std::time::{Duration, Instant};
+
+use inforce_api::WriteRequest;
+use inforce_faults::Wipe;
+use inforce_link::{Credentials, Dialer, Purpose};
+use inforce_protocol::{FoundingRecord, MAX_LEASE, Origin, RecordRequest, SignedRecord};
+use reqwest::Method;
+
+use crate::backups::{CONFIRMED, restore};
+use crate::harness::Answer::{self, Allow, Deny, Refused};
+use crate::harness::{Cluster, eventually, logged, reader};
+
+/// Waits until the status of a node names an outage with these `words`.
+pub(crate) async fn reports(cluster: &Cluster, node: usize, words: &str) {
+    eventually(&format!("node {node} reports {words:?}"), async || {
+        let outage = cluster.client.only(node).status().await.ok().and_then(|it| it.outage);
+        outage.is_some_and(|it| it.summary.contains(words))
+    })
+    .await;
+}
+
+/// For longer than any lease, the first server gives Ana nothing but this answer.
+async fn keeps_answering(cluster: &Cluster, answer: Answer) {
+    let mut worker = cluster.worker(0);
+    let began = Instant::now();
+    while began.elapsed() < 2 * MAX_LEASE {
+        assert_eq!(worker.check(&reader("ana")).await, answer);
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rehearsal_can_be_inspected_and_neither_takes_nor_stops_a_server_that_lists_its_node() {
+    let cluster = Cluster::start_with(|config| {
+        config.spare_nodes = 1;
+        config.servers = 1;
+    })
+    .await;
+    let spare = &cluster.nodes()[3];
+    let server = cluster.server(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+
+    // With peers, an empty node would copy the real cluster's log.
+    spare.edit_argv(|argv| {
+        while let Some(at) = argv.iter().position(|it| it == "--peer") {
+            argv.drain(at..at + 2);
+        }
+    });
+    spare.start().unwrap();
+    restore(&cluster, 3..4, "monday").run().await.ended(0, "REHEARSAL");
+    let at_rehearsal = |line| cluster.inforce(&format!("{line} --url {}", spare.url)).run();
+    at_rehearsal("release").await.succeeded();
+    at_rehearsal("export --csv").await.ended(0, "ana,read,ward/4");
+    at_rehearsal("explain ana read ward/4").await.succeeded();
+    keeps_answering(&cluster, Deny).await;
+
+    // Its own snapshot must say what it is. The real cluster adds it while it is down.
+    at_rehearsal("backup rehearsed").await.succeeded();
+    spare.kill();
+    cluster.inforce(&format!("roster add {} --wait-up-to 1s", spare.address)).run().await;
+    assert_eq!(cluster.client.status().await.unwrap().nodes.len(), 4);
+    spare.start().unwrap();
+    cluster.wait_for_node(3).await.unwrap();
+    reports(&cluster, 3, "is a rehearsal").await;
+    keeps_answering(&cluster, Deny).await;
+
+    // A server that knows nothing, and reaches only the rehearsal, waits for the real nodes.
+    cluster.nodes()[..3].iter().for_each(|node| node.kill());
+    server.kill();
+    server.wipe().and_then(|()| server.start()).unwrap();
+    eventually("it refuses", async || cluster.worker(0).check(&reader("ana")).await == Refused)
+        .await;
+    keeps_answering(&cluster, Refused).await;
+    cluster.nodes()[..3].iter().for_each(|node| node.start().unwrap());
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Deny);
+}
+
+/// The server misses the restore, and then reaches only one new node, which has no majority.
+#[tokio::test]
+async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_nothing() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 3;
+        config.servers = 1;
+    })
+    .await;
+    let (old, new) = cluster.nodes().split_first().unwrap();
+    let server = cluster.server(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster.write([reader("bo").grant()]).await;
+    server.kill();
+    old.kill();
+    new.iter().for_each(|node| node.start().unwrap());
+    restore(&cluster, 1..4, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+    new.iter().for_each(|node| node.kill());
+
+    new[2].start().unwrap();
+    old.start().unwrap();
+    server.start().unwrap();
+    reports(&cluster, 0, "has retired").await;
+    keeps_answering(&cluster, Refused).await;
+
+    // Nobody is left to tell either of them again.
+    new[2].kill();
+    old.kill();
+    server.kill();
+    old.start().unwrap();
+    server.wipe().and_then(|()| server.start()).unwrap();
+    reports(&cluster, 0, "has retired").await;
+    keeps_answering(&cluster, Refused).await;
+    for line in ["grant cy read ward/4", "explain ana read ward/4"] {
+        let at_old = format!("{line} --timeout 1s --url {}", old.url);
+        cluster.inforce(&at_old).run().await.ended(75, "has retired");
+    }
+    assert_eq!(cluster.http(0, Method::GET, "/readyz").send().await.unwrap().status(), 503);
+
+    // If the restore was a mistake, the way back loses nothing.
+    cluster.inforce("backup tuesday").run().await.succeeded();
+    old.kill();
+    new.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
+    restore(&cluster, 1..4, &format!("tuesday {CONFIRMED}")).run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("bo")).await, Allow);
+}
+
+#[tokio::test]
+async fn old_nodes_retire_with_no_server_to_tell_them_if_a_new_node_has_a_members_address() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    cluster.inforce("backup monday").run().await.succeeded();
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().and_then(|()| nodes[0].start()).unwrap();
+    restore(&cluster, 0..1, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    nodes[1..].iter().for_each(|node| node.start().unwrap());
+    for node in 1..3 {
+        reports(&cluster, node, "has retired").await;
+    }
+    logged(&nodes[1], "has been replaced by").await;
+    cluster.client.only(0).release().await.unwrap();
+}
+
+#[tokio::test]
+async fn neither_a_server_nor_an_operator_can_retire_a_node_by_a_record_of_their_own() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 1;
+    })
+    .await;
+    let node = &cluster.nodes()[0];
+    let replaces = vec![cluster.write([reader("ana").grant()]).await.token.origin];
+    let record = FoundingRecord { history: Origin(7), replaces };
+    let server = Credentials::load(&cluster.server(0).tls).unwrap();
+    let operator = Credentials::load(cluster.operator_tls()).unwrap();
+    let send = async |sender: &Credentials, request: RecordRequest| {
+        let dialer = Dialer::new(sender.clone(), Vec::new());
+        let mut link = dialer.dial(&node.address, Purpose::Records).await.unwrap();
+        link.send(&request).await.unwrap();
+        link.receive::<bool>().await.ok()
+    };
+    let sign = |signer: &Credentials| signer.sign_record(record.clone()).unwrap();
+    let forged = vec![SignedRecord::unsigned(record.clone()), sign(&server), sign(&operator)];
+    assert_eq!(send(&server, RecordRequest::Carry(forged)).await, Some(true));
+    assert_eq!(send(&server, RecordRequest::Announce(record.clone())).await, None);
+    assert_eq!(send(&operator, RecordRequest::Announce(record.clone())).await, Some(false));
+    cluster.client.write(&WriteRequest::new(Vec::new())).await.unwrap();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+
+    let genuine = sign(&Credentials::load(&node.tls).unwrap());
+    send(&server, RecordRequest::Carry(vec![genuine])).await;
+    reports(&cluster, 0, "has retired").await;
+}

@@ -1,0 +1,84 @@
+//! The links on which founding records reach a node: from caches, other nodes and operators.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
+use inforce_log::{Log, Phase};
+use inforce_protocol::{NodeAddress, Position, RecordRequest};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Records;
+
+/// How long a node waits for a request, for a dial or for a reply.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How often a node asks each member for its records.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+impl Records {
+    /// Answers the requests of `peer`. A cache gets one to a link, which bounds the checks of
+    /// signatures that it can cause by the handshakes that it can make.
+    pub(crate) async fn serve(
+        self: &Arc<Self>,
+        log: &Log,
+        peer: Identity,
+        mut link: Link,
+    ) -> Result<(), LinkError> {
+        loop {
+            match (link.receive_within(TIMEOUT).await?, peer.server()) {
+                (RecordRequest::Carry(mut records), Some(server)) => {
+                    records.truncate(RecordRequest::MAX_CARRIED);
+                    let heads = records.iter().map(|it| it.record.history);
+                    let names = heads.chain(records.iter().flat_map(|it| it.record.names()));
+                    let now = Instant::now();
+                    for history in names.take(super::heard::MAX_HISTORIES) {
+                        self.heard.lock().note(now, server, history);
+                    }
+                    self.learn(records);
+                    return link.send(&true).await;
+                }
+                (RecordRequest::Carry(_), None) | (_, Some(_)) => {
+                    return Err(LinkError::Forbidden { identity: peer, purpose: Purpose::Records });
+                }
+                (RecordRequest::Show, None) => link.send(&self.granting.shown()).await?,
+                (RecordRequest::List, None) => {
+                    let mut histories = self.heard.lock().all();
+                    histories.extend(self.own());
+                    link.send(&histories).await?;
+                }
+                (RecordRequest::Announce(record), None) if is_empty(log) => {
+                    self.adopt(Some(record));
+                    link.send(&self.save().await).await?;
+                }
+                (RecordRequest::Announce(_), None) => link.send(&false).await?,
+            }
+        }
+    }
+
+    /// Keeps asking a `member` of the node's own cluster, at whose address a new node may be by now.
+    pub(crate) async fn keep_asking(&self, dialer: &Dialer, member: &NodeAddress) -> Infallible {
+        loop {
+            let Err(error) = self.ask(dialer, member).await;
+            tracing::debug!(%member, %error, "no founding records from this node for now");
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    async fn ask(&self, dialer: &Dialer, member: &NodeAddress) -> Result<Infallible, LinkError> {
+        let dialing = timeout(TIMEOUT, dialer.dial(member, Purpose::Records));
+        let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
+        loop {
+            link.send(&RecordRequest::Show).await?;
+            self.learn(link.receive_within(TIMEOUT).await?);
+            sleep(ASK_EVERY).await;
+        }
+    }
+}
+
+/// An operator's certificate must not be enough to give a working node another history.
+fn is_empty(log: &Log) -> bool {
+    let status = log.status();
+    !matches!(status.phase, Phase::Opening | Phase::Running) && status.last == Position::ZERO
+}

@@ -1,0 +1,55 @@
+//! How a history began, and which others it replaces (H1, H4, H6).
+
+use std::sync::Arc;
+
+use inforce_log::Founding;
+use inforce_protocol::{FoundingRecord, Membership, Origin, Roster, Rosters};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+
+/// What an operator meant by founding a history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FoundingKind {
+    /// Old nodes may still feed servers, so it waits for those to hear of it (H4).
+    #[default]
+    Ordinary,
+    /// The first `init` under a new authority, under which there can be no old nodes.
+    First,
+    /// A restore that replaces nothing and serves no cache (H6).
+    Rehearsal,
+}
+
+impl State {
+    /// The record that this history's nodes show. A rehearsal has none, although its state lists
+    /// the histories that it came from, in case one of its backups is restored for real.
+    pub fn founding_record(&self) -> Option<FoundingRecord> {
+        (self.founding_kind != FoundingKind::Rehearsal).then(|| FoundingRecord::of(&self.head))
+    }
+
+    /// Takes in what the operator's `init` or `restore` has settled.
+    pub fn found(&mut self, kind: FoundingKind, replaces: Vec<Origin>) {
+        self.founding_kind = kind;
+        self.replace(replaces);
+    }
+
+    /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
+    pub(crate) fn begin_anew(&mut self, Founding { id, generation, nodes }: Founding) {
+        self.head = self.head.restored(id, generation);
+        let roster = Roster(nodes.iter().map(|node| node.name).collect());
+        self.rosters = Rosters::default();
+        self.rosters.change(self.head.history.position(), roster.clone());
+        self.mode.refounded = true;
+        if self.founding_kind == FoundingKind::First {
+            self.founding_kind = FoundingKind::Ordinary;
+        }
+        self.set_membership(nodes, roster);
+    }
+
+    /// H1: the caches of `origins` may follow this history, and their nodes retire.
+    pub(crate) fn replace(&mut self, origins: impl IntoIterator<Item = Origin>) {
+        let mut membership = Membership::clone(&self.head.membership);
+        membership.replace(origins.into_iter().filter(|it| *it != self.head.history.origin()));
+        self.head.membership = Arc::new(membership);
+    }
+}
