@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn a_seed_always_gives_the_same_run() {
-        let scenes = Scene::USUAL;
+        let scenes = Scene::ALL;
         for seed in 0..32 {
             assert_eq!(
                 run_seed(seed, scenes, false).unwrap(),
@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_batch_that_proves_too_little_fails() {
-        let outcome = run_seeds(1..2, Scene::USUAL, NonZero::<usize>::MIN);
+        let outcome = run_seeds(1..2, Scene::ALL, NonZero::<usize>::MIN);
         assert!(matches!(outcome, Err(Failure::ProvedNothing(_))), "{outcome:?}");
     }
 }

@@ -103,10 +103,24 @@ impl Env {
 
     pub(crate) fn tell_server(&mut self, from: NodeId, to: ServerId, message: ToServer) {
         let lane = match message {
-            ToServer::Reply(..) | ToServer::LeaseLinkClosed(_) => Lane::Control,
+            ToServer::Reply(..) | ToServer::Records(..) | ToServer::LeaseLinkClosed(_) => {
+                Lane::Control
+            }
             _ => Lane::Feed,
         };
         self.send(Party::Node(from), Party::Server(to), lane, Event::Server(to, message));
+    }
+
+    /// H1: `from` shows its founding records.
+    pub(crate) fn show_records(&mut self, from: NodeId, to: Party) {
+        let shown = self.disks[from.0].show();
+        match to {
+            Party::Server(to) => self.tell_server(from, to, ToServer::Records(from, shown)),
+            Party::Node(to) => {
+                let from = Party::Node(from);
+                self.tell_node(from, to, ToNode::Records(from, shown.records));
+            }
+        }
     }
 
     /// Hangs up on a feed link. The delay stands for the pause before a cache dials again.

@@ -4,12 +4,12 @@ use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    Gossip, Incarnation, LeaseReply, NodeReply, Position, Range, ToFeeder, ToGrantor,
+    Gossip, Incarnation, LeaseReply, NodeReply, Position, Range, SignedRecord, ToFeeder, ToGrantor,
 };
 
 use crate::log::{Entry, HistoryId, Snapshot};
 use crate::node::Shown;
-use crate::party::{NodeId, Nodes, ServerId};
+use crate::party::{NodeId, Nodes, Party, ServerId};
 
 /// One step of a run.
 #[derive(Clone)]
@@ -43,6 +43,9 @@ pub(crate) enum ToNode {
     Answers(NodeId, Vec<LeaseReply>),
     Probe(NodeId, Probe),
     Echo(Probe),
+    /// Another node asks for this one's founding records.
+    Show(NodeId),
+    Records(Party, Rc<[SignedRecord]>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +69,8 @@ pub(crate) enum ToServer {
     LeaseLinkClosed(NodeId),
     Grants(NodeId, Vec<NodeReply>),
     Range(NodeId, TrueRange),
-    Snapshot(Shown, Snapshot),
+    Snapshot(NodeId, Shown, Snapshot),
+    Records(NodeId, Shown),
     Compacted(NodeId),
     FeedLinkClosed(NodeId),
 }

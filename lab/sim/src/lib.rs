@@ -56,7 +56,7 @@ pub struct Args {
     #[arg(long)]
     threads: Option<NonZero<usize>>,
     /// Which scenes of each seed to run
-    #[arg(long = "scene", value_delimiter = ',', default_values_t = Scene::USUAL.to_vec())]
+    #[arg(long = "scene", value_delimiter = ',', default_values_t = Scene::ALL.to_vec())]
     scenes: Vec<Scene>,
     /// Go on after a violation, on one core, and say how many seeds fail
     #[arg(long, conflicts_with_all = ["seed", "threads"])]

@@ -107,7 +107,9 @@ impl Log {
     /// A log whose first entry names `roster`.
     pub(crate) fn new(roster: &Nodes) -> Self {
         let mut log = Self { entries: vec![Rc::default()], ..Self::default() };
-        log.set_members(roster.clone(), roster.clone());
+        // The first entry settles the origin, which no rollback then changes.
+        let founder = Author::Leader { term: 0, run_id: u64::MAX };
+        log.append(founder, |entry| entry.set_members(roster.clone(), roster.clone()));
         log
     }
 

@@ -6,7 +6,7 @@ mod process;
 
 pub(crate) use disk::{Disk, Shown};
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Position, ToGrantor};
+use inforce_protocol::{Position, ToFeeder, ToGrantor};
 use process::Process;
 
 use crate::clock::{Clock, Time};
@@ -14,7 +14,7 @@ use crate::dice::Dice;
 use crate::env::Env;
 use crate::event::{NodeTimer, RunId, ToNode, ToServer};
 use crate::judge::Verdict;
-use crate::party::{NodeId, ServerId};
+use crate::party::{NodeId, Party, ServerId};
 use crate::store::Model;
 
 pub(crate) struct Node<M: Model> {
@@ -92,6 +92,14 @@ impl<M: Model> Node<M> {
                 process.answer_probe(env, from, probe);
                 Ok(())
             }
+            ToNode::Show(to) => {
+                env.show_records(self.id, Party::Node(to));
+                Ok(())
+            }
+            ToNode::Records(_, records) => {
+                process.learn_records(env, &records);
+                Ok(())
+            }
             ToNode::Echo(probe) => {
                 process.echo(env, probe);
                 Ok(())
@@ -103,9 +111,8 @@ impl<M: Model> Node<M> {
         }
     }
 
-    /// A node that waits to be founded says that it is starting, and notes what servers know.
+    /// A node that waits to be founded says that it is starting.
     fn turn_away(&self, env: &mut Env, server: ServerId, message: &ToGrantor) {
-        env.disks[self.id.0].hear(message);
         if let &ToGrantor::Request(request) = message {
             let now = self.clock.read(env.now);
             let reply = Grantor::new(now).request(now, server.name(), request);
@@ -115,6 +122,7 @@ impl<M: Model> Node<M> {
     }
 
     fn handle_without_log(&mut self, env: &mut Env, event: &ToNode) {
+        let is_up = self.up_since.is_some();
         match *event {
             ToNode::Start => {
                 self.run_id.0 += 1;
@@ -123,18 +131,23 @@ impl<M: Model> Node<M> {
                 self.process =
                     history.map(|it| Process::start(env, it, self.id, self.run_id, self.clock));
             }
-            ToNode::Lease(from, ref message) if self.up_since.is_some() => {
-                self.turn_away(env, from, message)
-            }
+            ToNode::Lease(from, ref message) if is_up => self.turn_away(env, from, message),
             ToNode::Lease(to, _) => {
                 env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))
             }
+            ToNode::Feed(to, _, ToFeeder::Load) if is_up => {
+                env.show_records(self.id, Party::Server(to))
+            }
+            ToNode::Show(to) if is_up => env.show_records(self.id, Party::Node(to)),
+            ToNode::Records(_, ref records) if is_up => env.disks[self.id.0].learn(records),
             ToNode::Feed(to, ..) => env.refuse_feed(self.id, to),
             ToNode::Timer(..)
             | ToNode::FeedLinkClosed(_)
             | ToNode::Gossip(..)
             | ToNode::Probe(..)
             | ToNode::Echo(_)
+            | ToNode::Show(_)
+            | ToNode::Records(..)
             | ToNode::Answers(..) => {}
         }
     }

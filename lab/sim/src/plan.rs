@@ -28,8 +28,8 @@ pub enum Scene {
 }
 
 impl Scene {
-    /// Those that a seed runs, unless told otherwise.
-    pub const USUAL: &[Self] = &[Self::Storm];
+    /// Every scene.
+    pub const ALL: &[Self] = Self::VARIANTS;
 }
 
 /// How leases are decided in a run.

@@ -7,8 +7,9 @@ mod worker;
 use std::rc::Rc;
 use std::time::Duration;
 
-use inforce_protocol::cache::Histories;
-use inforce_protocol::{Incarnation, LeaseLength, Moment, ToFeeder, ToGrantor};
+use inforce_protocol::{
+    FoundingRecord, Foundings, Incarnation, LeaseLength, Moment, SignedRecord, ToFeeder, ToGrantor,
+};
 use process::{Ending, Process};
 use region::Region;
 use worker::Worker;
@@ -25,6 +26,8 @@ use crate::tally::Count;
 
 /// How long a loading cache waits for one node's snapshot before it asks another.
 const LOAD_TIMEOUT: Duration = ms(300);
+
+const CARRY_EVERY: Duration = ms(1_000);
 
 /// What outlasts any one process on a server.
 pub(crate) struct Host {
@@ -49,8 +52,11 @@ pub(crate) struct Host {
     last_linked: Nodes,
     /// What it has heard since its disk was last emptied.
     pub(crate) knows: Knowledge,
-    /// What it may load. The disk keeps this until the next checkpoint.
-    histories: Histories,
+    foundings: Foundings,
+    /// When it may next carry records to each node.
+    next_carry: [Time; NodeId::COUNT],
+    /// Counts its requests for a snapshot, which go to the nodes in turn.
+    loads: usize,
 }
 
 enum Cache<M: Model> {
@@ -81,7 +87,9 @@ impl<M: Model> Server<M> {
             seeds: None,
             last_linked: Nodes::new(),
             knows: Knowledge::default(),
-            histories: Histories::default(),
+            foundings: Foundings::default(),
+            next_carry: Default::default(),
+            loads: 0,
         };
         Self { host, cache: Cache::Down, worker: Worker::Idle }
     }
@@ -117,7 +125,12 @@ impl<M: Model> Server<M> {
             (_, ToServer::Timer(run_id, _)) if run_id != self.host.run_id => {}
             (Cache::Down, ToServer::Start) => self.start(env)?,
             (Cache::Loading, ToServer::Timer(_, CacheTimer::Load)) => self.load(env),
-            (Cache::Loading, ToServer::Snapshot(shown, snapshot)) => {
+            (Cache::Loading, ToServer::Records(from, shown)) => {
+                self.host.hear_records(env, from, &shown.records);
+                self.host.knows.add(shown.knows);
+            }
+            (Cache::Loading, ToServer::Snapshot(from, shown, snapshot)) => {
+                self.host.hear_records(env, from, &shown.records);
                 self.host.knows.add(shown.knows);
                 self.take_snapshot(env, snapshot)?;
             }
@@ -129,10 +142,12 @@ impl<M: Model> Server<M> {
                 }
                 Some(Ending::Reload) => {
                     self.host.last_pause = process.last_pause();
-                    self.host.histories = process.histories().clone();
                     self.host.last_linked = process.linked().clone();
                     self.crash();
-                    self.host.checkpoints.clear();
+                    // A crash may undo the removal.
+                    if self.host.seeds.is_none() || env.dice.chance(0.7) {
+                        self.host.checkpoints.clear();
+                    }
                     self.load(env);
                 }
                 None => {}
@@ -150,12 +165,13 @@ impl<M: Model> Server<M> {
             self.host.leave_for_predecessor(env);
         }
         let checkpoints = &self.host.checkpoints;
-        let Some(checkpoint) = checkpoints.get(env.dice.within(0..checkpoints.len() + 1)) else {
+        let checkpoint = checkpoints.get(env.dice.within(0..checkpoints.len() + 1)).cloned();
+        let Some(checkpoint) = checkpoint.filter(|it| self.host.admits(&it.entry)) else {
             self.load(env);
             return Ok(());
         };
         env.tally.count(Count::CheckpointsLoaded);
-        self.follow(env, &checkpoint.clone())
+        self.follow(env, &checkpoint)
     }
 
     fn load(&mut self, env: &mut Env) {
@@ -164,16 +180,8 @@ impl<M: Model> Server<M> {
             None => env.any_member(),
             Some(seeds) => {
                 let nodes = Vec::from_iter(seeds | &self.host.last_linked);
-                for &node in &nodes {
-                    for &origin in self.host.histories.heard() {
-                        self.host.tell(
-                            env,
-                            node,
-                            ToNode::Lease(self.host.id, ToGrantor::Heard(origin)),
-                        );
-                    }
-                }
-                env.dice.pick(&nodes)
+                self.host.loads += 1;
+                nodes[self.host.loads % nodes.len()]
             }
         };
         self.host.tell(env, node, ToNode::Feed(self.host.id, Incarnation([0; 16]), ToFeeder::Load));
@@ -182,14 +190,11 @@ impl<M: Model> Server<M> {
 
     /// H1. A cache writes its first checkpoint at once.
     fn take_snapshot(&mut self, env: &mut Env, snapshot: Snapshot) -> Verdict {
+        if !self.host.admits(&snapshot.entry) {
+            return Ok(());
+        }
         if self.host.seeds.is_some() {
-            let head = &snapshot.entry.head;
-            self.host.histories.hear(head.history.origin());
-            if !self.host.histories.admit(head) {
-                return Ok(());
-            }
-            self.host.histories = Histories::default();
-            self.host.checkpoints = vec![snapshot.clone()];
+            self.host.checkpoints.push(snapshot.clone());
         }
         self.follow(env, &snapshot)
     }
@@ -214,10 +219,35 @@ impl Host {
         open.try_for_each(|region| judge::fresh(self.id, &region.state(), region.required(env)))
     }
 
+    /// H1: keeps the records that `node` has `shown`, and carries it those that it lacks.
+    fn hear_records(&mut self, env: &mut Env, node: NodeId, shown: &[SignedRecord]) {
+        shown.iter().for_each(|it| _ = self.foundings.learn(it.clone()));
+        let lacking = self.foundings.unknown_to(shown);
+        if !lacking.is_empty() && env.now >= self.next_carry[node.0] {
+            self.next_carry[node.0] = env.now + CARRY_EVERY;
+            self.tell(env, node, ToNode::Records(Party::Server(self.id), lacking.into()));
+        }
+    }
+
+    /// H1: whether the state after `entry` may be loaded.
+    fn admits(&mut self, entry: &Entry) -> bool {
+        self.foundings.learn(SignedRecord::unsigned(FoundingRecord::of(&entry.head)));
+        self.foundings.allows(entry.head.history.origin())
+    }
+
+    /// C9: a wholly new list is the operator's word that those nodes are the ones to follow.
+    pub(crate) fn change_seeds(&mut self, seeds: Nodes) {
+        if self.seeds.as_ref().is_some_and(|old| old.is_disjoint(&seeds)) {
+            self.foundings.move_away();
+            self.knows.forget_unreplaced();
+        }
+        self.seeds = Some(seeds);
+    }
+
     /// Its cache must be down.
     pub(crate) fn empty_disk(&mut self) {
         self.checkpoints.clear();
-        self.histories = Histories::default();
+        self.foundings = Foundings::default();
         self.knows = Knowledge::default();
     }
 

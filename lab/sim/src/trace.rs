@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use inforce_protocol::cache::Effect;
-use inforce_protocol::{LeaseReply, Report, ToFeeder, ToGrantor};
+use inforce_protocol::{LeaseReply, Report, SignedRecord, ToFeeder, ToGrantor};
 
 use crate::clock::Clock;
 use crate::event::{CacheTimer, Event, NodeTimer, Proposal, ToNode, ToServer};
@@ -62,6 +62,8 @@ impl Display for ToNode {
             Self::Feed(from, _, message) => write!(f, "<- {from}: {}", to_feeder(message)),
             Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
             Self::Probe(from, _) => write!(f, "<- {from}: a probe"),
+            Self::Show(from) => write!(f, "<- {from}: asks for records"),
+            Self::Records(from, it) => write!(f, "<- {from:?}: {}", records(it)),
             Self::Echo(_) => write!(f, "<- an echo"),
             Self::Answers(from, replies) => {
                 write!(f, "<- {from}")?;
@@ -97,7 +99,8 @@ impl Display for ToServer {
             Self::Range(from, it) => {
                 write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position())
             }
-            Self::Snapshot(_, it) => write!(f, "<- a snapshot at {}", it.entry),
+            Self::Records(from, it) => write!(f, "<- {from}: {}", records(&it.records)),
+            Self::Snapshot(_, _, it) => write!(f, "<- a snapshot at {}", it.entry),
             Self::Compacted(from) => write!(f, "<- {from}: compacted"),
         }
     }
@@ -114,6 +117,16 @@ pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
         Effect::Follow(node, message) => write!(f, "-> {node}: {}", to_feeder(message)),
         Effect::Report(message) => write!(f, "-> its feeder: {}", to_feeder(message)),
         other => write!(f, "{other:?}"),
+    })
+}
+
+fn records(records: &[SignedRecord]) -> impl Display {
+    fmt::from_fn(move |f| {
+        write!(f, "records")?;
+        records.iter().try_for_each(|it| {
+            write!(f, "; {}", it.record.history)?;
+            it.record.replaces.iter().try_for_each(|it| write!(f, " replaces {it}"))
+        })
     })
 }
 
@@ -134,7 +147,6 @@ fn to_grantor(message: &ToGrantor) -> impl Display {
         }
         ToGrantor::Confirm(_, id) => write!(f, "confirm round {}", id.round.number),
         ToGrantor::Left(_) => write!(f, "has left"),
-        ToGrantor::Heard(origin) => write!(f, "has heard of {origin}"),
     })
 }
 

@@ -26,6 +26,11 @@ impl Knowledge {
         self.replaced |= other.replaced;
     }
 
+    /// Keeps only what is known to be replaced.
+    pub(crate) fn forget_unreplaced(&mut self) {
+        self.founded = 0;
+    }
+
     pub(crate) fn includes(self, other: Self) -> bool {
         other.founded & !self.founded == 0 && other.replaced & !self.replaced == 0
     }

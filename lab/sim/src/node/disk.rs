@@ -1,9 +1,14 @@
 //! What a node's disk says of histories. Operators empty disks, and put old ones back.
 
-use inforce_protocol::{Origin, ToGrantor};
+use std::rc::Rc;
 
+use inforce_protocol::node::OwnHistory;
+use inforce_protocol::{FoundingRecord, Origin, SignedRecord};
+
+use crate::env::Env;
 use crate::judge::Knowledge;
-use crate::log::HistoryId;
+use crate::log::{Entry, HistoryId};
+use crate::party::NodeId;
 
 /// The default is an empty disk.
 #[derive(Clone, Default)]
@@ -11,13 +16,17 @@ pub(crate) struct Disk {
     /// The history whose log it holds or will fetch. Without one, its node waits to be founded.
     pub(crate) history: Option<HistoryId>,
     pub(crate) knows: Knowledge,
+    own: OwnHistory,
+    /// What `own` shows.
+    shown: Rc<[SignedRecord]>,
     reported: Vec<Origin>,
 }
 
 /// What a link has said of histories, ahead of a message.
 #[derive(Clone)]
 pub(crate) struct Shown {
-    /// What it could have said.
+    pub(crate) records: Rc<[SignedRecord]>,
+    /// What the judge holds that it could have said.
     pub(crate) knows: Knowledge,
 }
 
@@ -28,7 +37,7 @@ impl Disk {
     }
 
     pub(crate) fn show(&self) -> Shown {
-        Shown { knows: self.knows }
+        Shown { records: Rc::clone(&self.shown), knows: self.knows }
     }
 
     /// The histories that servers have named to it.
@@ -36,12 +45,33 @@ impl Disk {
         self.reported.iter().copied()
     }
 
-    pub(super) fn hear(&mut self, message: &ToGrantor) {
-        let named = match message {
-            ToGrantor::Request(request) => request.health.follows.map(|(origin, _)| origin),
-            ToGrantor::Heard(origin) => Some(*origin),
-            ToGrantor::Confirm(..) | ToGrantor::Left(_) => None,
-        };
-        self.reported.extend(named.filter(|it| !self.reported.contains(it)));
+    pub(super) fn serves_caches(&self) -> bool {
+        self.own.serves_caches()
+    }
+
+    /// H5: takes in the records of a cache or of another node.
+    pub(super) fn learn(&mut self, records: &[SignedRecord]) {
+        for signed in records {
+            for name in signed.record.names() {
+                self.reported.extend((!self.reported.contains(&name)).then_some(name));
+            }
+            if self.own.wants(signed) && !signed.signature.is_empty() {
+                self.own.learn(signed.clone());
+                self.shown = self.own.shown().into();
+            }
+        }
+    }
+}
+
+impl Env {
+    /// `node` takes the record in the state after `entry` for its own. A rehearsal has none.
+    pub(crate) fn adopt(&mut self, node: NodeId, entry: &Entry) {
+        let knows = self.knowledge_in(entry);
+        let signed =
+            SignedRecord { record: FoundingRecord::of(&entry.head), signature: "a node's".into() };
+        let disk = &mut self.disks[node.0];
+        disk.knows.add(knows);
+        disk.own.adopt((!self.logs[entry.history.0].is_rehearsal).then_some(signed));
+        disk.shown = disk.own.shown().into();
     }
 }

@@ -1,14 +1,14 @@
 //! One run of a node: a model of the driver around the production grantor and collector.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::{DelayMeter, Probe};
 use inforce_protocol::{
-    Gossip, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Moment, Position, Report, ToFeeder,
-    ToGrantor,
+    Gossip, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Moment, Position, Report,
+    SignedRecord, ToFeeder, ToGrantor,
 };
 
 use super::feed::Feed;
@@ -25,6 +25,8 @@ use crate::tally::Count;
 
 /// After this long a node repeats its vouch and looks for commits, in case either was missed.
 const HEARTBEAT: Duration = ms(200);
+
+const EXCHANGE_EVERY: Duration = ms(500);
 
 /// A node this far behind a peer's snapshot may take that instead of the entries.
 const FAR_BEHIND: u64 = 8;
@@ -48,6 +50,10 @@ pub(super) struct Process<L> {
     /// The feed counts as in a burst until this position is in force.
     burst_upto: Position,
     next_heartbeat: Time,
+    next_exchange: Time,
+    /// How many histories its own record replaces, once it has taken one from its state.
+    adopted: Option<usize>,
+    lease_links: BTreeMap<ServerId, Incarnation>,
     /// What it has applied and not yet vouched for, and when. Promise 5 is judged by this.
     unvouched: VecDeque<(Moment, Position)>,
 }
@@ -81,6 +87,9 @@ impl<L: Ledger> Process<L> {
             deliver_at: None,
             burst_upto: Position::ZERO,
             next_heartbeat: env.now,
+            next_exchange: env.now,
+            adopted: None,
+            lease_links: BTreeMap::new(),
             unvouched: VecDeque::new(),
         };
         if env.judge.held_by(id, process.log(env).last()) > process.applied.position() {
@@ -138,6 +147,9 @@ impl<L: Ledger> Process<L> {
     pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
         match message {
             ToGrantor::Request(request) => {
+                if env.newest[&from] == request.incarnation {
+                    self.lease_links.insert(from, request.incarnation);
+                }
                 let reply = self.grant(env, from, self.feed.load().lengthen(request));
                 env.tell_server(
                     self.id,
@@ -154,7 +166,6 @@ impl<L: Ledger> Process<L> {
                 );
             }
             ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
-            ToGrantor::Heard(_) => {}
         }
         self.vouch(env)
     }
@@ -166,8 +177,13 @@ impl<L: Ledger> Process<L> {
         incarnation: Incarnation,
         message: ToFeeder,
     ) -> Verdict {
+        let served = self.grantor.served();
         match message {
-            _ if !self.grantor.is_granting() => env.refuse_feed(self.id, from),
+            ToFeeder::Load if served.is_none() => env.show_records(self.id, Party::Server(from)),
+            _ if served.is_none() => env.refuse_feed(self.id, from),
+            ToFeeder::Follow { origin, .. } if served != Some(origin) => {
+                env.refuse_feed(self.id, from)
+            }
             ToFeeder::StandBy => {}
             ToFeeder::Load => {
                 self.feed.unfollow(from);
@@ -176,10 +192,10 @@ impl<L: Ledger> Process<L> {
                 env.tell_server(
                     self.id,
                     from,
-                    ToServer::Snapshot(env.disks[self.id.0].show(), snapshot),
+                    ToServer::Snapshot(self.id, env.disks[self.id.0].show(), snapshot),
                 );
             }
-            ToFeeder::Follow { incarnation, applied, relayed } => {
+            ToFeeder::Follow { incarnation, applied, relayed, .. } => {
                 self.report(env, Report::Applied(incarnation, applied));
                 self.feed.follow(env, (from, incarnation), applied.position, relayed);
             }
@@ -334,10 +350,31 @@ impl<L: Ledger> Process<L> {
     }
 
     /// A node that grants has caught up, so it knows what its history replaces.
-    fn note_own_history(&self, env: &mut Env) {
-        if self.grantor.is_granting() {
-            let knows = env.knowledge_in(&self.applied);
-            env.disks[self.id.0].knows.add(knows);
+    fn note_own_history(&mut self, env: &mut Env) {
+        let replaced = Some(self.applied.head.membership.replaced.len());
+        if self.grantor.is_granting() && std::mem::replace(&mut self.adopted, replaced) != replaced
+        {
+            env.adopt(self.id, &self.applied);
+            self.grantor.set_serves_caches(env.disks[self.id.0].serves_caches());
+        }
+    }
+
+    pub(super) fn learn_records(&mut self, env: &mut Env, records: &[SignedRecord]) {
+        env.disks[self.id.0].learn(records);
+        self.grantor.set_serves_caches(env.disks[self.id.0].serves_caches());
+    }
+
+    /// H5: asks the members for their records. It also repeats its own to the caches, where a real
+    /// node sends each change once, on a link that loses nothing.
+    fn exchange_records(&mut self, env: &mut Env) {
+        self.next_exchange = env.now + EXCHANGE_EVERY;
+        for &peer in self.applied.members.iter().filter(|&&peer| peer != self.id) {
+            env.tell_node(Party::Node(self.id), peer, ToNode::Show(self.id));
+        }
+        for (&server, incarnation) in &self.lease_links {
+            if env.newest[&server] == *incarnation {
+                env.show_records(self.id, Party::Server(server));
+            }
         }
     }
 
@@ -382,6 +419,9 @@ impl<L: Ledger> Process<L> {
         if env.now >= self.next_heartbeat {
             self.next_heartbeat = env.now + HEARTBEAT;
             self.heartbeat(env);
+        }
+        if env.logs.len() > 1 && env.now >= self.next_exchange {
+            self.exchange_records(env);
         }
         self.check_bound(now)
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Histories, Reload, Replica};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
 
 use super::Host;
@@ -16,6 +16,7 @@ use crate::event::{CacheTimer, ToNode, ToServer, TrueRange};
 use crate::judge::{Knowledge, Verdict, Violation, require};
 use crate::log::{Entry, Snapshot};
 use crate::network::Lane;
+use crate::node::Shown;
 use crate::party::{NodeId, Nodes, Party};
 use crate::store::Index;
 use crate::tally::Count;
@@ -96,10 +97,6 @@ impl<I: Index> Process<I> {
         self.feeder
     }
 
-    pub(super) fn histories(&self) -> &Histories {
-        self.replica.histories()
-    }
-
     /// The nodes that it keeps links to.
     pub(super) fn linked(&self) -> &Nodes {
         &self.dialed
@@ -122,10 +119,11 @@ impl<I: Index> Process<I> {
                 return self.publish(env, host).map(|()| None);
             }
             ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
-            ToServer::Reply(from, shown, reply)
-                if host.seeds.is_none() || self.dialed.contains(&from) =>
-            {
-                self.heard.add(shown.knows);
+            ToServer::Reply(from, ..) | ToServer::Records(from, _)
+                if host.seeds.is_some() && !self.dialed.contains(&from) => {}
+            ToServer::Records(from, shown) => self.hear_records(env, host, from, &shown),
+            ToServer::Reply(from, shown, reply) => {
+                self.hear_records(env, host, from, &shown);
                 self.replica.lease_reply(now, from.name(), reply);
             }
             ToServer::LeaseLinkClosed(node) => {
@@ -158,6 +156,12 @@ impl<I: Index> Process<I> {
             self.region.knows.set(host.knows);
         }
         Ok(ending)
+    }
+
+    fn hear_records(&mut self, env: &mut Env, host: &mut Host, from: NodeId, shown: &Shown) {
+        self.heard.add(shown.knows);
+        host.hear_records(env, from, &shown.records);
+        self.replica.heed(&host.foundings);
     }
 
     fn next_tick(&self, env: &Env, host: &Host) -> Time {
@@ -249,7 +253,6 @@ impl<I: Index> Process<I> {
             Effect::Tell(node, message) => {
                 host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));
             }
-            Effect::Ignore(_) => {}
             Effect::Redial(node) => self.dial(env, host, NodeId::of(node), Duration::ZERO),
             Effect::Follow(node, first) => {
                 self.feeder = Some(NodeId::of(node));

@@ -143,9 +143,8 @@ impl<M: Model> World<M> {
         for &node in
             roster.iter().take(if kind == Founding::Interrupted { 1 } else { roster.len() })
         {
-            let mut disk = Disk::joining(id);
-            disk.knows = knows;
-            self.change_disk(node, disk);
+            self.change_disk(node, Disk::joining(id));
+            self.env.adopt(node, &first);
         }
         let count = match kind {
             Founding::Restore => Count::HistoriesRestored,
@@ -307,7 +306,7 @@ impl<M: Model> World<M> {
     fn give_seeds(&mut self, server: ServerId, seeds: Nodes) {
         self.env.note(format_args!("    {server} is given {seeds:?}"));
         self.restart_server(server);
-        self.servers[server.0].host.seeds = Some(seeds);
+        self.servers[server.0].host.change_seeds(seeds);
     }
 
     /// Some or all of the roster, and perhaps other machines.
