@@ -54,6 +54,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Starting without an operator](unattended-recovery.md) | A node can finish its repair while another node is absent. | stands |
 | [Starting after a power cut](starting.md) | A node grants no lease until its state is loaded, so the loading was made quicker. | stands |
 | [The archive](archive.md) | Committed entries are copied off the nodes, and a restore keeps servers refusing until they are released. | stands |
+| [Founding records](founding-records.md) | A cache answers only from the one history that no record replaces, and replaced nodes retire. | stands |
 | [Poison entries](poison-entries.md) | An entry that crashes every node is skipped by founding the cluster anew. | stands |
 | [Direct links](direct-links.md) | `roster` and `drain` rely on a node only if every cache has its own link to it. | stands |
 | [Files and directories](files-and-directories.md) | Files are replaced in one way, and a checksum covers a whole file. | stands |

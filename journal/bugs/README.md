@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 10 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 230 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 231 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -281,7 +281,7 @@ A promise about time or recovery was broken.
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |
-| [A server does not follow a restore to nodes that it knows only as learners](restore_to_learners_is_ignored.md) | **open** |
+| [A server does not follow a restore to nodes that it knows only as learners](restore_to_learners_is_ignored.md) | mended |
 | [A server that was near only its feeder refused for seconds when that node froze](near_feeder_hides_distance.md) | mended |
 | [A near cache whose first replies were slow kept a long lease for 10 s](slow_start_passes_for_distance.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
@@ -323,6 +323,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
 - [The fix for clocks that are before the certificates](changed-tests/certificates.md)
 - [Tests that were added for earlier fixes](changed-tests/added.md)
+- [Founding records](changed-tests/foundings.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 
 ## Adding a page

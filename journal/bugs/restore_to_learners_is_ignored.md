@@ -1,6 +1,6 @@
 # A server does not follow a restore to nodes that it knows only as learners
 
-State: open.
+State: mended by [founding records](../founding-records.md), which every node shows whatever its role. The two tests that were expected to fail are now `a_cache_follows_a_restore_to_a_learner_that_it_has_never_heard` and `the_next_incarnation_knows_the_history_that_an_unheard_learner_has_shown`. The rest of this page is from before that.
 
 **How it showed.** In about 1 of 70,000 seeds of the simulation, a cache never answered again. At `1607db24`, seeds 62701, 104061 and 224590 show it. The roster had moved to other nodes, and the cluster was then restored on the former ones, which the cache's state still named as learners.
 With real processes, a cluster of 3 was restored on its one learner, a grant was revoked there, and the old nodes were started again. An agent that had never heard the learner allowed the revoked grant. One that had heard it refused, and never loaded, even with the learner in its `--node` list.

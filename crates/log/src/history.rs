@@ -6,7 +6,7 @@ use crate::types::LogId;
 
 /// Names the history that `init`, a restore, a skip or a forced excuse has founded.
 ///
-/// A later one compares greater. That does not make it the right one: a rehearsal is later too.
+/// A later one compares greater. That does not make it the right one: a trial may be later too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct HistoryId {
     /// The time of the founding in Unix milliseconds, or more if the clock was behind.

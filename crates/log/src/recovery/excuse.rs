@@ -117,8 +117,7 @@ fn check_no_fork(logs: &[VoterLog]) -> Result<(), OperateError> {
     }
 }
 
-/// Of a trial and a cluster the later is the real one, and of a cluster and its rehearsal the
-/// earlier, so only the operator can choose.
+/// A trial may come before its cluster or after it, so only the operator can choose.
 fn check_lineage(logs: &[VoterLog]) -> Result<(), OperateError> {
     let Some(&(history, _, first)) = logs.first() else { return Ok(()) };
     match logs.iter().find(|(it, ..)| !it.shares_lineage(history)) {
