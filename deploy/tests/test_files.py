@@ -1,5 +1,6 @@
 """The manifests suit Kubernetes and our command line, and each alert is tested and explained."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -9,7 +10,7 @@ import pytest
 import yaml
 
 DEPLOY = Path(__file__).parents[1]
-BINARY = DEPLOY.parent / "target/debug/inforce"
+BINARY = os.environ.get("INFORCE_BINARY", DEPLOY.parent / "target/debug/inforce")
 
 MANIFESTS = [
     manifest

@@ -6,19 +6,18 @@ use anyhow::{Result, ensure};
 
 use crate::needs::{self, Need};
 use crate::shell::{read, sh};
-use crate::stages::Stage;
+use crate::stage::Stage;
 
 const HACK: &str = "workspace-hack";
 const CARGO_DENY: &[Need] = &[Need::Crate("cargo-deny@0.22.3")];
 
-pub(crate) const FEATURES: Stage = Stage::lint("features", features);
+pub(crate) const FEATURES: Stage = Stage::untimed("features", features).quick();
 
 /// Not quick, since its first run builds the tool.
-pub(crate) const DENY: Stage = Stage {
-    quick: false,
-    needs: CARGO_DENY,
-    ..Stage::lint("deny", || sh("cargo-deny --locked check --deny warnings licenses bans sources"))
-};
+pub(crate) const DENY: Stage = Stage::untimed("deny", || {
+    sh("cargo-deny --locked check --deny warnings licenses bans sources")
+})
+.needs(CARGO_DENY);
 
 /// No stage, since it needs the network, and its verdict changes while the code does not.
 pub(crate) fn advisories() -> Result<()> {

@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 
+use crate::builds::{TESTS, WITH_BINARY, both_leases, ignored, with_binaries};
 use crate::needs::Need;
-use crate::shell::{sh, sh_with_both_leases};
-use crate::stages::Stage;
-use crate::standards;
+use crate::shell::sh;
+use crate::stage::Stage;
 
 const BIN: &str = "target/deploy/venv/bin";
 const RUFF: &str = "--no-cache --quiet --config sdks/ruff.toml deploy";
@@ -15,22 +15,21 @@ const PYTEST: Need =
 const PROMETHEUS: Need =
     Need::Debian { package: "prometheus", programs: &["usr/bin/prometheus", "usr/bin/promtool"] };
 
-pub(crate) const FILES: Stage = Stage { needs: &[PYTEST], ..Stage::new("deploy", files) };
+pub(crate) const FILES: Stage = with_binaries("deploy", files).needs(&[PYTEST]).cores(1);
 
 pub(crate) const ALERTS: Stage =
-    Stage { needs: &[PROMETHEUS], build: standards::build, ..Stage::new("deploy-alerts", alerts) };
+    Stage::tests("deploy-alerts", both_leases(ignored(&["monitoring::"]))).after(&[TESTS, RULES]);
+
+const RULES: Stage = Stage::untimed("check the alerts' rules", || {
+    sh("promtool check rules --lint-fatal deploy/monitoring/alerts.yml
+        promtool test rules deploy/tests/alerts.yml")
+})
+.needs(&[PROMETHEUS]);
 
 fn files() -> Result<()> {
     sh(&format!(
-        "cargo build --quiet
-        {BIN}/ruff format --check {RUFF}
+        "{BIN}/ruff format --check {RUFF}
         {BIN}/ruff check {RUFF}
-        {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"
+        {WITH_BINARY} {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"
     ))
-}
-
-fn alerts() -> Result<()> {
-    sh("promtool check rules --lint-fatal deploy/monitoring/alerts.yml
-        promtool test rules deploy/tests/alerts.yml")?;
-    sh_with_both_leases("cargo test --workspace --test cluster -- --ignored monitoring::")
 }

@@ -1,17 +1,26 @@
 //! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
+mod builds;
+mod cores;
 mod dependencies;
 mod deploy;
 mod dist;
 mod jobs;
+mod lints;
 mod mutants;
 mod needs;
+mod report;
+mod rust_tests;
+mod schedule;
 mod sdks;
 mod shell;
+mod soak;
+mod stage;
 mod stages;
 mod standards;
 mod test;
 mod tidy;
+mod weights;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -25,6 +34,8 @@ use clap::Parser;
 enum Chore {
     /// Check formatting, lints and house rules, and run every test
     Test(test::Args),
+    /// Run the random tests on new seeds
+    Soak(soak::Args),
     /// Build every package into target/dist
     Dist,
     /// Check only the house rules
@@ -50,6 +61,7 @@ fn run(chore: Chore) -> Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match chore {
         Chore::Test(args) => test::run(&args),
+        Chore::Soak(args) => soak::run(&args),
         Chore::Dist => dist::run(),
         Chore::Tidy => tidy::run(),
         Chore::Advisories => dependencies::advisories(),

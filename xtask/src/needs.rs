@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 
+use crate::jobs::{Job, Jobs, Name};
+use crate::schedule::{Claim, Kind};
 use crate::shell::{read, sh};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,21 +68,36 @@ pub(crate) fn announce<'a>(needs: impl IntoIterator<Item = &'a Need>) {
     }
 }
 
-/// Meets each need that this run has not yet met. Fails with [`Lacking`] if the machine is at fault.
+/// Fails with [`Lacking`] if the machine is at fault.
 pub(crate) fn meet(needs: &[Need]) -> Result<()> {
-    // Held while fetching, since two needs may share a virtual environment or apt's lists.
-    static MET: Mutex<BTreeSet<Need>> = Mutex::new(BTreeSet::new());
-    for need in needs {
-        let mut met = MET.lock().unwrap_or_else(PoisonError::into_inner);
-        if !met.contains(need) {
-            need.meet()?;
-            met.insert(*need);
-        }
-    }
-    Ok(())
+    BTreeSet::from_iter(each(needs)).into_iter().try_for_each(Need::meet)
+}
+
+/// The same needs, with each shared list spelt out.
+pub(crate) fn each(needs: &[Need]) -> Vec<Need> {
+    let spell_out = |&need| if let Need::All(needs) = need { each(needs) } else { vec![need] };
+    needs.iter().flat_map(spell_out).collect()
 }
 
 impl Need {
+    /// The job that meets it, which is added unless it is there already. Some needs take none.
+    pub(crate) fn add_to(self, jobs: &mut Jobs) -> Option<usize> {
+        // Two needs may share a virtual environment or apt's lists, and then they share a lane.
+        let (stage, lane) = match self {
+            Self::Machine { what, .. } => (format!("find {what}"), "finding"),
+            Self::Debian { package, .. } => (format!("fetch {package}"), "apt"),
+            Self::PyPi { venv, packages } => (format!("fetch {packages} into {venv}"), venv),
+            Self::Crate(name) => (format!("build {name}"), name),
+            Self::Announced(_) => return None,
+            Self::All(_) => unreachable!("`each` spells lists out"),
+        };
+        jobs.find(&stage).or_else(|| {
+            let claim = Claim { kind: Kind::Build { lane }, cores: 1, after: vec![] };
+            let work = Box::new(move || self.meet().map(|()| vec![]));
+            Some(jobs.add(Job { name: Name { stage, test: None }, claim, work }))
+        })
+    }
+
     fn fetches(self) -> Vec<String> {
         match self {
             Self::Machine { .. } => vec![],

@@ -1,13 +1,15 @@
 //! The SDKs: each is installed by its documented command, then put through the conformance suite
 //! and its example. What is built for them goes under `target/sdks`.
 
-use std::sync::{Mutex, PoisonError};
-
 use anyhow::Result;
 
+use crate::builds::{BINARIES, DEBUG, WITH_BINARY};
 use crate::needs::{self, Need, OPENSSL};
-use crate::shell::{sh, sh_with_both_leases};
-use crate::stages::{Stage, build_binaries};
+use crate::shell::sh;
+use crate::stage::Stage;
+
+/// The lane of the builds that write to `target/release`, and beside the SDKs' sources.
+pub(crate) const RELEASE: &str = "target/release";
 
 const VENV: &str = "target/sdks/venv";
 pub(crate) const BIN: &str = "target/sdks/venv/bin";
@@ -29,51 +31,50 @@ const TYPESCRIPT: Need =
 pub(crate) const MAVEN: Need =
     Need::Announced("Maven: sdks/java/pom.xml and its plugins, into target/tools");
 
-pub(crate) const PYTHON: Stage = Stage {
-    needs: &[NAMESPACES, OPENSSL, SUITE, FLASK, MATURIN],
-    build: || {
-        in_turn(|| build_python().and_then(|()| lint_python())).and_then(|()| build_binaries())
-    },
-    ..Stage::new("python", || {
-        pytest("sdks/conformance -k python")?;
-        pytest("examples/ward-records")
-    })
-};
+pub(crate) const PYTHON: Stage =
+    library("build python", || build_python().and_then(|()| lint_python()))
+        .needs(&[SUITE, FLASK, MATURIN]);
 
-pub(crate) const NODE: Stage = Stage {
-    needs: &[needs::NODE, NAMESPACES, OPENSSL, SUITE, TYPESCRIPT],
-    build: || in_turn(|| build_node().and_then(|()| lint_node())).and_then(|()| build_binaries()),
-    ..Stage::new("node", || conform("nodejs"))
-};
+const NODE: Stage = library("build node", || build_node().and_then(|()| lint_node()))
+    .needs(&[needs::NODE, TYPESCRIPT]);
 
-pub(crate) const GO: Stage = Stage {
-    needs: &[needs::GO, NAMESPACES, OPENSSL, SUITE],
-    build: || in_turn(|| build_go().and_then(|()| lint_go())).and_then(|()| build_binaries()),
-    ..Stage::new("go", || conform("golang"))
-};
+const GO: Stage = library("build go", || build_go().and_then(|()| lint_go())).needs(&[needs::GO]);
 
-pub(crate) const JAVA: Stage = Stage {
-    needs: &[needs::JAVA, NAMESPACES, OPENSSL, SUITE, MAVEN],
-    build: || in_turn(build_java).and_then(|()| build_binaries()),
-    ..Stage::new("java", || conform("java"))
-};
+pub(crate) const JAVA: Stage = library("build java", build_java).needs(&[needs::JAVA, MAVEN]);
 
-/// Built with the server, the administrator's client costs no second build of TLS and the runtime.
-pub(crate) const C: Stage = Stage {
-    needs: &[NAMESPACES, OPENSSL, SUITE],
-    build: || {
-        build_c("--package inforce", "debug")?;
-        sh(&format!("cargo build --quiet {RUST_DRIVER}"))?;
-        build_binaries()
-    },
-    ..Stage::new("c", || conform("c99"))
-};
+/// With the whole workspace chosen, the example shares the tests' build of its dependencies.
+const C: Stage = Stage::in_lane(DEBUG, "build c", || {
+    link_c("debug")?;
+    sh("cargo build --quiet --workspace --example burst")
+})
+.after(&[BINARIES]);
 
-/// An SDK's build writes beside its sources and in `target/release`, and so does `cargo xtask dist`.
-pub(crate) fn in_turn(build: fn() -> Result<()>) -> Result<()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    build()
+const fn library(name: &'static str, build: fn() -> Result<()>) -> Stage {
+    Stage::in_lane(RELEASE, name, build).cores(3)
+}
+
+const fn suite(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    Stage::timed(name, run).needs(&[NAMESPACES, OPENSSL, SUITE])
+}
+
+pub(crate) const fn python(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    suite(name, run).after(&[BINARIES, PYTHON])
+}
+
+pub(crate) const fn node(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    suite(name, run).after(&[BINARIES, NODE])
+}
+
+pub(crate) const fn go(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    suite(name, run).after(&[BINARIES, GO])
+}
+
+pub(crate) const fn java(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    suite(name, run).after(&[BINARIES, JAVA])
+}
+
+pub(crate) const fn c(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    suite(name, run).after(&[BINARIES, C])
 }
 
 fn lint_python() -> Result<()> {
@@ -100,18 +101,19 @@ fn lint_go() -> Result<()> {
 
 /// `cargo xtask overhead`.
 pub(crate) fn overhead() -> Result<()> {
-    let needs = [PYTHON, NODE, GO, JAVA, C].map(|stage| stage.needs).concat();
+    let needs = [PYTHON, NODE, GO, JAVA].map(|build| build.all_needs()).concat();
     needs::announce(&needs);
     needs::meet(&needs)?;
     [build_python, build_node, build_go, build_java].iter().try_for_each(|build| build())?;
-    build_c("--release", "release")?;
+    sh("cargo build --quiet --release --package inforce-c --features admin")?;
+    link_c("release")?;
     sh("cargo build --quiet && cargo build --quiet --release -p inforce-edge --example baseline")?;
     sh(&format!("{BIN}/python sdks/conformance/overhead.py"))
 }
 
 /// `cargo xtask bursts`.
 pub(crate) fn bursts() -> Result<()> {
-    let needs = [NODE, GO].map(|stage| stage.needs).concat();
+    let needs = [NODE.all_needs(), GO.all_needs(), vec![SUITE]].concat();
     needs::announce(&needs);
     needs::meet(&needs)?;
     build_node()?;
@@ -146,10 +148,9 @@ fn build_java() -> Result<()> {
 }
 
 /// The driver takes the static library, and the example the shared one.
-fn build_c(cargo_flags: &str, profile: &str) -> Result<()> {
+fn link_c(profile: &str) -> Result<()> {
     sh(&format!(
-        "cargo build --quiet {cargo_flags} --package inforce-c --features inforce-c/admin
-         mkdir -p target/sdks
+        "mkdir -p target/sdks
          {CC} -o target/sdks/c-driver sdks/conformance/c/driver.c \
              target/{profile}/libinforce_c.a -ldl -lm -lpthread
          {CC} -o target/sdks/c-guard examples/middleware/c/guard.c \
@@ -157,12 +158,16 @@ fn build_c(cargo_flags: &str, profile: &str) -> Result<()> {
     ))
 }
 
-fn conform(language: &str) -> Result<()> {
-    pytest(&format!("sdks/conformance examples/middleware -k {language}"))
+/// `setup` is a shell statement that chooses the clusters' settings, or is empty.
+pub(crate) fn conform(language: &str, setup: &str) -> Result<()> {
+    pytest(&format!("sdks/conformance examples/middleware -k {language}"), setup)
 }
 
-fn pytest(tests: &str) -> Result<()> {
-    sh_with_both_leases(&format!(
-        "cargo build --quiet && {BIN}/pytest --quiet -c sdks/conformance/pytest.ini {tests}"
-    ))
+pub(crate) fn conform_python(setup: &str) -> Result<()> {
+    pytest("sdks/conformance -k python", setup)?;
+    pytest("examples/ward-records", setup)
+}
+
+fn pytest(tests: &str, setup: &str) -> Result<()> {
+    sh(&format!("{setup}{WITH_BINARY} {BIN}/pytest --quiet -c sdks/conformance/pytest.ini {tests}"))
 }

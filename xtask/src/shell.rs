@@ -4,9 +4,17 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+
+use crate::cores;
 
 /// Finds what [`crate::needs`] has fetched, and keeps the package managers out of the home directory.
 const ENVIRONMENT: &str = r#"tools=$PWD/target/tools
@@ -15,37 +23,64 @@ export GOBIN="$tools/bin" GOMODCACHE="$tools/go" GOFLAGS="${GOFLAGS-} -modcacher
 export MAVEN_OPTS="${MAVEN_OPTS-} -Dmaven.repo.local=$tools/maven"
 "#;
 
+/// The unit of the times in `/proc`.
+const TICK: Duration = Duration::from_millis(10);
+
 thread_local! {
-    /// Where this thread's commands print, if not to the terminal.
-    static LOG: RefCell<Option<File>> = const { RefCell::new(None) };
+    /// Where this thread's commands print, if not to the terminal, and what watches them.
+    static LOG: RefCell<Option<(File, Arc<Meter>)>> = const { RefCell::new(None) };
+}
+
+/// What another thread can see of a job's commands.
+#[derive(Default)]
+pub(crate) struct Meter {
+    shell: AtomicI32,
+    ticks: AtomicU32,
+}
+
+impl Meter {
+    /// The process that is running a line now.
+    pub(crate) fn shell(&self) -> Option<i32> {
+        Some(self.shell.load(Relaxed)).filter(|&id| id != 0)
+    }
+
+    /// The CPU time of the lines that have ended, with every process that they waited for.
+    pub(crate) fn cpu(&self) -> Duration {
+        TICK * self.ticks.load(Relaxed)
+    }
+
+    fn watch(&self, mut shell: Child) -> Result<ExitStatus> {
+        let id = Pid::from_child(&shell);
+        self.shell.store(id.as_raw_pid(), Relaxed);
+        // Until it is reaped, /proc has its user and system times, and those of its children.
+        retry_on_intr(|| waitid(WaitId::Pid(id), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))?;
+        let ticks: u64 = cores::stat(id.as_raw_pid()).map_or(0, |stat| stat[14..=17].iter().sum());
+        self.ticks.fetch_add(ticks.try_into()?, Relaxed);
+        self.shell.store(0, Relaxed);
+        Ok(shell.wait()?)
+    }
 }
 
 /// Shows a line of shell and runs it, so that whoever sees it fail can paste it.
 pub(crate) fn sh(line: &str) -> Result<()> {
     let mut shell = shell(line);
-    LOG.with_borrow_mut(|log| -> Result<()> {
-        match log {
-            Some(log) => {
-                writeln!(log, "$ {line}")?;
-                shell.stdout(log.try_clone()?).stderr(log.try_clone()?);
-            }
-            None => eprintln!("$ {line}"),
+    let status = LOG.with_borrow_mut(|log| match log {
+        Some((log, meter)) => {
+            writeln!(log, "$ {line}")?;
+            shell.stdout(log.try_clone()?).stderr(log.try_clone()?);
+            meter.watch(shell.spawn().context("cannot start a shell")?)
         }
-        Ok(())
+        None => {
+            eprintln!("$ {line}");
+            shell.status().context("cannot start a shell")
+        }
     })?;
-    let status = shell.status().context("cannot start a shell")?;
     ensure!(status.success(), "`{line}` ended with {status}");
     Ok(())
 }
 
 /// Goes before a line of tests, and gives their clusters fixed leases in place of the default.
 pub(crate) const FIXED_LEASES: &str = "export INFORCE_TEST_LEASES=fixed;";
-
-/// Runs a line of fault tests twice: with adaptive leases, and then with fixed ones.
-pub(crate) fn sh_with_both_leases(line: &str) -> Result<()> {
-    sh(line)?;
-    sh(&format!("{FIXED_LEASES} {line}"))
-}
 
 /// What a line of shell prints.
 pub(crate) fn read(line: &str) -> Result<String> {
@@ -55,9 +90,13 @@ pub(crate) fn read(line: &str) -> Result<String> {
 }
 
 /// Does `work`, whose commands print to the file `log`.
-pub(crate) fn logged(log: &Path, work: impl FnOnce() -> Result<()>) -> Result<()> {
+pub(crate) fn logged<T>(
+    log: &Path,
+    meter: Arc<Meter>,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
     log.parent().map_or(Ok(()), fs::create_dir_all)?;
-    LOG.set(Some(File::create(log)?));
+    LOG.set(Some((File::create(log)?, meter)));
     let result = work();
     LOG.set(None);
     result

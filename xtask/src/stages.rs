@@ -1,180 +1,89 @@
-//! The stages of `cargo xtask test`, and which of them may run side by side.
+//! The stages of `cargo xtask test`.
 
 use anyhow::Result;
 
+use crate::builds::{self, BINARIES, UNIT_TESTS, WITH_BINARY, tests, with_binaries};
 use crate::needs::{CURL, NODE, Need, OPENSSL};
+use crate::rust_tests::{Leases, Program, Selection};
 use crate::shell::{FIXED_LEASES, sh};
-use crate::{dependencies, deploy, dist, sdks, standards, tidy};
+use crate::stage::Stage;
+use crate::{dependencies, deploy, dist, lints, sdks, soak, standards};
 
-pub(crate) struct Stage {
-    pub(crate) name: &'static str,
-    pub(crate) quick: bool,
-    pub(crate) needs: &'static [Need],
-    /// What may compete for the machine. Every stage's `build` comes before any stage's `run`.
-    pub(crate) build: fn() -> Result<()>,
-    pub(crate) run: Option<fn() -> Result<()>>,
-}
-
-/// Stages that run side by side, as many as can have `cores_each`. The longest come first.
-///
-/// `cargo build` and `cargo test` each put their own binary at `target/debug/inforce`, so the
-/// stages of one group must all use the one or all use the other.
-pub(crate) struct Group {
-    pub(crate) cores_each: usize,
-    pub(crate) stages: &'static [Stage],
-}
-
-const WHOLE_MACHINE: usize = usize::MAX;
-
-/// Three times what such a stage has on the smallest machine, so that it competes with no other.
-const ONE_CLUSTER: usize = 6;
-
-pub(crate) const GROUPS: &[Group] = &[
-    Group {
-        cores_each: WHOLE_MACHINE,
-        stages: &[
-            FMT,
-            TIDY,
-            dependencies::FEATURES,
-            dependencies::DENY,
-            CLIPPY,
-            DOCS,
-            UNIT,
-            INTEGRATION,
-            FIXED,
-        ],
-    },
-    // With the binary of `cargo test`.
-    Group {
-        cores_each: ONE_CLUSTER,
-        stages: &[
-            standards::OPENAPI,
-            standards::OPENFGA,
-            deploy::ALERTS,
-            dist::PAGES,
-            standards::SCIM,
-            standards::NGINX,
-            standards::ENVOY,
-        ],
-    },
-    // With the binary of `cargo build`.
-    Group {
-        cores_each: ONE_CLUSTER,
-        stages: &[
-            CONSOLE,
-            dist::SERVERS,
-            dist::SDKS,
-            sdks::JAVA,
-            sdks::PYTHON,
-            sdks::NODE,
-            sdks::GO,
-            sdks::C,
-            deploy::FILES,
-        ],
-    },
+/// Where two could start, the earlier does, so the longest come first.
+#[rustfmt::skip]
+pub(crate) const STAGES: &[Stage] = &[
     // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
     // held to its length, and an adaptive one to what was granted.
-    Group {
-        cores_each: ONE_CLUSTER,
-        stages: &[
-            Stage::new("verify-long", || verify("--seed 1 --duration 390s")),
-            Stage::new("verify-fixed", || verify("--seed 2 --lease 500ms --duration 390s")),
-            Stage::new("verify-adaptive", || verify("--seed 3 --duration 220s")),
-            Stage::new("verify-private", || {
-                verify("--seed 4 --duration 160s --nodes 5 --layout private")
-            }),
-            Stage::new("verify-private-fixed", || {
-                verify("--seed 5 --lease 500ms --duration 160s --nodes 5 --layout private")
-            }),
-            Stage::new("verify-absences", || {
-                verify("--seed 6 --duration 35s --absences --nodes 5")
-            }),
-        ],
-    },
+    with_binaries("verify-long", || verify(1, "--duration 390s")),
+    with_binaries("verify-fixed", || verify(2, "--lease 500ms --duration 390s")),
+    with_binaries("verify-adaptive", || verify(3, "--duration 220s")),
+    with_binaries("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
+    with_binaries("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
+    with_binaries("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
+    CONSOLE,
+    // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
+    dist::SERVERS,
+    dist::SDKS,
+    dist::PAGES,
+    sdks::python("python", || sdks::conform_python("")),
+    sdks::python("python-fixed", || sdks::conform_python(FIXED_LEASES)),
+    sdks::java("java", || sdks::conform("java", "")),
+    sdks::java("java-fixed", || sdks::conform("java", FIXED_LEASES)),
+    sdks::node("node", || sdks::conform("nodejs", "")),
+    sdks::node("node-fixed", || sdks::conform("nodejs", FIXED_LEASES)),
+    sdks::go("go", || sdks::conform("golang", "")),
+    sdks::go("go-fixed", || sdks::conform("golang", FIXED_LEASES)),
+    sdks::c("c", || sdks::conform("c99", "")),
+    sdks::c("c-fixed", || sdks::conform("c99", FIXED_LEASES)),
+    deploy::FILES,
+    deploy::ALERTS,
+    standards::OPENAPI,
+    standards::OPENFGA,
+    standards::SCIM,
+    standards::NGINX,
+    standards::ENVOY,
+    tests("integration", builds::INTEGRATION).needs(CLUSTERS_NEED),
+    tests("fixed-leases", FIXED).needs(CLUSTERS_NEED),
+    Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
+    // Nothing waits for these, so they come last in their lanes.
+    lints::FMT,
+    lints::TIDY,
+    lints::CLIPPY,
+    lints::DOCS,
+    dependencies::FEATURES,
+    dependencies::DENY,
 ];
 
-impl Stage {
-    /// A stage that runs the binaries of `cargo build`.
-    pub(crate) const fn new(name: &'static str, run: fn() -> Result<()>) -> Self {
-        Self { name, quick: false, needs: &[], build: build_binaries, run: Some(run) }
-    }
-
-    pub(crate) const fn lint(name: &'static str, lint: fn() -> Result<()>) -> Self {
-        Self { name, quick: true, needs: &[], build: lint, run: None }
-    }
-}
-
-const FMT: Stage = Stage {
-    needs: &[Need::Machine { what: "rustfmt", probe: "cargo fmt --version" }],
-    ..Stage::lint("fmt", || sh("cargo fmt --all --check"))
-};
-
-const TIDY: Stage = Stage::lint("tidy", tidy::run);
-
-const CLIPPY: Stage = Stage {
-    needs: &[Need::Machine { what: "clippy", probe: "cargo clippy --version" }],
-    ..Stage::lint("clippy", || {
-        sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")?;
-        // In the workspace every feature is on. A worker that uses none must build, and without CEL.
-        sh("cargo clippy --quiet --package inforce-worker -- --deny warnings")?;
-        sh(
-            "test -z \"$(cargo tree --package inforce-worker --edges normal | grep inforce-condition)\"",
-        )
-    })
-};
-
-const DOCS: Stage = Stage { quick: false, ..Stage::lint("docs", docs) };
-
-const UNIT: Stage = Stage {
-    quick: true,
-    build: || sh("cargo test --quiet --workspace --lib --bins --no-run"),
-    ..Stage::new("unit", || sh("cargo test --workspace --lib --bins --no-fail-fast"))
-};
-
-const INTEGRATION: Stage = Stage {
-    needs: &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }],
-    build: || sh("cargo test --quiet --workspace --test '*' --no-run"),
-    ..Stage::new("integration", || sh("cargo test --workspace --test '*' --no-fail-fast"))
-};
+const UNIT: Selection = Selection { build: "unit", programs: |_| true, ..builds::INTEGRATION };
 
 /// The cluster tests again. Fixed leases are renewed in another way, so faults take other paths.
-const FIXED: Stage = Stage {
-    name: "fixed-leases",
-    run: Some(|| {
-        sh(&format!("{FIXED_LEASES} cargo test --workspace --test cluster --no-fail-fast"))
-    }),
-    ..INTEGRATION
-};
+const FIXED: Selection =
+    Selection { programs: Program::has_leases, leases: &[Leases::Fixed], ..builds::INTEGRATION };
 
-const CONSOLE: Stage = Stage {
-    needs: &[
-        NODE,
-        Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] },
-        Need::Announced("npm: crates/console/package-lock.json, into node_modules beside it"),
-    ],
-    build: || {
-        sh("cd crates/console && npm ci --no-audit --no-fund && npm run --silent lint")?;
-        build_binaries()
-    },
-    ..Stage::new("console", || {
-        let test = "npm --prefix crates/console test --silent";
-        sh(&format!("cargo build --quiet && {test}"))?;
-        // These two files inject the faults.
-        sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js suspend.test.js"))
-    })
-};
+pub(crate) const CLUSTERS_NEED: &[Need] =
+    &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }];
 
-pub(crate) fn build_binaries() -> Result<()> {
-    sh("cargo build --quiet")
-}
+pub(crate) const CONSOLE_TOOLS: Stage = Stage::untimed("build console", || {
+    sh("cd crates/console && npm ci --no-audit --no-fund && npm run --silent lint")
+})
+.needs(&[
+    NODE,
+    Need::Announced("npm: crates/console/package-lock.json, into node_modules beside it"),
+]);
 
-fn docs() -> Result<()> {
-    sh("export RUSTDOCFLAGS='--deny warnings --allow rustdoc::private_intra_doc_links'
-        cargo doc --quiet --workspace --no-deps --document-private-items
-        cargo test --quiet --workspace --doc")
-}
+const CONSOLE: Stage = Stage::timed("console", || {
+    let test = format!("{WITH_BINARY} npm --prefix crates/console test --silent");
+    sh(&test)?;
+    // These two files inject the faults.
+    sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js suspend.test.js"))
+})
+.needs(&[Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] }])
+.after(&[BINARIES, CONSOLE_TOOLS])
+.cores(3);
 
-fn verify(flags: &str) -> Result<()> {
-    build_binaries()?;
-    sh(&format!("target/debug/inforce-lab verify --servers 4 --checks 8000 --writes 100 {flags}"))
+fn verify(seed: u64, flags: &str) -> Result<()> {
+    let seed = seed + soak::seed().unwrap_or(0);
+    sh(&format!(
+        "target/bin/inforce-lab verify --servers 4 --checks 8000 --writes 100 --seed {seed} {flags}"
+    ))
 }

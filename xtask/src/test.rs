@@ -1,17 +1,15 @@
-//! `cargo xtask test`: fetches and builds for every stage at once, and then runs the stages.
-//!
-//! Nothing is built while a cluster is held to its leases. A failed stage does not stop the others.
+//! `cargo xtask test`: runs each chosen stage as soon as what it needs is fetched and built.
 
-use std::time::{Duration, Instant};
+use anyhow::{Context, Result, ensure};
 
-use anyhow::{Result, ensure};
-
-use crate::jobs::{self, CORES_FOR_A_BUILD, Done, Job};
-use crate::needs::{self, Lacking};
-use crate::stages::{GROUPS, Stage};
+use crate::builds::BINARIES;
+use crate::jobs::Jobs;
+use crate::stage::Stage;
+use crate::stages::STAGES;
+use crate::{needs, report};
 
 #[derive(clap::Args)]
-#[command(after_help = format!("Stages: {}", stages().map(|it| it.name).collect::<Vec<_>>().join(", ")))]
+#[command(after_help = format!("Stages: {}", names(STAGES).join(", ")))]
 pub(crate) struct Args {
     /// Leave out the stages that take minutes
     #[arg(long)]
@@ -23,109 +21,56 @@ pub(crate) struct Args {
     stages: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Outcome {
-    Passed,
-    Failed,
-    /// The machine lacks something. In CI that is a failure.
-    NotRun,
-}
-
-/// How a stage has fared so far.
-struct Progress {
-    stage: &'static Stage,
-    outcome: Outcome,
-    building: Duration,
-    running: Duration,
-}
-
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let started = Instant::now();
-    let chosen = choose(args)?;
-    needs::announce(chosen.iter().flat_map(|stage| stage.needs));
+    let mut chosen = choose(STAGES, &args.stages)?;
+    chosen.retain(|stage| stage.quick || !args.quick);
+    ensure!(!chosen.is_empty(), "none of these stages is quick");
+    announce(&chosen);
     if args.dry_run {
         return Ok(());
     }
-    let mut progress = build(&chosen);
-    for group in GROUPS {
-        let is_due = |it: &&mut Progress| {
-            it.outcome == Outcome::Passed && group.stages.iter().any(|s| s.name == it.stage.name)
-        };
-        run_stages(progress.iter_mut().filter(is_due), group.cores_each);
-    }
-    report(&progress, started.elapsed())
+    run_stages(&chosen).context("run a failed stage alone with `cargo xtask test STAGE`")
 }
 
-fn stages() -> impl Iterator<Item = &'static Stage> {
-    GROUPS.iter().flat_map(|group| group.stages)
+pub(crate) fn names(stages: &[Stage]) -> Vec<&'static str> {
+    stages.iter().map(|stage| stage.name).collect()
 }
 
-fn choose(args: &Args) -> Result<Vec<&'static Stage>> {
-    let called =
-        |stage: &Stage, name| stage.name == name || stage.name.split('-').next() == Some(name);
-    for name in &args.stages {
-        ensure!(stages().any(|stage| called(stage, name.as_str())), "no stage is called {name}");
-    }
-    let named = |stage| args.stages.is_empty() || args.stages.iter().any(|it| called(stage, it));
-    Ok(stages().filter(|stage| named(stage) && (stage.quick || !args.quick)).collect())
-}
-
-fn build(stages: &[&'static Stage]) -> Vec<Progress> {
-    let job = |&stage: &&'static Stage| Job {
-        name: format!("{}{}", stage.name, stage.run.map_or("", |_| " build")),
-        work: Box::new(|| needs::meet(stage.needs).and_then(|()| (stage.build)())),
+/// The stages with these `names`, or all if there are none.
+pub(crate) fn choose(stages: &[Stage], names: &[String]) -> Result<Vec<Stage>> {
+    let called = |stage: &Stage, name: &str| {
+        stage.name == name || stage.name.split('-').next() == Some(name)
     };
-    let done = jobs::run(stages.iter().map(job).collect(), CORES_FOR_A_BUILD);
-    let progress = |(&stage, Done { result, took })| Progress {
-        stage,
-        outcome: Outcome::of(&result),
-        building: took,
-        running: Duration::ZERO,
-    };
-    stages.iter().zip(done).map(progress).collect()
+    for name in names {
+        ensure!(stages.iter().any(|stage| called(stage, name)), "no stage is called {name}");
+    }
+    let named = |stage: &&Stage| names.is_empty() || names.iter().any(|it| called(stage, it));
+    Ok(stages.iter().filter(named).copied().collect())
 }
 
-fn run_stages<'a>(due: impl Iterator<Item = &'a mut Progress>, cores_each: usize) {
-    let with_job = |it: &'a mut Progress| {
-        let job = Job { name: it.stage.name.into(), work: Box::new(it.stage.run?) };
-        Some((it, job))
-    };
-    let (due, jobs): (Vec<_>, _) = due.filter_map(with_job).unzip();
-    for (progress, done) in due.into_iter().zip(jobs::run(jobs, cores_each)) {
-        progress.outcome = Outcome::of(&done.result);
-        progress.running = done.took;
-    }
+pub(crate) fn announce(stages: &[Stage]) {
+    needs::announce(&Vec::from_iter(stages.iter().flat_map(Stage::all_needs)));
 }
 
-fn report(progress: &[Progress], took: Duration) -> Result<()> {
-    println!("\n{:28} {:>6} {:>6}", format!("{} s in all", took.as_secs()), "build", "run");
-    for Progress { stage, outcome, building, running } in progress {
-        let building = building.as_secs();
-        let running = running.as_secs();
-        println!("{:20} {:7} {building:4} s {running:4} s", stage.name, outcome.word());
+pub(crate) fn run_stages(stages: &[Stage]) -> Result<()> {
+    let mut jobs = Jobs::new()?;
+    // First in its lane, or it would replace the `inforce` that Rust tests are running.
+    if stages.iter().any(|stage| stage.waits_for(&BINARIES)) {
+        BINARIES.add_as_input(&mut jobs);
     }
-    let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
-        .map(|wanted| progress.iter().filter(|it| it.outcome == wanted).count());
-    println!("stages: {passed} passed, {failed} failed, {skipped} skipped");
-    ensure!(failed == 0, "run a failed stage alone with `cargo xtask test STAGE`");
-    Ok(())
+    stages.iter().for_each(|stage| stage.add_to(&mut jobs));
+    report::print(&jobs.run(), &names(stages))
 }
 
-impl Outcome {
-    fn of(result: &Result<()>) -> Self {
-        let in_ci = std::env::var_os("CI").is_some();
-        match result {
-            Ok(()) => Self::Passed,
-            Err(error) if error.is::<Lacking>() && !in_ci => Self::NotRun,
-            Err(_) => Self::Failed,
-        }
-    }
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
 
-    fn word(self) -> &'static str {
-        match self {
-            Self::Passed => "ok",
-            Self::Failed => "FAILED",
-            Self::NotRun => "NOT RUN",
-        }
+    use super::*;
+
+    /// The second would be taken for the first, and never run.
+    #[test]
+    fn no_two_stages_have_one_name() {
+        assert_eq!(BTreeSet::from_iter(names(STAGES)).len(), STAGES.len());
     }
 }

@@ -1,0 +1,239 @@
+//! Decides which job starts next, and on which cores. It does no I/O.
+//!
+//! A cluster that is starved of CPU loses its leases, so a test never shares a core with a build.
+//! All cores begin with the builds. As builds end, the cores that the remaining ones cannot use
+//! pass to the tests, and never go back. The tests share their cores as one pool, since most of
+//! them idle between short bursts. Each has a weight in cores, and starts once what it needs is
+//! built and the weights of the running tests leave room for it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Tests start only once they can have this many cores, or the whole of a smaller machine.
+const SMALLEST_POOL: usize = 8;
+
+/// Cores of the pool that no test's weight may claim. On 2 cores, tests thus run one at a time.
+const SPARE: usize = 1;
+
+/// One build at a time for every so many cores, which bounds their memory.
+const CORES_FOR_A_BUILD: usize = 2;
+
+/// What a job asks of the schedule.
+pub(crate) struct Claim {
+    pub(crate) kind: Kind,
+    /// How many cores it keeps busy.
+    pub(crate) cores: usize,
+    /// The jobs that must have passed first.
+    pub(crate) after: Vec<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    /// Its result does not depend on time. Builds of one lane write to the same files, so they run
+    /// one at a time, in the order in which they were added.
+    Build { lane: &'static str },
+    /// The lowest rank starts first.
+    Test { rank: usize },
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Step {
+    /// Start the job on these of the machine's cores.
+    Start { job: usize, cores: Range<usize> },
+    /// The job will never start, because the job `cause` did not pass.
+    Drop { job: usize, cause: usize },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Waiting,
+    Running,
+    Passed,
+    Failed,
+}
+
+pub(crate) struct Schedule {
+    claims: Vec<Claim>,
+    states: Vec<State>,
+    machine: usize,
+    /// The tests have the cores below this, and the builds have the others.
+    pool: usize,
+}
+
+impl Schedule {
+    pub(crate) fn new(machine: usize) -> Self {
+        Self { claims: Vec::new(), states: Vec::new(), machine, pool: 0 }
+    }
+
+    /// Returns the job's number.
+    pub(crate) fn add(&mut self, claim: Claim) -> usize {
+        let job = self.claims.len();
+        assert!(claim.cores > 0 && claim.after.iter().all(|&earlier| earlier < job));
+        assert!(self.pool == 0 || claim.rank().is_some(), "a late build might find no core");
+        self.claims.push(claim);
+        self.states.push(State::Waiting);
+        job
+    }
+
+    pub(crate) fn end(&mut self, job: usize, has_passed: bool) {
+        self.states[job] = if has_passed { State::Passed } else { State::Failed };
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = usize> {
+        self.jobs(State::Running)
+    }
+
+    pub(crate) fn running_builds(&self) -> impl Iterator<Item = usize> {
+        self.running().filter(|&job| self.claims[job].rank().is_none())
+    }
+
+    pub(crate) fn cores_of_builds(&self) -> Range<usize> {
+        self.pool..self.machine
+    }
+
+    /// What to do now, if anything can be done before another job ends.
+    pub(crate) fn next(&mut self) -> Option<Step> {
+        let step = self.next_drop().or_else(|| self.next_build()).or_else(|| self.next_test())?;
+        match step {
+            Step::Start { job, .. } => self.states[job] = State::Running,
+            Step::Drop { job, .. } => self.states[job] = State::Failed,
+        }
+        Some(step)
+    }
+
+    fn next_drop(&self) -> Option<Step> {
+        self.jobs(State::Waiting).find_map(|job| {
+            let mut after = self.claims[job].after.iter().copied();
+            Some(Step::Drop { job, cause: after.find(|&it| self.states[it] == State::Failed)? })
+        })
+    }
+
+    fn next_build(&self) -> Option<Step> {
+        let leads_its_lane = |&job: &usize| {
+            let is_ahead = |it: usize| it < job && self.claims[it].kind == self.claims[job].kind;
+            self.claims[job].rank().is_none() && !self.unfinished().any(is_ahead)
+        };
+        let job = self.ready().find(leads_its_lane)?;
+        let has_room = self.running_builds().count() < (self.machine / CORES_FOR_A_BUILD).max(1);
+        has_room.then(|| Step::Start { job, cores: self.cores_of_builds() })
+    }
+
+    /// No light test passes a heavy one that waits for room, or that one might wait to the end.
+    fn next_test(&mut self) -> Option<Step> {
+        let (_, job) =
+            self.ready().filter_map(|job| Some((self.claims[job].rank()?, job))).min()?;
+        let running = self.running().map(|job| &self.claims[job]);
+        let taken: usize = running.filter(|it| it.rank().is_some()).map(|it| it.cores).sum();
+        let wanted = taken + self.claims[job].cores + SPARE;
+        let wanted = if taken == 0 { wanted.min(self.machine) } else { wanted };
+        let pool = wanted.max(SMALLEST_POOL.min(self.machine)).max(self.pool);
+        if pool + self.claimed_by_builds() > self.machine {
+            return None;
+        }
+        self.pool = pool;
+        Some(Step::Start { job, cores: 0..pool })
+    }
+
+    /// The most cores that the builds can still keep busy at once. It never rises.
+    fn claimed_by_builds(&self) -> usize {
+        let mut lanes = BTreeMap::new();
+        for Claim { kind, cores, .. } in self.unfinished().map(|job| &self.claims[job]) {
+            if let Kind::Build { lane } = kind {
+                let most = lanes.entry(lane).or_default();
+                *most = usize::max(*most, *cores);
+            }
+        }
+        lanes.into_values().sum()
+    }
+
+    fn jobs(&self, state: State) -> impl Iterator<Item = usize> {
+        (0..self.states.len()).filter(move |&job| self.states[job] == state)
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = usize> {
+        self.running().chain(self.jobs(State::Waiting))
+    }
+
+    fn ready(&self) -> impl Iterator<Item = usize> {
+        let has_passed = |&job: &usize| self.states[job] == State::Passed;
+        self.jobs(State::Waiting).filter(move |&job| self.claims[job].after.iter().all(has_passed))
+    }
+}
+
+impl Claim {
+    /// `None` for a build.
+    fn rank(&self) -> Option<usize> {
+        match self.kind {
+            Kind::Test { rank } => Some(rank),
+            Kind::Build { .. } => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build(lane: &'static str, cores: usize) -> Claim {
+        Claim { kind: Kind::Build { lane }, cores, after: vec![] }
+    }
+
+    fn test(rank: usize, cores: usize, after: &[usize]) -> Claim {
+        Claim { kind: Kind::Test { rank }, cores, after: after.to_vec() }
+    }
+
+    fn schedule(machine: usize, claims: impl IntoIterator<Item = Claim>) -> Schedule {
+        let mut schedule = Schedule::new(machine);
+        claims.into_iter().for_each(|claim| _ = schedule.add(claim));
+        schedule
+    }
+
+    fn after(schedule: &mut Schedule, passed: &[usize]) -> Vec<Step> {
+        passed.iter().for_each(|&job| schedule.end(job, true));
+        std::iter::from_fn(|| schedule.next()).collect()
+    }
+
+    fn start(job: usize, cores: Range<usize>) -> Step {
+        Step::Start { job, cores }
+    }
+
+    #[test]
+    fn tests_get_only_the_cores_that_no_build_will_want() {
+        let builds = [build("a", 4), build("a", 20), build("b", 2)];
+        let tests = [test(0, 4, &[0]), test(0, 4, &[0]), test(0, 4, &[0])];
+        let mut it = schedule(32, builds.into_iter().chain(tests));
+        assert_eq!(after(&mut it, &[]), [start(0, 0..32), start(2, 0..32)]);
+        assert_eq!(after(&mut it, &[0]), [start(1, 0..32), start(3, 0..8), start(4, 0..9)]);
+        assert_eq!(it.cores_of_builds(), 9..32);
+        assert_eq!(after(&mut it, &[1]), [start(5, 0..13)]);
+        assert_eq!(it.cores_of_builds(), 13..32);
+    }
+
+    #[test]
+    fn two_cores_do_one_thing_at_a_time_and_build_first() {
+        let claims =
+            [test(0, 1, &[]), test(0, 1, &[]), test(0, 8, &[]), build("a", 1), build("b", 9)];
+        let mut it = schedule(2, claims);
+        assert_eq!(after(&mut it, &[]), [start(3, 0..2)]);
+        for (passed, next) in [(3, 4), (4, 0), (0, 1), (1, 2)] {
+            assert_eq!(after(&mut it, &[passed]), [start(next, 0..2)]);
+        }
+    }
+
+    #[test]
+    fn no_light_test_passes_a_heavy_one() {
+        let mut it = schedule(8, [test(2, 1, &[]), test(1, 4, &[]), test(0, 4, &[])]);
+        assert_eq!(after(&mut it, &[]), [start(2, 0..8)]);
+        assert_eq!(after(&mut it, &[2]), [start(1, 0..8), start(0, 0..8)]);
+    }
+
+    #[test]
+    fn a_failure_stops_only_what_depends_on_it() {
+        let mut it =
+            schedule(8, [build("a", 1), build("a", 1), test(0, 1, &[0]), test(0, 1, &[2])]);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8)]);
+        it.end(0, false);
+        let dropped = |job, cause| Step::Drop { job, cause };
+        assert_eq!(after(&mut it, &[]), [dropped(2, 0), dropped(3, 2), start(1, 0..8)]);
+    }
+}

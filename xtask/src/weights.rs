@@ -1,0 +1,37 @@
+//! The Rust tests that need more than one core, or take so long that they must start early.
+
+/// The start of a test's name as `target/logs/times.tsv` gives it, and its weight in cores.
+/// The first match counts, and tests start in this order.
+///
+/// A test that only computes weighs as much as it has threads. One with leases weighs about twice
+/// its CPU time divided by its wall time, since its load comes in bursts.
+const LISTED: &[(&str, usize)] = &[
+    ("cli/cluster deployment::", 3),
+    ("cli/cluster outside::proxies::", 1),
+    ("cli/cluster outside::", 3),
+    ("cli/cluster monitoring::", 2),
+    ("oracle/seeds ", 4),
+    ("sim/seeds ", 8),
+    ("sim/command ", 3),
+    ("fuzz/", 1),
+    ("index/inforce_index interleavings::", 1),
+    ("ledger/ledger histories::", 1),
+    ("harness/cluster ", 4),
+    ("worker/worker stress::", 4),
+    ("cli/cluster adaptive_leases::", 3),
+    ("cli/cluster agents::", 3),
+    ("cli/cluster budgets::", 3),
+    ("cli/cluster limits::", 3),
+    ("cli/cluster strangers::", 3),
+    ("cli/cluster upgrades::", 3),
+    ("cli/cluster backups::", 2),
+    ("cli/cluster roster::", 2),
+    ("cli/cluster ", 1),
+    ("log/cluster ", 1),
+];
+
+/// A test's rank and weight. Rank 0 is for the stages that run as one job, which are longer still.
+pub(crate) fn of(test: &str) -> (usize, usize) {
+    let place = LISTED.iter().position(|(start, _)| test.starts_with(start));
+    place.map_or((usize::MAX, 1), |place| (place + 1, LISTED[place].1))
+}
