@@ -8,7 +8,6 @@ use crate::shell::sh;
 use crate::stage::Stage;
 
 const BIN: &str = "target/deploy/venv/bin";
-const RUFF: &str = "--no-cache --quiet --config sdks/ruff.toml deploy";
 
 const PYTEST: Need =
     Need::PyPi { venv: "target/deploy/venv", packages: "-r deploy/tests/requirements.txt" };
@@ -27,9 +26,5 @@ const RULES: Stage = Stage::untimed("check the alerts' rules", || {
 .needs(&[PROMETHEUS]);
 
 fn files() -> Result<()> {
-    sh(&format!(
-        "{BIN}/ruff format --check {RUFF}
-        {BIN}/ruff check {RUFF}
-        {WITH_BINARY} {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"
-    ))
+    sh(&format!("{WITH_BINARY} {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"))
 }

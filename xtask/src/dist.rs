@@ -152,7 +152,7 @@ fn node() -> Result<()> {
 
 fn java() -> Result<()> {
     sh(&format!(
-        "mvn --quiet --batch-mode --file sdks/java package
+        "mvn --quiet --batch-mode --file sdks/java -Dmaven.compiler.failOnWarning package
         cp sdks/java/target/inforce-{VERSION}.jar {DIST}/inforce-{VERSION}-{ARCH}-linux.jar
         cp sdks/java/pom.xml {DIST}/inforce-{VERSION}.pom"
     ))

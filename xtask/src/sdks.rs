@@ -4,6 +4,7 @@
 use anyhow::Result;
 
 use crate::builds::{BINARIES, DEBUG, WITH_BINARY};
+use crate::lints::FILES;
 use crate::needs::{self, Need, OPENSSL};
 use crate::shell::sh;
 use crate::stage::Stage;
@@ -78,12 +79,9 @@ pub(crate) const fn c(name: &'static str, run: fn() -> Result<()>) -> Stage {
 }
 
 fn lint_python() -> Result<()> {
-    let ruff =
-        "--no-cache --quiet --config sdks/ruff.toml sdks examples/middleware examples/ward-records";
-    sh(&format!("{BIN}/ruff format --check {ruff} && {BIN}/ruff check {ruff}"))?;
     sh(&format!(
         "{BIN}/mypy --strict --cache-dir target/sdks/mypy sdks/python/inforce \
-         sdks/conformance/python/driver.py examples/ward-records/app.py"
+         sdks/conformance/python/driver.py $({FILES} 'examples/*.py' 'deploy/*.py' ':!*test*' ':!*.conf.py')"
     ))
 }
 
@@ -94,7 +92,7 @@ fn lint_node() -> Result<()> {
 
 /// With the unit tests, which need no cluster.
 fn lint_go() -> Result<()> {
-    sh("! gofmt -l sdks examples | grep .")?;
+    sh("! gofmt -l sdks examples lab | grep .")?;
     sh("for it in sdks/go sdks/conformance/go examples/middleware/go; do go -C $it vet; done")?;
     sh("go -C sdks/go test")
 }
@@ -139,7 +137,7 @@ fn build_go() -> Result<()> {
 }
 
 fn build_java() -> Result<()> {
-    sh("mvn --quiet --batch-mode --file sdks/java install \
+    sh("mvn --quiet --batch-mode --file sdks/java -Dmaven.compiler.failOnWarning install \
             org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies \
             -DoutputDirectory=$PWD/target/sdks/java
         cp sdks/java/target/inforce-*.jar target/sdks/java

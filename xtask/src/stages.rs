@@ -50,6 +50,10 @@ pub(crate) const STAGES: &[Stage] = &[
     lints::TIDY,
     lints::CLIPPY,
     lints::DOCS,
+    lints::PYTHON,
+    lints::JAVASCRIPT,
+    lints::SHELL,
+    lints::C,
     dependencies::FEATURES,
     dependencies::DENY,
 ];
@@ -63,8 +67,8 @@ const FIXED: Selection =
 pub(crate) const CLUSTERS_NEED: &[Need] =
     &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }];
 
-pub(crate) const CONSOLE_TOOLS: Stage = Stage::untimed("build console", || {
-    sh("cd crates/console && npm ci --no-audit --no-fund && npm run --silent lint")
+pub(crate) const CONSOLE_TOOLS: Stage = Stage::untimed("fetch the console's tools", || {
+    sh("cd crates/console && npm ci --no-audit --no-fund")
 })
 .needs(&[
     NODE,
