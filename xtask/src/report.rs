@@ -7,6 +7,9 @@ use anyhow::{Result, ensure};
 
 use crate::jobs::{Done, LOGS, Outcome, Times};
 
+/// Shown of a failed job's output: from its first panic on, or else its last.
+const EXCERPT_LINES: usize = 8;
+
 /// Fails if a stage has. `stages` are those that were asked for, unlike their builds and downloads.
 pub(crate) fn print(done: &[Done], stages: &[&str]) -> Result<()> {
     write_times(done)?;
@@ -35,11 +38,11 @@ pub(crate) fn print(done: &[Done], stages: &[&str]) -> Result<()> {
 fn print_failure(Done { name, outcome, error, .. }: &Done) {
     let Some(error) = error else { return };
     println!("\n{outcome}: {name}\n    log: {}", name.log().display());
-    let printed = name.printed();
-    let panic =
-        Vec::from_iter(printed.lines().skip_while(|it| !it.contains("panicked at")).take(2));
-    let lines = if panic.is_empty() { error.lines().collect() } else { panic };
-    lines.iter().for_each(|line| println!("    {line}"));
+    let printed = name.printed() + error;
+    let lines = Vec::from_iter(printed.lines());
+    let panic = lines.iter().position(|line| line.contains("panicked at"));
+    let from = panic.unwrap_or(lines.len().saturating_sub(EXCERPT_LINES));
+    lines[from..].iter().take(EXCERPT_LINES).for_each(|line| println!("    {line}"));
 }
 
 fn write_times(done: &[Done]) -> Result<()> {
