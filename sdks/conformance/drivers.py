@@ -11,7 +11,7 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
                                          milliseconds they took. Each revokes PREFIX<number>
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
-    receipt dry|real BEARER URL ID (OP S A R)...          the receipt, as JSON
+    receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     fork                                 "child", from one that serves until "exit"; then "parent"
     copies                               in Go: allow, from copies of a new fake and its cache

@@ -49,6 +49,8 @@ def test_a_write_is_refused_for_the_mistakes_that_it_names(sdk, cluster, ana):
     )
     leave = {**empty, "op": "leave", "resource": firm}
     assert sdk.write(cluster.urls, cluster.token, firm, leave) == ["not_applied", "lifts_lockout"]
+    waived = sdk.receipt(cluster.urls[0], cluster.token, leave.values(), mode="waive")
+    assert waived["changed"] == 1
 
 
 def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):

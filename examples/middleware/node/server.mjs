@@ -14,7 +14,7 @@ export function requires(cache, action, resourceOf) {
     let allowed;
     try {
       // Unlike `check`, this lets other requests run if it has to wait for a lease.
-      ({ allowed } = await cache.decideWaiting(user(request), action, resourceOf(request)));
+      allowed = await cache.checkWaiting(user(request), action, resourceOf(request));
     } catch (error) {
       // Not a denial: this server does not know, and another may.
       if (error instanceof NotCurrent) return response.writeHead(503, { "retry-after": "1" }).end();

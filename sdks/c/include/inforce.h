@@ -130,6 +130,36 @@ INFORCE_MUST_USE static inline inforce_status inforce_check(const inforce_cache 
                               error);
 }
 
+/* True only if the check is allowed. After false, `status` tells a denial, which is INFORCE_OK,
+ * from a failure. It may be NULL. */
+INFORCE_MUST_USE static inline bool inforce_allows(const inforce_cache *cache,
+                                                   inforce_question question,
+                                                   const inforce_demand *demand,
+                                                   inforce_status *status) {
+    bool allowed;
+    inforce_status outcome = inforce_check_many(cache, &question, 1, demand, &allowed, NULL, NULL);
+    if (status)
+        *status = outcome;
+    return allowed;
+}
+
+/* `if (inforce_check(...))` would admit a refusal, and `if (!inforce_check(...))` a denial, so
+ * neither compiles. Use `inforce_allows`, or compare with INFORCE_OK and then look at `allowed`.
+ * In C only a warning can tell those uses apart, so it is an error from here on. */
+#ifdef __cplusplus
+struct inforce_not_a_condition {
+    inforce_status status;
+    operator inforce_status() const { return status; }
+    explicit operator bool() const = delete;
+};
+#define INFORCE_IS_NOT_A_CONDITION(status) (inforce_not_a_condition{status})
+#else
+#pragma GCC diagnostic error "-Wint-in-bool-context"
+#define INFORCE_IS_NOT_A_CONDITION(status) ((unsigned char)(status) << 0)
+#endif
+#define inforce_check(...) INFORCE_IS_NOT_A_CONDITION(inforce_check(__VA_ARGS__))
+#define inforce_check_many(...) INFORCE_IS_NOT_A_CONDITION(inforce_check_many(__VA_ARGS__))
+
 /* The changes are in force: every check that starts from now on reflects them, or is refused. */
 typedef struct {
     uint64_t position;
@@ -139,14 +169,14 @@ typedef struct {
 
 /* Whether a write's removals and lock-outs did what they say. It is in force in every case. */
 typedef enum {
-    INFORCE_UNVERIFIED = 0,    /* One was not followed to its end, or there is no receipt. */
-    INFORCE_VERIFIED = 1,      /* Each was followed to its end, and left no access. */
-    INFORCE_ACCESS_REMAINS = 2 /* One left access that it was meant to take. */
+    INFORCE_NOT_VERIFIED = 0, /* One left access, or was not followed to its end. */
+    INFORCE_VERIFIED = 1      /* Each was followed to its end, and left no access. */
 } inforce_verdict;
 
 /* What a write did. Each list of the reply is counted here, and spelt out in `json`. */
 typedef struct {
     inforce_verdict verdict;
+    bool access_remains; /* It is not verified because it left access that it was meant to take. */
     bool unavailable; /* The node cannot or may not tell what the write did, so the counts mean nothing. */
     size_t changed, unchanged;
     size_t still_allowed;  /* Revocations after which the subject has the access another way. */
@@ -158,6 +188,10 @@ typedef struct {
     char created[32];      /* The id of a new store or model, or empty. It ends with NUL. */
     char *json;            /* The whole reply, with indices and paths. See inforce_free_findings. */
 } inforce_findings;
+
+/* A program that was compiled for another layout of the findings must fail to link. */
+#define inforce_fake_write inforce_fake_write_v2
+#define inforce_write_with_findings inforce_write_with_findings_v2
 
 /* Frees `findings->json`, and sets it to NULL. */
 void inforce_free_findings(inforce_findings *findings);

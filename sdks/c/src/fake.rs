@@ -29,7 +29,7 @@ extern "C" fn inforce_fake_cache(fake: &Fake) -> Box<Handle> {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn inforce_fake_write(
+unsafe extern "C" fn inforce_fake_write_v2(
     fake: &Fake,
     request: Text,
     receipt: *mut Receipt,

@@ -11,11 +11,6 @@ use crate::{Error, OK, put, terminated};
 pub(crate) const NOT_APPLIED: c_int = 5;
 pub(crate) const UNKNOWN: c_int = 6;
 
-/// Zero, so that findings which were never filled in verify nothing.
-const UNVERIFIED: c_int = 0;
-const VERIFIED: c_int = 1;
-const ACCESS_REMAINS: c_int = 2;
-
 #[repr(C)]
 pub(crate) struct Receipt {
     position: u64,
@@ -26,6 +21,7 @@ pub(crate) struct Receipt {
 #[repr(C)]
 pub(crate) struct Findings {
     verdict: c_int,
+    access_remains: bool,
     unavailable: bool,
     changed: usize,
     unchanged: usize,
@@ -92,11 +88,8 @@ impl Findings {
         let json = CString::new(serde_json::json!(reply).to_string()).unwrap_or_default();
         let receipt = reply.receipt.unwrap_or_default();
         Self {
-            verdict: match reply.verdict {
-                WriteVerdict::Unverified => UNVERIFIED,
-                WriteVerdict::Verified => VERIFIED,
-                WriteVerdict::AccessRemains => ACCESS_REMAINS,
-            },
+            verdict: (reply.verdict == WriteVerdict::Verified).into(),
+            access_remains: reply.verdict == WriteVerdict::AccessRemains,
             unavailable: reply.receipt_unavailable,
             changed: receipt.changed as usize,
             unchanged: receipt.unchanged.len(),

@@ -153,20 +153,20 @@ static void write_changes(void) {
 
 /* The reply's JSON, with one more member for the fields of the struct. */
 static void print_findings(const inforce_findings *it) {
-    static const char *const VERDICTS[] = {[INFORCE_UNVERIFIED] = "unverified",
-                                           [INFORCE_VERIFIED] = "verified",
-                                           [INFORCE_ACCESS_REMAINS] = "access_remains"};
+    const char *verdict = it->verdict ? "verified" : it->access_remains ? "access_remains" : "unverified";
     printf("{\"summary\":{\"verdict\":\"%s\",\"receipt_unavailable\":%d,\"changed\":%zu,\"unchanged\":%zu,"
            "\"still_allowed\":%zu,\"still_denied\":%zu,\"now_allowed\":%zu,\"people_reached\":%zu,"
            "\"reached_nobody\":%zu,\"unchecked\":%zu},%s",
-           VERDICTS[it->verdict], it->unavailable, it->changed, it->unchanged, it->still_allowed,
+           verdict, it->unavailable, it->changed, it->unchanged, it->still_allowed,
            it->still_denied, it->now_allowed, it->people_reached, it->reached_nobody, it->unchecked,
            it->json + 1);
 }
 
 static void receipt(void) {
     inforce_admin admin = {.urls = &words[3].bytes, .url_count = 1, .token = words[2].bytes};
-    inforce_text request = make_request(is(words[1], "dry") ? "\"dry_run\":true" : "\"dry_run\":false");
+    inforce_text request = make_request(is(words[1], "dry")     ? "\"dry_run\":true"
+                                        : is(words[1], "waive") ? "\"waive\":[\"lifts_lockout\"]"
+                                                                : "\"dry_run\":false");
     inforce_findings found = {0};
     inforce_status status = is(words[3], "fake") ? inforce_fake_write(fake, request, NULL, &found, NULL)
                                                  : inforce_write_with_findings(&admin, request, NULL, &found, NULL);

@@ -78,7 +78,7 @@ func run(words []string) string {
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return burst(config, number(words[4]), number(words[5]), number(words[6]), words[7])
 	case "receipt":
-		return receipt(words[1] == "dry", inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4], words[5:])
+		return receipt(words[1], inforce.AdminConfig{Token: words[2], URLs: words[3:4]}, words[4], words[5:])
 	case "fake":
 		return control(words[1], words[2:])
 	case "threads":
@@ -192,9 +192,12 @@ func burst(config inforce.AdminConfig, clients, atOnce, count int, prefix string
 	return fmt.Sprint(inForce.Load(), time.Since(began).Milliseconds())
 }
 
-func receipt(dryRun bool, config inforce.AdminConfig, id string, words []string) string {
+func receipt(mode string, config inforce.AdminConfig, id string, words []string) string {
 	admin, _ := newAdmin(config)
-	request := inforce.Request{ID: id, DryRun: dryRun, Changes: batch(words)}
+	request := inforce.Request{ID: id, DryRun: mode == "dry", Changes: batch(words)}
+	if mode == "waive" {
+		request.Waive = []inforce.Safeguard{inforce.LiftsLockout}
+	}
 	receipt, err := admin.Write(context.Background(), request)
 	if err != nil {
 		return failure(err)

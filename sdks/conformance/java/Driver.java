@@ -164,6 +164,9 @@ final class Driver {
   String receipt(List<String> words) throws InterruptedException {
     var admin = admin(words.get(3), words.get(2), Duration.ofSeconds(30));
     var made = batch(from(words, 5));
+    if (words.get(1).equals("waive")) {
+      return new Gson().toJson(admin.writeWaiving(null, null, made, Set.of(Safeguard.LIFTS_LOCKOUT)));
+    }
     boolean dry = words.get(1).equals("dry");
     return new Gson().toJson(dry ? admin.dryRun(made) : admin.write(made.toArray(Change[]::new)));
   }

@@ -57,7 +57,7 @@ const commands = {
 
   async receipt(mode, bearer, url, id, ...words) {
     const admin = url === "fake" ? fake.admin : new Admin([url], bearer);
-    return JSON.stringify(await admin.write(batch(words), { id, dryRun: mode === "dry" }));
+    return JSON.stringify(await admin.write(batch(words), { id, dryRun: mode === "dry", waive: mode === "waive" ? ["lifts_lockout"] : undefined }));
   },
 
   fake(method, s, a, r) {

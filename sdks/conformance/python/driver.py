@@ -98,7 +98,12 @@ def burst(
 
 
 def receipt(mode: str, bearer: str, url: str, id: str, *words: str) -> str:
-    writing = admin(url, bearer, 30).write_async(batch(words), id=id, dry_run=mode == "dry")
+    writing = admin(url, bearer, 30).write_async(
+        batch(words),
+        id=id,
+        dry_run=mode == "dry",
+        waive=["lifts_lockout"] if mode == "waive" else [],
+    )
     return json.dumps(dataclasses.asdict(asyncio.run(writing)))
 
 

@@ -42,6 +42,10 @@ class Cache {
     return unpackAll(native.checkMany(this.#handle, questions, options?.atLeast, encode(options?.waitMs)));
   }
 
+  async checkWaiting(subject, action, resource, options) {
+    return (await this.decideWaiting(subject, action, resource, options)).allowed;
+  }
+
   async decideWaiting(subject, action, resource, options) {
     return (await this.decideManyWaiting([[subject, action, resource]], options))[0];
   }

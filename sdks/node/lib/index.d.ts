@@ -65,10 +65,12 @@ export class Cache {
   store(store: string, options?: StoreOptions): Cache;
   /** May `subject` do `action` on `resource`? */
   check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
-  /** The same, with the position. */
+  /** The same, with the position. In a condition use {@link check}, since every object is truthy. */
   decide(subject: string, action: string, resource: string, options?: CheckOptions): Decision;
   /** A decision for each question, all at one position. */
   decideMany(questions: readonly Question[], options?: CheckOptions): Decision[];
+  /** {@link check}, without ever blocking the event loop. Await it, since every promise is truthy. */
+  checkWaiting(subject: string, action: string, resource: string, options?: WaitOptions): Promise<boolean>;
   /** {@link decide}, without ever blocking the event loop. */
   decideWaiting(subject: string, action: string, resource: string, options?: WaitOptions): Promise<Decision>;
   /** {@link decideMany}, without ever blocking the event loop. */
@@ -160,6 +162,8 @@ export type Receipt = {
    * The one field that a script needs: whether each removal and lock-out was followed to its end,
    * and left no access. The write is in force in every case.
    */
+  readonly verified: boolean;
+  /** The same, with the reason if it is not. */
   readonly verdict: "verified" | "access_remains" | "unverified";
   /** Nothing was applied, and the rest says what would have happened. */
   readonly dryRun: boolean;
@@ -253,6 +257,8 @@ export interface WriteOptions {
    * nothing mentions, and lifting a lock-out as a side effect.
    */
   refuse?: readonly ("unknown_subject" | "lifts_lockout")[];
+  /** A write always fails for lifting a lock-out, unless this names that mistake. */
+  waive?: readonly "lifts_lockout"[];
   /** Gives the same receipt or error, applies nothing and uses up no id. */
   dryRun?: boolean;
   signal?: AbortSignal;

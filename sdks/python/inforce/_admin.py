@@ -18,6 +18,7 @@ from inforce._delivery import Delivery, Result, Write
 from inforce._errors import BadArgument, WriteError
 from inforce._loop import Handover, carrier
 from inforce._receipt import Receipt
+from inforce._truth import must_await
 from inforce.change import Change
 
 # Locking out a name that nothing mentions, and lifting a lock-out as a side effect.
@@ -31,11 +32,14 @@ class _Request:
         id: str | None,
         reason: str | None,
         refuse: Iterable[Safeguard],
+        waive: Iterable[Safeguard],
         dry_run: bool,
     ) -> None:
         self._may_be_repeat = id is not None and not dry_run
         self._id = id = uuid.uuid4().hex if id is None else id
         fields = {"id": id, "reason": reason, "refuse": list(refuse), "changes": list(changes)}
+        if waived := list(waive):
+            fields["waive"] = waived
         # Escaped, two lone surrogates in a row would arrive as one character of another name.
         text = json.dumps(fields | {"dry_run": True} if dry_run else fields, ensure_ascii=False)
         try:
@@ -86,6 +90,7 @@ class Admin:
         id: str | None = None,
         reason: str | None = None,
         refuse: Iterable[Safeguard] = (),
+        waive: Iterable[Safeguard] = (),
         dry_run: bool = False,
     ) -> Receipt:
         """Makes the changes at one position, and returns once they are in force everywhere.
@@ -93,11 +98,13 @@ class Admin:
         `id` is the idempotency key: a repeat within 1 hour only returns the first position.
         It may have been sent before, so a failure is unknown unless it shows that none applied.
         `refuse` names the mistakes for which the whole write fails, with that `reason`.
+        It always fails for "lifts_lockout", unless `waive` names that.
         `dry_run` gives the same receipt or error, applies nothing and uses up no id.
         """
-        request = _Request(changes, id, reason, refuse, dry_run)
+        request = _Request(changes, id, reason, refuse, waive, dry_run)
         return request.receipt(self._deliver(request))
 
+    @must_await
     async def write_async(
         self,
         changes: Iterable[Change],
@@ -105,10 +112,11 @@ class Admin:
         id: str | None = None,
         reason: str | None = None,
         refuse: Iterable[Safeguard] = (),
+        waive: Iterable[Safeguard] = (),
         dry_run: bool = False,
     ) -> Receipt:
         """`write`, for an event loop. Cancelling it does not stop the write."""
-        request = _Request(changes, id, reason, refuse, dry_run)
+        request = _Request(changes, id, reason, refuse, waive, dry_run)
         return request.receipt(await self._deliver_async(request))
 
     def _deliver(self, request: _Request) -> Result:

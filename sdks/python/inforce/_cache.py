@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from inforce._errors import NotCurrent
 from inforce._native import Decision, Handle
+from inforce._truth import Decisions, must_await
 
 Question = tuple[str, str, str]
 Path = str | os.PathLike[str]
@@ -108,11 +109,15 @@ class Cache:
         at_least: str | None = None,
         wait: float | None = None,
     ) -> list[Decision]:
-        """A decision for each (subject, action, resource), all at one position."""
-        if wait is None:
-            return self._handle.check_many(list(questions), at_least, GRACE)
-        return _waiting(wait, self._handle.check_many, list(questions), at_least)
+        """A decision for each (subject, action, resource), all at one position.
 
+        The list has no truth value: test each decision, or use `all` or `any`.
+        """
+        if wait is None:
+            return Decisions(self._handle.check_many(list(questions), at_least, GRACE))
+        return Decisions(_waiting(wait, self._handle.check_many, list(questions), at_least))
+
+    @must_await
     async def check_async(
         self,
         subject: str,
@@ -124,8 +129,9 @@ class Cache:
     ) -> Decision:
         """`check`, without ever blocking the event loop."""
         question = (subject, action, resource)
-        return (await self.check_many_async([question], at_least=at_least, wait=wait))[0]
+        return (await self._ask_async([question], at_least, wait))[0]
 
+    @must_await
     async def check_many_async(
         self,
         questions: Iterable[Question],
@@ -134,7 +140,12 @@ class Cache:
         wait: float | None = None,
     ) -> list[Decision]:
         """`check_many`, without ever blocking the event loop."""
-        ask, questions = self._handle.check_many, list(questions)
+        return Decisions(await self._ask_async(list(questions), at_least, wait))
+
+    async def _ask_async(
+        self, questions: list[Question], at_least: str | None, wait: float | None
+    ) -> list[Decision]:
+        ask = self._handle.check_many
         try:
             return ask(questions, at_least, NON_BLOCKING)
         except NotCurrent:

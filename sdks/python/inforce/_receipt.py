@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, fields
 from typing import Any, Literal
 
+from inforce._truth import Verdict
+
 
 @dataclass(frozen=True)
 class Finding:
@@ -61,9 +63,15 @@ class Receipt:
     created: str | None = None
     """The id of the store or the model that the write made."""
 
+    @property
+    def verified(self) -> bool:
+        """Whether the verdict is "verified"."""
+        return self.verdict == "verified"
+
 
 def read_receipt(reply: dict[str, Any]) -> Receipt:
     known = _known(Receipt, reply)
+    known["verdict"] = Verdict(reply.get("verdict", "unverified"))
     for name in ("still_allowed", "still_denied", "now_allowed"):
         known[name] = [Finding(**_known(Finding, it)) for it in reply.get(name, ())]
     covered = reply.get("also_covered", ())
