@@ -67,7 +67,15 @@ impl RaftLogStorage<Types> for Disk {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let edit = Edit::Append(entries.into_iter().collect());
+        let entries = Vec::from_iter(entries);
+        // openraft looks for a gap only in debug builds, and the log finds an entry by its offset.
+        let mut last = self.contents().last();
+        for Entry { log_id, .. } in &entries {
+            if let Some(last) = last.replace(*log_id).filter(|it| it.index + 1 != log_id.index) {
+                return Err(io::Error::other(format!("entry {log_id} does not follow {last}")));
+            }
+        }
+        let edit = Edit::Append(entries);
         self.write_then(edit, Some(Box::new(|| flushed.io_completed(Ok(())))));
         Ok(())
     }

@@ -3,9 +3,11 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use openraft::StorageError;
-use openraft::storage::{RaftSnapshotBuilder, RaftStateMachine};
+use openraft::storage::{
+    IOFlushed, RaftLogStorage, RaftLogStorageExt, RaftSnapshotBuilder, RaftStateMachine,
+};
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, StorageError};
 use tempfile::TempDir;
 
 use super::Applier;
@@ -13,7 +15,7 @@ use crate::disk::{DataDir, Disk, Header};
 use crate::error::Halt;
 use crate::history::HistoryId;
 use crate::poison::Marker;
-use crate::types::{Addresses, Types, log_id};
+use crate::types::{Addresses, Entry, Types, log_id};
 use crate::{Committed, Founding, Machine, WriteSnapshot};
 
 pub(crate) struct Stateless;
@@ -65,4 +67,15 @@ async fn a_founding_snapshot_that_is_taken_anew_founds_nothing_a_second_time() {
     let taken = disk.verified_snapshot().unwrap().unwrap().header;
     assert_eq!(taken.last, header.last);
     assert!(taken.founding().is_none());
+}
+
+#[tokio::test]
+async fn entries_that_would_leave_a_gap_are_refused_and_never_read_back() {
+    for indices in [[2, 3], [1, 3], [0, 1]] {
+        let (_dir, mut disk, _) = Stateless.build().await.unwrap();
+        let blank = |index| Entry { log_id: log_id(1, index), payload: EntryPayload::Blank };
+        disk.blocking_append([blank(0)]).await.unwrap();
+        disk.append(indices.map(blank), IOFlushed::noop()).await.unwrap_err();
+        assert_eq!(disk.contents().entries(0..9).count(), 1, "{indices:?}");
+    }
 }
