@@ -172,6 +172,7 @@ impl Provider {
     async fn fetch_keys(&self) -> Result<Keys, FetchError> {
         #[derive(Deserialize)]
         struct Discovery {
+            issuer: Option<String>,
             jwks_uri: String,
         }
         #[derive(Deserialize)]
@@ -179,6 +180,10 @@ impl Provider {
             keys: Vec<Value>,
         }
         let discovery: Discovery = self.fetch(self.discovery.clone()).await?;
+        // OpenID Connect Discovery, section 4.3.
+        if let Some(other) = discovery.issuer.filter(|it| *it != self.config.issuer) {
+            return Err(format!("it calls itself {other:?}, which is not --oidc-issuer").into());
+        }
         let set: KeySet = self.fetch(secure_url(&discovery.jwks_uri)?).await?;
         // A key of a kind that is unknown here must not take the others with it.
         let usable = set.keys.into_iter().filter_map(usable_key);
@@ -255,6 +260,20 @@ mod tests {
         let key = |x: String| serde_json::json!({"kty": "OKP", "crv": "Ed25519", "x": x});
         assert!(usable_key(key("A".repeat(43))).is_some());
         assert!(usable_key(key("A".repeat(42))).is_none());
+    }
+
+    #[tokio::test]
+    async fn keys_are_not_taken_from_a_provider_that_names_another_issuer() {
+        for (suffix, is_taken) in [("", true), ("/other", false)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let issuer = format!("http://{}", listener.local_addr().unwrap());
+            let named = format!("{issuer}{suffix}");
+            let document = serde_json::json!({"issuer": named, "jwks_uri": issuer, "keys": []});
+            let routes = axum::Router::new().fallback(axum::Json(document));
+            tokio::spawn(axum::serve(listener, routes).into_future());
+            let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
+            assert_eq!(Provider::new(config).unwrap().fetch_keys().await.is_ok(), is_taken);
+        }
     }
 
     #[tokio::test]
