@@ -136,7 +136,7 @@ def test_c99_takes_a_checks_status_for_no_condition(call, language):
         return compile_c(source, *flags, "-fsyntax-only", "-x", language, "-").returncode == 0
 
     for body in ["if (CALL) return 1", "if (!CALL) return 1", "return d && CALL"]:
-        assert not compiles(body), body
+        assert not compiles(body) and not compiles(body, "-isystem", ROOT / "sdks/c/include"), body
     for body in [
         "if (CALL == INFORCE_OK && d->allowed) return 1",
         "switch (CALL) { case INFORCE_OK: return d->allowed; default: break; }",

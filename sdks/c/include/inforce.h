@@ -143,23 +143,6 @@ INFORCE_MUST_USE static inline bool inforce_allows(const inforce_cache *cache,
     return allowed;
 }
 
-/* `if (inforce_check(...))` would admit a refusal, and `if (!inforce_check(...))` a denial, so
- * neither compiles. Use `inforce_allows`, or compare with INFORCE_OK and then look at `allowed`.
- * In C only a warning can tell those uses apart, so it is an error from here on. */
-#ifdef __cplusplus
-struct inforce_not_a_condition {
-    inforce_status status;
-    operator inforce_status() const { return status; }
-    explicit operator bool() const = delete;
-};
-#define INFORCE_IS_NOT_A_CONDITION(status) (inforce_not_a_condition{status})
-#else
-#pragma GCC diagnostic error "-Wint-in-bool-context"
-#define INFORCE_IS_NOT_A_CONDITION(status) ((unsigned char)(status) << 0)
-#endif
-#define inforce_check(...) INFORCE_IS_NOT_A_CONDITION(inforce_check(__VA_ARGS__))
-#define inforce_check_many(...) INFORCE_IS_NOT_A_CONDITION(inforce_check_many(__VA_ARGS__))
-
 /* The changes are in force: every check that starts from now on reflects them, or is refused. */
 typedef struct {
     uint64_t position;
@@ -255,5 +238,25 @@ INFORCE_MUST_USE inforce_status inforce_write(const inforce_admin *admin, inforc
 #ifdef __cplusplus
 }
 #endif
+
+/* `if (inforce_check(...))` would admit a refusal, and `if (!inforce_check(...))` a denial, so
+ * neither compiles. Use `inforce_allows`, or compare with INFORCE_OK and then look at `allowed`.
+ * In C only a warning can tell those uses apart, so it is an error from here on. */
+#ifdef __cplusplus
+struct inforce_not_a_condition {
+    inforce_status status;
+    operator inforce_status() const { return status; }
+    explicit operator bool() const = delete;
+};
+#define INFORCE_IS_NOT_A_CONDITION(status) (inforce_not_a_condition{status})
+#else
+#pragma GCC diagnostic error "-Wint-in-bool-context"
+/* A header under /usr/include draws no warning until such a line marker, which only it may hold. */
+#pragma GCC system_header
+# 1 "inforce.h: compare the status with INFORCE_OK, or use inforce_allows"
+#define INFORCE_IS_NOT_A_CONDITION(status) ((unsigned char)(status) << 0)
+#endif
+#define inforce_check(...) INFORCE_IS_NOT_A_CONDITION(inforce_check(__VA_ARGS__))
+#define inforce_check_many(...) INFORCE_IS_NOT_A_CONDITION(inforce_check_many(__VA_ARGS__))
 
 #endif
