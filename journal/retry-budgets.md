@@ -112,3 +112,22 @@ Receipts take about 8%.
 
 [These became slower](seeks.md#what-is-missed) after a6aca4c, so we profiled them too. For each burst, the 3 state machines took 84 and 86 ms against 78 and 78, and the receipts took 121 and 94
 against 110 and 93. No function stood out, and we changed nothing.
+
+## The rules in full, as built
+
+| situation | what the client does |
+| --- | --- |
+| More than 1,024 writes are under way. | The rest queue in the client, in order. A write whose time runs out in the queue fails as `overloaded`, and is not applied. |
+| A node has answered nothing for 100 ms, and a write has waited that long. | It sends one probe to the node's `/healthz`, on a separate connection. The node answers probes ahead of its other work. |
+| The node answers the probe, or any write, within 150 ms. | It goes on waiting, so a node that is merely busy does not get the same write twice. |
+| The node answers nothing, but another node answers a probe. | It treats the node as silent, and sends each of its writes of up to 64 KiB to the next node. That happens about 250 ms after the node froze. The other node has 150 ms to answer, and in Java and Python about 1.4 s. |
+| The node has answered no write for 3 s, or has not answered this write for 12 s. A healthy write takes at most 2 s. | It sends the write to the next node, and waits longer in each round. Rust and C instead send HTTP/2 pings, and leave a node that does not answer them. They notice that within 3 s during a small write, and within 1 s during a request that is no write. |
+| A write of over 64 KiB has no reply yet, and may still be on its way over a slow link. | It probes the node once a second, and each answer starts the 3 s again. That goes on for 1 s for each 64 KiB, which is the slowest upload that a node accepts. In Rust and C it goes on until the timeout. |
+| A reply has the header `inforce-slow`, because the node knows that it is much slower than the others. | It sends later writes to the next node. |
+| A write has to be sent again, for any reason. | It takes a token from the retry budget. If there is none, a failed write waits for one, and a write at a silent node stays there. |
+
+The **retry budget** holds 2,048 tokens. It gains 100 a second, and 1 for every 10 writes that succeed. A write that had to wait for a token earns 4 when it succeeds, so a backlog drains quickly after an outage.
+For example, if every node refuses 500 writes, each is retried about 4 times straight away. After that, the client makes 100 retries a second in all.
+
+In C, calls that overlap share one client if their `inforce_admin` has the same URLs, token, authorities and timeout.
+In Python, one background thread carries all of a process's writes. Each takes a connection, so at most half as many are under way as the process may have open files. Under gevent and eventlet too, that is a thread of the system's, and a greenlet polls for its result, which can make a call last a quarter longer.

@@ -96,10 +96,10 @@ class Cluster:
 
 
 @contextmanager
-def running(inforce=(BINARY,), servers=1):
+def running(inforce=(BINARY,), servers=1, flags=LEASE_FLAGS):
     with ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="inforce-sdk-"))
-        argv = [*inforce, "up", "--dir", directory, "--servers", str(servers), *LEASE_FLAGS]
+        argv = [*inforce, "up", "--dir", directory, "--servers", str(servers), *flags]
         up = stack.enter_context(started(argv, stdout=subprocess.DEVNULL))
         file = Path(directory, "cluster.json")
         eventually(lambda: file.exists() or up.poll() is not None)

@@ -13,6 +13,9 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
                                          empty. The rest give a context, and a tuple that is ON_WARD
     receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
+    crowd COUNT S A R                    that many checks with no wait, all at once and in the way
+                                         that blocks least: their distinct replies, between tabs,
+                                         and last how often the driver's 1 ms timer ran meanwhile
     fork                                 "child", from one that serves until "exit"; then "parent"
     copies                               in Go: allow, from copies of a new fake and its cache
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
@@ -107,6 +110,15 @@ class Driver:
             return reply[0] != "not_current" and reply
 
         return eventually(attempt)
+
+    def crowd(self, count, subject):
+        """The first words of the replies, and how often the driver's timer ran."""
+        *replies, ticks = self.ask("crowd", count, subject, "read", "ward/4").split("\t")
+        assert "not_current unconfirmed" not in replies
+        return {reply.split()[0] for reply in replies}, int(ticks)
+
+    def threads(self):
+        return len(os.listdir(f"/proc/{self._process.pid}/task"))
 
     def store(self, store, model="", *given):
         assert self.ask("store", store, model, *given) == "done"

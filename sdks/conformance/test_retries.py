@@ -1,4 +1,4 @@
-"""Every client sends a write again by the same rules, which docs/sdks.md states."""
+"""Every client sends a write again by the same rules, which journal/retry-budgets.md lists."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -15,10 +15,10 @@ static inforce_text text(_GoString_ string) {
 
 // Strings that are arguments need neither copying nor pinning.
 static inforce_status check(const inforce_cache *cache, _GoString_ subject, _GoString_ action,
-		_GoString_ resource, inforce_decision *decision, inforce_error *error) {
+		_GoString_ resource, inforce_began *began, inforce_decision *decision, inforce_error *error) {
 	inforce_question question = {text(subject), text(action), text(resource)};
 	inforce_demand demand = {.wait_ms = INFORCE_NON_BLOCKING};
-	return inforce_check(cache, question, &demand, decision, error);
+	return inforce_attempt(cache, &question, 1, &demand, began, &decision->allowed, &decision->position, error);
 }
 */
 import "C"
@@ -27,6 +27,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -40,6 +41,9 @@ const grace = 0
 // A call that blocks in C holds a thread, and Go ends a program that has too many. Waits for a
 // renewal all end together, so queueing for a place here makes none of them longer.
 var blocking = make(chan struct{}, 128)
+
+// roundTrip is closed when the one goroutine that waits in C for a round trip has returned.
+var roundTrip atomic.Pointer[chan struct{}]
 
 // Cache answers checks. It is safe for concurrent use, and the garbage collector frees it.
 type Cache struct {
@@ -135,33 +139,52 @@ func milliseconds(length time.Duration) C.uint32_t {
 
 // Check says whether subject may do action on resource. If the cache refuses, Check asks the
 // fallback agents, and then waits for a lease that has only just lapsed.
+// Where no clock is trusted, every check makes a round trip to the nodes.
 func (c *Cache) Check(subject, action, resource string) (Decision, error) {
+	var began C.inforce_began
 	var decision C.inforce_decision
 	var failure C.inforce_error
-	status := C.check(c.handle, subject, action, resource, &decision, &failure)
+	status := C.check(c.handle, subject, action, resource, &began, &decision, &failure)
 	runtime.KeepAlive(c)
 	if status != C.INFORCE_OK {
-		return first(c.CheckMany("", Question{subject, action, resource}))
+		noted := began // Only this copy escapes to the heap.
+		return first(c.ask("", []Question{{subject, action, resource}}, grace, &noted))
 	}
 	return Decision{bool(decision.allowed), uint64(decision.position)}, nil
 }
 
 // CheckMany answers all the questions at one position, no older than atLeast.
 func (c *Cache) CheckMany(atLeast Token, questions ...Question) ([]Decision, error) {
-	return c.ask(atLeast, questions, grace)
+	return c.ask(atLeast, questions, grace, new(C.inforce_began))
 }
 
-func (c *Cache) ask(atLeast Token, questions []Question, wait C.uint32_t) ([]Decision, error) {
-	decisions, err := c.call(atLeast, questions, C.INFORCE_NON_BLOCKING)
+func (c *Cache) ask(atLeast Token, questions []Question, wait C.uint32_t, began *C.inforce_began) ([]Decision, error) {
+	decisions, err := c.call(atLeast, questions, C.INFORCE_NON_BLOCKING, began)
+	for err != nil && err.(*Error).Reason == "unconfirmed" {
+		c.awaitRoundTrip(began)
+		decisions, err = c.call(atLeast, questions, C.INFORCE_NON_BLOCKING, began)
+	}
 	if !errors.Is(err, ErrNotCurrent) {
 		return decisions, err
 	}
 	blocking <- struct{}{}
 	defer func() { <-blocking }()
-	return c.call(atLeast, questions, wait)
+	return c.call(atLeast, questions, wait, began)
 }
 
-func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t) ([]Decision, error) {
+// awaitRoundTrip holds one thread, however many goroutines call it.
+func (c *Cache) awaitRoundTrip(began *C.inforce_began) {
+	if ended := roundTrip.Load(); ended != nil {
+		<-*ended
+	} else if ended := make(chan struct{}); roundTrip.CompareAndSwap(nil, &ended) {
+		C.inforce_await_round_trip(c.handle, began)
+		runtime.KeepAlive(c)
+		roundTrip.Store(nil)
+		close(ended)
+	}
+}
+
+func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t, began *C.inforce_began) ([]Decision, error) {
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
 	asked := make([]C.inforce_question, len(questions))
@@ -174,7 +197,7 @@ func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t) ([]De
 	allowed := make([]C.bool, len(questions))
 	var position C.uint64_t
 	var failure C.inforce_error
-	status := C.inforce_check_many(c.handle, unsafe.SliceData(asked), C.size_t(len(asked)), &demand,
+	status := C.inforce_attempt(c.handle, unsafe.SliceData(asked), C.size_t(len(asked)), &demand, began,
 		unsafe.SliceData(allowed), &position, &failure)
 	runtime.KeepAlive(c)
 	if status != C.INFORCE_OK {
@@ -189,6 +212,7 @@ func (c *Cache) call(atLeast Token, questions []Question, wait C.uint32_t) ([]De
 
 // CheckWaiting answers one question no older than atLeast. Rather than refuse it keeps trying, and
 // returns the last refusal once ctx is done. With a ctx that is done already, it does not wait.
+// A round trip is part of the check, so ctx does not end one.
 func (c *Cache) CheckWaiting(ctx context.Context, atLeast Token, question Question) (Decision, error) {
 	return first(c.CheckManyWaiting(ctx, atLeast, question))
 }
@@ -202,13 +226,14 @@ func first(decisions []Decision, err error) (Decision, error) {
 
 // CheckManyWaiting is [Cache.CheckMany], waiting as [Cache.CheckWaiting] does.
 func (c *Cache) CheckManyWaiting(ctx context.Context, atLeast Token, questions ...Question) ([]Decision, error) {
+	began := new(C.inforce_began)
 	for again := ctx.Err() == nil; again; again = sleep(ctx, pollInterval) {
-		decisions, err := c.ask(atLeast, questions, C.INFORCE_POLLING)
+		decisions, err := c.ask(atLeast, questions, C.INFORCE_POLLING, began)
 		if !errors.Is(err, ErrNotCurrent) {
 			return decisions, err
 		}
 	}
-	return c.ask(atLeast, questions, C.INFORCE_NO_WAIT)
+	return c.ask(atLeast, questions, C.INFORCE_NO_WAIT, began)
 }
 
 // sleep reports whether it slept to the end.

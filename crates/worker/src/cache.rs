@@ -178,21 +178,6 @@ impl Cache {
         outcome
     }
 
-    /// Like [`attempt`](Self::attempt), for a caller that can keep nothing between attempts. Each
-    /// therefore blocks for its own round trip, where no clock is trusted.
-    pub fn attempt_blocking(
-        &self,
-        questions: &[Question],
-        allowed: &mut [bool],
-        demand: Demand,
-    ) -> Result<Answered, CheckError> {
-        let outcome = self.decide(questions, allowed, demand, &mut Began::default(), true);
-        if !outcome.is_err_and(|error| error.is_retryable()) {
-            self.record(questions, allowed, &outcome);
-        }
-        outcome
-    }
-
     #[inline]
     fn record(&self, questions: &[Question], allowed: &[bool], of: &Result<Answered, CheckError>) {
         if let Some(decisions) = &self.decisions {

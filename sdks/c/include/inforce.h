@@ -54,9 +54,10 @@ typedef struct {
     inforce_text subject, action, resource;
 } inforce_question;
 
-/* For `wait_ms`: refuse rather than wait. */
+/* For `wait_ms`: refuse rather than wait. Where no clock is trusted, it still makes its round trip. */
 #define INFORCE_NO_WAIT UINT32_MAX
-/* For `wait_ms`: ask no neighbour either, and so never block, as an event loop's thread must. */
+/* For `wait_ms`: ask no neighbour either, and so never block, as an event loop's thread must.
+ * Where no clock is trusted, that refuses as "unconfirmed": see inforce_attempt. */
 #define INFORCE_NON_BLOCKING (UINT32_MAX - 1)
 /* For `wait_ms`: like INFORCE_NO_WAIT, for a caller that polls. After a refusal with this or with
  * INFORCE_NON_BLOCKING the caller is taken to ask again, so the decision log leaves that one out. */
@@ -119,6 +120,25 @@ INFORCE_MUST_USE inforce_status inforce_check_many(const inforce_cache *cache,
                                                    const inforce_question *questions, size_t count,
                                                    const inforce_demand *demand, bool *allowed,
                                                    uint64_t *position, inforce_error *error);
+
+/* When a check began. Zero it for each new check: with another's, the answer could be stale. */
+typedef struct {
+    uint64_t opaque[4];
+} inforce_began;
+
+/* `inforce_check_many`, for a caller that asks again after a refusal, with the same `began`.
+ *
+ * Where no clock is trusted, the first attempt starts a round trip to the nodes. Until that ends,
+ * INFORCE_NON_BLOCKING gives the reason "unconfirmed", which is no failure: always ask again. */
+INFORCE_MUST_USE inforce_status inforce_attempt(const inforce_cache *cache,
+                                                const inforce_question *questions, size_t count,
+                                                const inforce_demand *demand, inforce_began *began,
+                                                bool *allowed, uint64_t *position,
+                                                inforce_error *error);
+
+/* Blocks until that check, and every one that began earlier, is no longer "unconfirmed". So one
+ * thread can wait for a whole event loop, on a copy of its oldest `began`. */
+void inforce_await_round_trip(const inforce_cache *cache, const inforce_began *began);
 
 /* May the subject do the action on the resource? After a failure, `decision->allowed` is false. */
 INFORCE_MUST_USE static inline inforce_status inforce_check(const inforce_cache *cache,
@@ -256,6 +276,7 @@ struct inforce_not_a_condition {
 # 1 "inforce.h: compare the status with INFORCE_OK, or use inforce_allows"
 #define INFORCE_IS_NOT_A_CONDITION(status) ((unsigned char)(status) << 0)
 #endif
+#define inforce_attempt(...) INFORCE_IS_NOT_A_CONDITION(inforce_attempt(__VA_ARGS__))
 #define inforce_check(...) INFORCE_IS_NOT_A_CONDITION(inforce_check(__VA_ARGS__))
 #define inforce_check_many(...) INFORCE_IS_NOT_A_CONDITION(inforce_check_many(__VA_ARGS__))
 

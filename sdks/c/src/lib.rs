@@ -14,7 +14,7 @@ mod sigpipe;
 use std::ffi::{CStr, c_char, c_int};
 use std::{ptr, slice};
 
-use inforce_edge::{Failure, GRACE, Handle, Options, Question, catch_panic};
+use inforce_edge::{Began, Failure, GRACE, Handle, Options, Question, catch_panic};
 
 const OK: c_int = 0;
 
@@ -160,14 +160,38 @@ unsafe extern "C" fn inforce_check_many(
     position: *mut u64,
     error: *mut Error,
 ) -> c_int {
+    let began = &mut Began::default().into();
+    // SAFETY: the caller promises the same.
+    unsafe { inforce_attempt(cache, questions, count, demand, began, allowed, position, error) }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn inforce_await_round_trip(cache: &Handle, began: &[u64; 4]) {
+    inforce_edge::await_round_trip(cache, (*began).into());
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn inforce_attempt(
+    cache: Option<&Handle>,
+    questions: *const [Text; 3],
+    count: usize,
+    demand: Option<&Demand>,
+    noted: &mut [u64; 4],
+    allowed: *mut bool,
+    position: *mut u64,
+    error: *mut Error,
+) -> c_int {
+    let mut began = Began::from(*noted);
     // SAFETY: the caller gives `count` of each. `allowed` may be uninitialised, so we clear it first.
     let (questions, allowed) = unsafe {
         let allowed = if count == 0 { ptr::dangling_mut() } else { allowed };
         allowed.write_bytes(0, count);
         (items(questions, count), slice::from_raw_parts_mut(allowed, count))
     };
-    let outcome =
-        catch_panic(|| check(cache.expect("a handle, not NULL"), questions, demand, allowed));
+    let outcome = catch_panic(|| {
+        check(cache.expect("a handle, not NULL"), questions, demand, &mut began, allowed)
+    });
+    *noted = began.into();
     // SAFETY: the caller gives room for each of these, or null.
     unsafe {
         put(position, *outcome.as_ref().unwrap_or(&0));
@@ -182,6 +206,7 @@ fn check(
     cache: &Handle,
     questions: &[[Text; 3]],
     demand: Option<&Demand>,
+    began: &mut Began,
     allowed: &mut [bool],
 ) -> Result<u64, Failure> {
     let at_least = demand.and_then(|it| it.at_least.given());
@@ -192,7 +217,7 @@ fn check(
         [one] => &mut [question(one)?],
         many => &mut many.iter().map(question).collect::<Result<Vec<_>, _>>()?,
     };
-    inforce_edge::check(cache, questions, allowed, at_least, wait)
+    inforce_edge::check(cache, questions, allowed, at_least, wait, began)
 }
 
 fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {

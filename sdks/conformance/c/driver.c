@@ -208,6 +208,29 @@ static void threads(void) {
         pthread_join(all[i], NULL);
 }
 
+/* An event loop with a timer. It repeats the replies that are alike. */
+static void crowd(void) {
+    inforce_question question = {words[2], words[3], words[4]};
+    inforce_demand demand = {.wait_ms = INFORCE_NON_BLOCKING};
+    inforce_began waiting[MAX_QUESTIONS] = {0};
+    int ticks = 0;
+    for (size_t count = number(words[1]); count > 0; ticks++, usleep(count ? 1000 : 0))
+        for (size_t i = count; i-- > 0;) {
+            inforce_decision it;
+            inforce_error error;
+            inforce_status status =
+                inforce_attempt(cache, &question, 1, &demand, &waiting[i], &it.allowed, &it.position, &error);
+            if (status == INFORCE_OK)
+                printf("%s %" PRIu64 "\t", it.allowed ? "allow" : "deny", it.position);
+            else if (strcmp(error.reason, "unconfirmed") == 0)
+                continue;
+            else
+                printf("%s %s\t", KINDS[status], error.reason);
+            waiting[i] = waiting[--count];
+        }
+    printf("%d", ticks);
+}
+
 static void fork_child(void) {
     int status;
     pid_t child = fork();
@@ -272,6 +295,8 @@ int main(int argc, char **argv) {
             control();
         else if (is(words[0], "threads"))
             threads();
+        else if (is(words[0], "crowd"))
+            crowd();
         else if (is(words[0], "fork"))
             fork_child();
         else if (is(words[0], "time"))

@@ -83,6 +83,8 @@ func run(words []string) string {
 		return control(words[1], words[2:])
 	case "threads":
 		return threads(number(words[1]), words[2:])
+	case "crowd":
+		return crowd(number(words[1]), triples(words[2:]))
 	case "copies":
 		return copies()
 	case "fork":
@@ -288,6 +290,25 @@ func threads(rounds int, command []string) string {
 	group.Wait()
 	slices.Sort(replies)
 	return strings.Join(slices.Compact(replies), "\t")
+}
+
+func crowd(count int, question []inforce.Question) string {
+	answered := make(chan string)
+	for range count {
+		go func() { answered <- check(true, "", 0, question) }()
+	}
+	var replies []string
+	ticks := 0
+	for len(replies) < count {
+		select {
+		case reply := <-answered:
+			replies = append(replies, reply)
+		case <-time.After(time.Millisecond):
+			ticks++
+		}
+	}
+	slices.Sort(replies)
+	return strings.Join(append(slices.Compact(replies), strconv.Itoa(ticks)), "\t")
 }
 
 func fork() string {

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +89,7 @@ final class Driver {
         case "receipt" -> receipt(words);
         case "fake" -> control(words);
         case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
+        case "crowd" -> crowd(Integer.parseInt(words.get(1)), from(words, 2));
         case "fork" -> fork();
         default -> time(Integer.parseInt(words.get(1)), triples(from(words, 2)));
       };
@@ -235,6 +237,19 @@ final class Driver {
     }
     pool.shutdown();
     return String.join("\t", replies);
+  }
+
+  String crowd(int count, List<String> names) throws Exception {
+    Set<String> replies = ConcurrentHashMap.newKeySet();
+    var command = Stream.concat(Stream.of("many", "", "0"), names.stream()).toList();
+    var pool = Executors.newFixedThreadPool(8);
+    IntStream.range(0, count).forEach(it -> pool.submit(() -> replies.add(run(command))));
+    pool.shutdown();
+    int ticks = 0;
+    while (!pool.awaitTermination(1, TimeUnit.MILLISECONDS)) {
+      ticks++;
+    }
+    return String.join("\t", replies) + "\t" + ticks;
   }
 
   String fork() throws Exception {

@@ -74,6 +74,15 @@ const commands = {
     return [...new Set(replies.flat(2))].join("\t");
   },
 
+  async crowd(count, s, a, r) {
+    let ticks = 0;
+    const timer = setInterval(() => ticks++, 1);
+    const ask = () => cache.decideWaiting(s, a, r, { waitMs: 0 }).then(show, (error) => `not_current ${error.reason}`);
+    const replies = await Promise.all(Array.from({ length: Number(count) }, ask));
+    clearInterval(timer);
+    return [...new Set(replies), ticks].join("\t");
+  },
+
   fork() {
     const child = spawnSync(process.execPath, [...process.argv.slice(1), "child"], { stdio: "inherit" });
     return child.status === 0 ? "parent" : "the child failed";

@@ -159,6 +159,22 @@ def threads(rounds: str, *command: str) -> str:
         return "\t".join(set[str]().union(*replies))
 
 
+def crowd(count: str, s: str, a: str, r: str) -> str:
+    async def ask() -> str:
+        try:
+            return show(await cache.check_async(s, a, r, wait=0))
+        except inforce.NotCurrent as error:
+            return f"not_current {error.reason}"
+
+    async def main() -> str:
+        replies, ticks = asyncio.gather(*(ask() for _ in range(int(count)))), 0
+        while (await asyncio.wait([replies], timeout=0.001))[1]:
+            ticks += 1
+        return "\t".join([*set(await replies), str(ticks)])
+
+    return asyncio.run(main())
+
+
 def fork() -> str:
     if not (child := os.fork()):
         return "child"
@@ -191,6 +207,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "burst": burst,
     "receipt": receipt,
     "threads": threads,
+    "crowd": crowd,
     "fake": control,
     "fork": fork,
     "time": timed,

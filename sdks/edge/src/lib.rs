@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use inforce_worker::Question;
+pub use inforce_worker::{Began, Question};
 use inforce_worker::{Cache, Demand, Fallback, GRACE_PERIOD, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
@@ -27,7 +27,8 @@ pub use crate::name::{MAX_UNITS, Name};
 pub const GRACE: u32 = 0;
 /// As `wait_ms`, does not wait.
 pub const NO_WAIT: u32 = u32::MAX;
-/// As `wait_ms`, asks no neighbour either, and so never blocks the thread.
+/// As `wait_ms`, asks no neighbour either, and so never blocks the thread. A check that needs a
+/// round trip is refused as `unconfirmed` until that has ended: see [`await_round_trip`].
 pub const NON_BLOCKING: u32 = u32::MAX - 1;
 /// As `wait_ms`, does not wait. The caller will ask again after a refusal, as after [`NON_BLOCKING`],
 /// so the decision log leaves that refusal out.
@@ -102,6 +103,7 @@ fn flush_at_exit() {
 ///
 /// Waiting blocks the thread, and the host language cannot interrupt it. So for a wait of the
 /// caller's choice, a binding that has its own cancellable sleep polls with [`POLLING`].
+/// All attempts of one check share `began`, and no other check may have it.
 #[inline]
 pub fn check<'a>(
     handle: &'a Handle,
@@ -109,6 +111,7 @@ pub fn check<'a>(
     allowed: &mut [bool],
     at_least: Option<&str>,
     wait_ms: u32,
+    began: &mut Began,
 ) -> Result<u64, Failure> {
     let cache = &*handle.cache;
     questions.iter_mut().for_each(|question| question.scope = handle.scope());
@@ -122,11 +125,19 @@ pub fn check<'a>(
     };
     let answered = match wait_ms {
         NON_BLOCKING | POLLING => {
-            cache.attempt_blocking(questions, allowed, Demand { at_least, wait })
+            cache.attempt(questions, allowed, Demand { at_least, wait }, began)
         }
-        _ => cache.check_many(questions, allowed, Demand { at_least, wait }),
+        _ => cache.conclude(questions, allowed, Demand { at_least, wait }, began),
     };
     Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)
+}
+
+/// Blocks until a check that `began` then is no longer `unconfirmed`: until its round trip or the
+/// lease has ended. Every check that began earlier is then ready too, so one thread can wait for all.
+pub fn await_round_trip(handle: &Handle, mut began: Began) {
+    let demand = Demand { at_least: None, wait: Wait::NonBlocking };
+    // The check's next attempt finds out how it ended.
+    _ = catch_panic(|| Ok(handle.cache.conclude(&[], &mut [], demand, &mut began)));
 }
 
 /// Runs one call from the host, and turns a panic into a failure.
@@ -158,7 +169,9 @@ mod tests {
         let cache = Handle::from(Cache::detached());
         let questions = [question(&["ana", "read", "ward/4"])];
         let ask = |allowed: &mut [bool]| {
-            catch_panic(|| check(&cache, &mut { questions }, allowed, None, GRACE))
+            catch_panic(|| {
+                check(&cache, &mut { questions }, allowed, None, GRACE, &mut Began::default())
+            })
         };
 
         let failure = catch_panic::<()>(|| panic!("at {}", ask(&mut []).is_ok())).unwrap_err();
@@ -186,7 +199,15 @@ mod tests {
         let ask = || {
             let names = [["user:ana", "reader", "patient:17"], ["user:bo", "reader", "patient:17"]];
             let mut allowed = [false; 2];
-            check(&handle, &mut names.each_ref().map(question), &mut allowed, None, GRACE).unwrap();
+            check(
+                &handle,
+                &mut names.each_ref().map(question),
+                &mut allowed,
+                None,
+                GRACE,
+                &mut Began::default(),
+            )
+            .unwrap();
             assert_eq!(allowed, [true, false]);
         };
         // A thread's first check registers the thread.

@@ -8,6 +8,9 @@ const native = require("./inforce.node");
 // A wait of the caller's choice polls from JavaScript, so that a signal can end it.
 const POLL_INTERVAL_MS = 2;
 
+// How soon a check notices the end of its round trip, if Node's pool is busy with other work.
+const ROUND_TRIP_POLL_MS = 10;
+
 // The ways of waiting, numbered as in inforce.h.
 const [GRACE, NO_WAIT, NON_BLOCKING, POLLING] = [0, 2 ** 32 - 1, 2 ** 32 - 2, 2 ** 32 - 3];
 
@@ -53,15 +56,34 @@ class Cache {
   async decideManyWaiting(questions, { atLeast, waitMs, signal } = {}) {
     const deadline = performance.now() + (waitMs ?? 0);
     let packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING);
+    while (packed.reason === "unconfirmed") {
+      await roundTrip(this.#handle, packed.began);
+      signal?.throwIfAborted();
+      packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING, packed.began);
+    }
     while (packed.class === "NotCurrent") {
       const isLast = !(performance.now() < deadline);
       const last = waitMs == null ? GRACE : NO_WAIT;
-      packed = await native.checkManyAsync(this.#handle, questions, atLeast, isLast ? last : POLLING);
+      packed = await native.checkManyAsync(this.#handle, questions, atLeast, isLast ? last : POLLING, packed.began);
       if (isLast || Array.isArray(packed)) break;
       await sleep(POLL_INTERVAL_MS, undefined, { signal });
     }
     return unpackAll(packed);
   }
+}
+
+/** @type {Promise<void> | undefined} The one job of Node's pool that waits for all checks. */
+let waiting;
+/** @type {Promise<void> | undefined} When those checks look again. */
+let nextLook;
+
+/** @param {object} handle @param {number[]} began @returns {Promise<void>} */
+function roundTrip(handle, began) {
+  const job = (waiting ??= native.awaitRoundTrip(handle, began).finally(() => (waiting = undefined)));
+  return (nextLook ??= new Promise((resolve) => {
+    const timer = setTimeout(resolve, ROUND_TRIP_POLL_MS);
+    job.then(() => resolve(clearTimeout(timer)));
+  }).finally(() => (nextLook = undefined)));
 }
 
 function encode(waitMs) {

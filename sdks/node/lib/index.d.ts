@@ -48,7 +48,8 @@ export interface StoreOptions {
  * Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own.
  *
  * If the cache refuses, a check asks the fallback agents, and then waits for a lease that has only
- * just lapsed. That blocks the event loop, except in the methods that return a promise.
+ * just lapsed. Where no clock is trusted, every check makes a round trip, even with `waitMs: 0`.
+ * All that blocks the event loop, except in the methods that return a promise.
  */
 export class Cache {
   private constructor();

@@ -3,12 +3,13 @@
 #![expect(unsafe_code, reason = "the edge where Node calls in")]
 
 pub mod fake;
+pub mod round_trip;
 
 use std::mem::MaybeUninit;
 use std::slice;
 use std::sync::Arc;
 
-use inforce_edge::{Failure, Handle, MAX_UNITS, Name, Options, catch_panic, pack, question};
+use inforce_edge::{Began, Failure, Handle, MAX_UNITS, Name, Options, catch_panic, pack, question};
 use napi::bindgen_prelude::{AsyncTask, Either, External};
 use napi::{Env, JsString, JsValue, Task, sys};
 use napi_derive::napi;
@@ -22,6 +23,8 @@ pub struct Thrown {
     pub reason: &'static str,
     /// A human-readable description.
     pub message: String,
+    /// After `check_many`, what the check's next attempt must be given.
+    pub began: Option<Vec<u32>>,
 }
 
 /// The settings of a handle, as `inforce_edge::Options` describes them.
@@ -82,7 +85,14 @@ pub fn check(
         read_all(&[subject, action, resource], &mut names)?;
         let mut questions = [question(&names)];
         let at_least = at_least.as_deref();
-        let position = inforce_edge::check(cache, &mut questions, &mut allowed, at_least, wait_ms)?;
+        let position = inforce_edge::check(
+            cache,
+            &mut questions,
+            &mut allowed,
+            at_least,
+            wait_ms,
+            &mut Began::default(),
+        )?;
         Ok(pack(position, allowed[0]) as f64)
     })
 }
@@ -94,8 +104,9 @@ pub fn check_many(
     questions: Vec<(JsString, JsString, JsString)>,
     at_least: Option<String>,
     wait_ms: u32,
+    began: Option<Vec<u32>>,
 ) -> Either<Vec<f64>, Thrown> {
-    Page::new(cache, questions, at_least, wait_ms).answer()
+    Page::new(cache, questions, at_least, wait_ms, began).answer()
 }
 
 /// The same as a promise, from a thread of Node's pool, which may block.
@@ -105,8 +116,9 @@ pub fn check_many_async(
     questions: Vec<(JsString, JsString, JsString)>,
     at_least: Option<String>,
     wait_ms: u32,
+    began: Option<Vec<u32>>,
 ) -> AsyncTask<Page> {
-    AsyncTask::new(Page::new(cache, questions, at_least, wait_ms))
+    AsyncTask::new(Page::new(cache, questions, at_least, wait_ms, began))
 }
 
 /// Many questions, copied out of JavaScript's heap.
@@ -115,6 +127,7 @@ pub struct Page {
     names: Result<Vec<[String; 3]>, Failure>,
     at_least: Option<String>,
     wait_ms: u32,
+    began: Began,
 }
 
 impl Page {
@@ -123,26 +136,45 @@ impl Page {
         questions: Vec<(JsString, JsString, JsString)>,
         at_least: Option<String>,
         wait_ms: u32,
+        began: Option<Vec<u32>>,
     ) -> Self {
+        let began = began.as_deref().map(round_trip::from_js).unwrap_or_default();
         let mut scratch = <[Name; 3]>::default();
         let names = questions.into_iter().map(|strings| {
             read_all(&strings.into(), &mut scratch)?;
             Ok(scratch.each_ref().map(|name| name.as_ref().to_owned()))
         });
-        Self { cache: Arc::clone(cache), names: catch_panic(|| names.collect()), at_least, wait_ms }
+        Self {
+            cache: Arc::clone(cache),
+            names: catch_panic(|| names.collect()),
+            at_least,
+            wait_ms,
+            began,
+        }
     }
 
     fn answer(&self) -> Either<Vec<f64>, Thrown> {
-        let Self { cache, names, at_least, wait_ms } = self;
-        returning(|| {
+        let Self { cache, names, at_least, wait_ms, .. } = self;
+        let mut began = self.began;
+        let mut answer = returning(|| {
             let mut questions: Vec<_> =
                 names.as_ref().map_err(Clone::clone)?.iter().map(question).collect();
             let mut allowed = vec![false; questions.len()];
             let at_least = at_least.as_deref();
-            let position =
-                inforce_edge::check(cache, &mut questions, &mut allowed, at_least, *wait_ms)?;
+            let position = inforce_edge::check(
+                cache,
+                &mut questions,
+                &mut allowed,
+                at_least,
+                *wait_ms,
+                &mut began,
+            )?;
             Ok(allowed.into_iter().map(|allowed| pack(position, allowed) as f64).collect())
-        })
+        });
+        if let Either::B(thrown) = &mut answer {
+            thrown.began = Some(round_trip::to_js(began));
+        }
+        answer
     }
 }
 
@@ -182,7 +214,11 @@ fn read(string: &JsString, name: &mut Name) -> Option<()> {
 }
 
 fn returning<T>(call: impl FnOnce() -> Result<T, Failure>) -> Either<T, Thrown> {
-    let thrown =
-        |Failure { kind, reason, message }| Thrown { class: kind.class(), reason, message };
+    let thrown = |Failure { kind, reason, message }| Thrown {
+        class: kind.class(),
+        reason,
+        message,
+        began: None,
+    };
     catch_panic(call).map_or_else(|failure| Either::B(thrown(failure)), Either::A)
 }

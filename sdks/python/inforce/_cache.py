@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from inforce._errors import NotCurrent
-from inforce._native import Decision, Handle
+from inforce._native import Attempts, Decision, Handle
 from inforce._truth import Decisions, must_await
 
 Question = tuple[str, str, str]
@@ -18,6 +18,12 @@ T = TypeVar("T")
 
 # A wait of the caller's choice polls from Python, so that a signal or a cancellation can end it.
 POLL_INTERVAL = 0.002
+
+# How soon a check notices the end of its round trip, if the loop's executor is busy.
+ROUND_TRIP_POLL = 0.01
+
+# On each event loop, one thread waits for the round trips of all checks.
+_round_trips: dict[asyncio.AbstractEventLoop, asyncio.Future[None]] = {}
 
 # The ways of waiting, numbered as in inforce.h.
 GRACE, NO_WAIT, NON_BLOCKING, POLLING = 0, 2**32 - 1, 2**32 - 2, 2**32 - 3
@@ -31,6 +37,7 @@ class Cache:
 
     Every check takes `at_least`, the token of a write that the answer must reflect, and `wait`,
     the seconds for which to keep trying before it raises `NotCurrent`. With 0 it does not wait.
+    Where no clock is trusted, every check makes a round trip, which does not count as waiting.
     """
 
     __slots__ = ("_handle",)
@@ -99,7 +106,7 @@ class Cache:
     ) -> Decision:
         """May `subject` do `action` on `resource`? The decision is true only if so."""
         if wait is None:
-            return self._handle.check(subject, action, resource, at_least, GRACE)
+            return self._handle.check(subject, action, resource, at_least, GRACE, None)
         return _waiting(wait, self._handle.check, subject, action, resource, at_least)
 
     def check_many(
@@ -114,7 +121,7 @@ class Cache:
         The list has no truth value: test each decision, or use `all` or `any`.
         """
         if wait is None:
-            return Decisions(self._handle.check_many(list(questions), at_least, GRACE))
+            return Decisions(self._handle.check_many(list(questions), at_least, GRACE, None))
         return Decisions(_waiting(wait, self._handle.check_many, list(questions), at_least))
 
     @must_await
@@ -145,27 +152,43 @@ class Cache:
     async def _ask_async(
         self, questions: list[Question], at_least: str | None, wait: float | None
     ) -> list[Decision]:
-        ask = self._handle.check_many
-        try:
-            return ask(questions, at_least, NON_BLOCKING)
-        except NotCurrent:
-            deadline = time.monotonic() + (wait or 0)
+        attempts = Attempts()
+
+        def ask(wait_ms: int) -> list[Decision]:
+            return self._handle.check_many(questions, at_least, wait_ms, attempts)
+
+        deadline = time.monotonic() + wait if wait else 0
+        while True:
+            try:
+                return ask(NON_BLOCKING)
+            except NotCurrent as refusal:
+                if refusal.reason != "unconfirmed":
+                    break
+            await asyncio.wait([self._round_trip(attempts)], timeout=ROUND_TRIP_POLL)
         while time.monotonic() < deadline:
             try:
-                return await asyncio.to_thread(ask, questions, at_least, POLLING)
+                return await asyncio.to_thread(ask, POLLING)
             except NotCurrent:
                 await asyncio.sleep(POLL_INTERVAL)
-        return await asyncio.to_thread(ask, questions, at_least, GRACE if wait is None else NO_WAIT)
+        return await asyncio.to_thread(ask, GRACE if wait is None else NO_WAIT)
+
+    def _round_trip(self, attempts: Attempts) -> asyncio.Future[None]:
+        if (loop := asyncio.get_running_loop()) not in _round_trips:
+            job = loop.run_in_executor(None, self._handle.await_round_trip, attempts.copy())
+            job.add_done_callback(lambda _: _round_trips.pop(loop))
+            _round_trips[loop] = job
+        return _round_trips[loop]
 
 
 def _waiting(wait: float, ask: Callable[..., T], *arguments: object) -> T:
+    attempts = Attempts()
     deadline = time.monotonic() + wait
     while time.monotonic() < deadline:
         try:
-            return ask(*arguments, POLLING)
+            return ask(*arguments, POLLING, attempts)
         except NotCurrent:
             time.sleep(POLL_INTERVAL)
-    return ask(*arguments, NO_WAIT)
+    return ask(*arguments, NO_WAIT, attempts)
 
 
 def _milliseconds(seconds: float) -> int:

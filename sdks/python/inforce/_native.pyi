@@ -12,6 +12,10 @@ class Decision:
     def __bool__(self) -> bool: ...
 
 @final
+class Attempts:
+    def copy(self) -> Attempts: ...
+
+@final
 class Handle:
     def __new__(
         cls,
@@ -25,11 +29,22 @@ class Handle:
     ) -> Handle: ...
     def store(self, store: str, model: str | None, given: bytes) -> Handle: ...
     def check(
-        self, subject: str, action: str, resource: str, at_least: str | None, wait_ms: int
+        self,
+        subject: str,
+        action: str,
+        resource: str,
+        at_least: str | None,
+        wait_ms: int,
+        attempts: Attempts | None,
     ) -> Decision: ...
     def check_many(
-        self, questions: Sequence[tuple[str, str, str]], at_least: str | None, wait_ms: int
+        self,
+        questions: Sequence[tuple[str, str, str]],
+        at_least: str | None,
+        wait_ms: int,
+        attempts: Attempts | None,
     ) -> list[Decision]: ...
+    def await_round_trip(self, attempts: Attempts) -> None: ...
 
 @final
 class FakeHandle:

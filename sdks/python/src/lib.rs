@@ -1,10 +1,12 @@
 //! `inforce._native`. The Python extension module. A check takes less time than releasing the GIL
-//! would, so a check releases the GIL only once the local cache has refused.
+//! would, so a check releases the GIL only once the local cache has refused, or needs a round trip.
 
 use std::path::PathBuf;
 
 use inforce_edge::fake::{self, Fake};
-use inforce_edge::{Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open};
+use inforce_edge::{
+    Began, Failure, Kind, NON_BLOCKING, Options, Question, catch_panic, check, open,
+};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 
@@ -29,6 +31,22 @@ impl Decision {
     fn __repr__(&self) -> String {
         let verdict = if self.allowed { "allow" } else { "deny" };
         format!("<Decision: {verdict} at position {}>", self.position)
+    }
+}
+
+/// What the attempts of one check share.
+#[pyclass(module = "inforce._native")]
+struct Attempts(Began);
+
+#[pymethods]
+impl Attempts {
+    #[new]
+    fn new() -> Self {
+        Self(Began::default())
+    }
+
+    fn copy(&self) -> Self {
+        Self(self.0)
     }
 }
 
@@ -64,12 +82,14 @@ impl Handle {
         resource: &Text,
         at_least: Option<&Text>,
         wait_ms: u32,
+        attempts: Option<PyRefMut<Attempts>>,
     ) -> PyResult<Decision> {
         let py = subject.py();
         raising(py, || {
             let mut questions = [question(subject, action, resource)?];
             let mut allowed = [false];
-            let position = self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms)?;
+            let position =
+                self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms, attempts)?;
             Ok(Decision { allowed: allowed[0], position })
         })
     }
@@ -80,14 +100,20 @@ impl Handle {
         questions: Vec<(Text, Text, Text)>,
         at_least: Option<&Text>,
         wait_ms: u32,
+        attempts: Option<PyRefMut<Attempts>>,
     ) -> PyResult<Vec<Decision>> {
         raising(py, || {
             let questions = questions.iter().map(|it| question(&it.0, &it.1, &it.2));
             let mut questions = questions.collect::<Result<Vec<_>, _>>()?;
             let mut allowed = vec![false; questions.len()];
-            let position = self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms)?;
+            let position =
+                self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms, attempts)?;
             Ok(allowed.into_iter().map(|allowed| Decision { allowed, position }).collect())
         })
+    }
+
+    fn await_round_trip(&self, py: Python, attempts: &Attempts) {
+        py.detach(|| inforce_edge::await_round_trip(&self.0, attempts.0));
     }
 }
 
@@ -100,10 +126,13 @@ impl Handle {
         allowed: &mut [bool],
         at_least: Option<&str>,
         wait_ms: u32,
+        mut attempts: Option<PyRefMut<Attempts>>,
     ) -> Result<u64, Failure> {
-        match check(&self.0, questions, allowed, at_least, NON_BLOCKING) {
+        let only = &mut Began::default();
+        let began = attempts.as_mut().map_or(only, |it| &mut it.0);
+        match check(&self.0, questions, allowed, at_least, NON_BLOCKING, began) {
             Err(Failure { kind: Kind::NotCurrent, .. }) if wait_ms != NON_BLOCKING => {
-                py.detach(|| check(&self.0, questions, allowed, at_least, wait_ms))
+                py.detach(|| check(&self.0, questions, allowed, at_least, wait_ms, began))
             }
             outcome => outcome,
         }
@@ -170,5 +199,5 @@ fn flush(py: Python) {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Decision, FakeHandle, Handle, flush};
+    use super::{Attempts, Decision, FakeHandle, Handle, flush};
 }

@@ -7,10 +7,10 @@ use std::ffi::CString;
 use std::mem::MaybeUninit;
 use std::slice;
 
-use inforce_edge::{Failure, MAX_UNITS, Name, catch_panic};
+use inforce_edge::{Began, Failure, MAX_UNITS, Name, catch_panic};
 use jni_sys::{
-    JNIEnv, JNINativeInterface__1_2, jarray, jbooleanArray, jbyteArray, jint, jobjectArray, jsize,
-    jstring, jvalue,
+    JNIEnv, JNINativeInterface__1_2, jarray, jbooleanArray, jbyteArray, jint, jlongArray,
+    jobjectArray, jsize, jstring, jvalue,
 };
 
 /// The JVM's first argument to every native method. Only the JVM makes one.
@@ -78,6 +78,29 @@ impl Env {
         let length = values.len() as jsize;
         // SAFETY: the array is ours, and the JVM checks that the values fit.
         unsafe { (self.jni().SetBooleanArrayRegion)(self.0, array, 0, length, values.as_ptr()) };
+    }
+
+    /// Runs an attempt of a check, which keeps when it began in `array`. That is null for an only attempt.
+    pub(crate) fn with_began<T>(
+        self,
+        array: jlongArray,
+        attempt: impl FnOnce(&mut Began) -> T,
+    ) -> T {
+        let mut words = [0u64; 4];
+        if !array.is_null() {
+            // SAFETY: the array is ours, and has as many words.
+            unsafe {
+                (self.jni().GetLongArrayRegion)(self.0, array, 0, 4, words.as_mut_ptr().cast())
+            };
+        }
+        let mut began = Began::from(words);
+        let outcome = attempt(&mut began);
+        if !array.is_null() {
+            words = began.into();
+            // SAFETY: as above.
+            unsafe { (self.jni().SetLongArrayRegion)(self.0, array, 0, 4, words.as_ptr().cast()) };
+        }
+        outcome
     }
 
     /// Runs a native method. After a failure Java sees an exception, and never the value.

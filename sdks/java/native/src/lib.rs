@@ -6,7 +6,7 @@ mod env;
 mod fake;
 
 use inforce_edge::{Failure, Handle, Name, Options, check, open, pack, question};
-use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jobjectArray, jstring};
+use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jlongArray, jobjectArray, jstring};
 
 use crate::env::Env;
 
@@ -87,6 +87,7 @@ unsafe extern "system" fn Java_inforce_Native_check(
     resource: jstring,
     at_least: jstring,
     wait_ms: jint,
+    began: jlongArray,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
     let cache = unsafe { &*(cache as *const Handle) };
@@ -98,8 +99,17 @@ unsafe extern "system" fn Java_inforce_Native_check(
         }
         let at_least = token(env, at_least)?;
         let wait = wait_ms.cast_unsigned();
-        let position = with_stack(|| {
-            check(cache, &mut [question(&names)], &mut allowed, at_least.as_deref(), wait)
+        let position = env.with_began(began, |began| {
+            with_stack(|| {
+                check(
+                    cache,
+                    &mut [question(&names)],
+                    &mut allowed,
+                    at_least.as_deref(),
+                    wait,
+                    began,
+                )
+            })
         })?;
         Ok(pack(position, allowed[0]) as jlong)
     })
@@ -114,6 +124,7 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
     names: jobjectArray,
     at_least: jstring,
     wait_ms: jint,
+    began: jlongArray,
     answers: jbooleanArray,
 ) -> jlong {
     // SAFETY: `open` made it, and the caller keeps it reachable until we return.
@@ -124,8 +135,11 @@ unsafe extern "system" fn Java_inforce_Native_checkMany(
         let mut allowed = vec![false; questions.len()];
         let at_least = token(env, at_least)?;
         let wait = wait_ms.cast_unsigned();
-        let position =
-            with_stack(|| check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait))?;
+        let position = env.with_began(began, |began| {
+            with_stack(|| {
+                check(cache, &mut questions, &mut allowed, at_least.as_deref(), wait, began)
+            })
+        })?;
         env.fill(answers, &allowed);
         Ok(position as jlong)
     })

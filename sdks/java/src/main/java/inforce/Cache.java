@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * Answers checks, or throws {@link NotCurrentException}. Thread-safe.
  *
  * <p>If the cache refuses, a check asks the fallback agents, and then waits for a lease that has
- * only just lapsed. See {@link Options}.
+ * only just lapsed. See {@link Options}. Where no clock is trusted, every check blocks for a round
+ * trip to the nodes, even with a wait of zero.
  *
  * <p>{@code atLeast} is null, or the token of a write that the answer must reflect. There is no
  * {@code close}, which could race with a check: the garbage collector frees the handle.
@@ -100,12 +101,13 @@ public final class Cache {
 
   /** Like the above, but no older than the token {@code atLeast}. */
   public Decision check(String subject, String action, String resource, String atLeast) {
-    return ask(subject, action, resource, atLeast, Native.GRACE);
+    return ask(subject, action, resource, atLeast, Native.GRACE, null);
   }
 
-  private Decision ask(String subject, String action, String resource, String atLeast, int wait) {
+  private Decision ask(
+      String subject, String action, String resource, String atLeast, int wait, long[] began) {
     try {
-      long packed = Native.check(handle, subject, action, resource, atLeast, wait);
+      long packed = Native.check(handle, subject, action, resource, atLeast, wait, began);
       return new Decision((packed & 1) == 1, packed >>> 1);
     } finally {
       Reference.reachabilityFence(this);
@@ -116,7 +118,7 @@ public final class Cache {
   public Decision check(
       String subject, String action, String resource, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, how -> ask(subject, action, resource, atLeast, how));
+    return waiting(wait, (how, began) -> ask(subject, action, resource, atLeast, how, began));
   }
 
   /** A decision for each question, all at one position. */
@@ -126,17 +128,17 @@ public final class Cache {
 
   /** Like the above, but no older than the token {@code atLeast}. */
   public List<Decision> checkMany(List<Question> questions, String atLeast) {
-    return askMany(questions, atLeast, Native.GRACE);
+    return askMany(questions, atLeast, Native.GRACE, null);
   }
 
-  private List<Decision> askMany(List<Question> questions, String atLeast, int wait) {
+  private List<Decision> askMany(List<Question> questions, String atLeast, int wait, long[] began) {
     String[] names =
         questions.stream()
             .flatMap(it -> Stream.of(it.subject(), it.action(), it.resource()))
             .toArray(String[]::new);
     boolean[] answers = new boolean[names.length / 3];
     try {
-      long position = Native.checkMany(handle, names, atLeast, wait, answers);
+      long position = Native.checkMany(handle, names, atLeast, wait, began, answers);
       return IntStream.range(0, answers.length)
           .mapToObj(index -> new Decision(answers[index], position))
           .toList();
@@ -148,18 +150,20 @@ public final class Cache {
   /** Like the above, but retries a refusal for up to {@code wait}. Zero does not wait. */
   public List<Decision> checkMany(List<Question> questions, String atLeast, Duration wait)
       throws InterruptedException {
-    return waiting(wait, how -> askMany(questions, atLeast, how));
+    return waiting(wait, (how, began) -> askMany(questions, atLeast, how, began));
   }
 
-  private static <T> T waiting(Duration wait, IntFunction<T> ask) throws InterruptedException {
+  private static <T> T waiting(Duration wait, BiFunction<Integer, long[], T> ask)
+      throws InterruptedException {
+    long[] began = new long[Native.BEGAN_WORDS];
     long started = System.nanoTime();
     while (Duration.ofNanos(System.nanoTime() - started).compareTo(wait) < 0) {
       try {
-        return ask.apply(Native.POLLING);
+        return ask.apply(Native.POLLING, began);
       } catch (NotCurrentException refusal) {
         Thread.sleep(POLL_INTERVAL_MS);
       }
     }
-    return ask.apply(Native.NO_WAIT);
+    return ask.apply(Native.NO_WAIT, began);
   }
 }

@@ -19,6 +19,9 @@ final class Native {
 
   static final int POLLING = -3;
 
+  /** The length of {@code began}, which a check's attempts share. It is null for an only attempt. */
+  static final int BEGAN_WORDS = 4;
+
   static {
     try {
       System.loadLibrary(LIBRARY);
@@ -46,11 +49,17 @@ final class Native {
 
   /** Returns twice the position, plus one if the check is allowed. */
   static native long check(
-      long cache, String subject, String action, String resource, String atLeast, int waitMs);
+      long cache,
+      String subject,
+      String action,
+      String resource,
+      String atLeast,
+      int waitMs,
+      long[] began);
 
   /** Takes three names for each question, fills in the answers, and returns the position. */
   static native long checkMany(
-      long cache, String[] names, String atLeast, int waitMs, boolean[] answers);
+      long cache, String[] names, String atLeast, int waitMs, long[] began, boolean[] answers);
 
   static native long fakeNew();
 
