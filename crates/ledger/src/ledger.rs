@@ -9,6 +9,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
+use crate::case::CaseIndex;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable};
@@ -35,6 +36,7 @@ pub struct Ledger {
     pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
     search_cache: SearchCache,
+    pub(crate) case_index: CaseIndex,
     pub(crate) expiries: Expiries,
     clock: LogClock,
     idempotency: IdempotencyTable,
@@ -92,6 +94,7 @@ impl Ledger {
             name_bytes: 0,
             stores: Stores::default(),
             search_cache: SearchCache::default(),
+            case_index: CaseIndex::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
             idempotency: IdempotencyTable::new(),
@@ -110,6 +113,8 @@ impl Ledger {
             index.load(&mut from, position)?;
             let loaded = index.pin();
             let counting = scope.spawn(move || Parents::of(loaded.view()));
+            let loaded = index.pin();
+            let folding = scope.spawn(move || CaseIndex::of(loaded.view()));
             let mut reverse = Reverse::load(from)?;
             reverse.forward = stores.remains.has_sets().then(|| index.pin());
             let parents = counting.join().expect("counting children cannot fail");
@@ -127,6 +132,7 @@ impl Ledger {
                 name_bytes,
                 stores,
                 search_cache,
+                case_index: folding.join().expect("folding names cannot fail"),
                 expiries,
                 clock,
                 idempotency,
@@ -351,8 +357,10 @@ impl Ledger {
             let count = || name_bytes_after(self.name_bytes, view, &delta);
             let (name_bytes, encoded) = threads.join(count, || delta.encode());
             self.name_bytes = name_bytes;
+            let freed = self.case_index.freed_by(view, &delta);
             let aside = || {
                 meanwhile();
+                self.case_index.follow(&delta, &freed);
                 self.parents.follow(delta.edges());
                 self.reverse.follow(&delta)
             };

@@ -42,7 +42,7 @@ mod suspensions;
 mod sweep;
 mod threads;
 
-pub use case::fold_case;
+pub use case::{fold_case, fold_subject};
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;

@@ -83,6 +83,14 @@ pub enum Hazard {
     // Roles.
     /// The roles that the request defines have too many actions already.
     TooManyActions,
+
+    // What the state around the ledger objects to.
+    /// The change gives something to another spelling of a name that is deactivated.
+    DeactivatedSpelling,
+    /// The change makes a group of another spelling of a provider's user or group.
+    ProvidersSpelling,
+    /// A write without an idempotency key is repeated, and would undo somebody else's change.
+    UndoesLaterChange,
 }
 
 impl Hazard {

@@ -3,7 +3,10 @@
 use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind};
 use inforce_model::Plan;
 
-use crate::{Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey};
+use crate::{
+    Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey,
+    fold_subject,
+};
 
 impl Outcome {
     /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
@@ -67,6 +70,30 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
         Hazard::NotAGroup => (
             ProblemKind::NotAGroup,
             format!("{name:?} is or was a user of the identity provider, so it cannot have members"),
+        ),
+        Hazard::DeactivatedSpelling => {
+            let name = match op {
+                Some(Op::Grant { grant, .. }) => grant.subject,
+                Some(Op::Join { subject, .. }) => subject,
+                _ => op.and_then(Op::tuple).map_or("", |it| it.user),
+            };
+            let folded = fold_subject(name);
+            (ProblemKind::Conflict, format!("{name:?} is another spelling of {folded:?}, who is deactivated; spell it that way"))
+        }
+        Hazard::ProvidersSpelling => (
+            ProblemKind::Conflict,
+            format!(
+                "{:?} differs only in case from a name of the identity provider, so it cannot have \
+                 members; use the provider's spelling of a group, or another name",
+                op.and_then(Op::tuple).map_or(name, |it| it.object)
+            ),
+        ),
+        // OpenFGA's clients take a conflict to mean that the tuple is already as they want it.
+        Hazard::UndoesLaterChange => (
+            ProblemKind::BadRequest,
+            "you sent this very request in the last 10 minutes, and it would undo what somebody else \
+             has done since; if you mean that, send it with the header `Idempotency-Key`"
+                .to_owned(),
         ),
         Hazard::TooManyActions => (
             ProblemKind::BadRequest,

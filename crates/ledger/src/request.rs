@@ -207,7 +207,7 @@ impl<'a> Request<'a> {
     /// Tells a retry from another request under the same key. The reason is left out, since it does
     /// not alter what the request does. The hash is cryptographic, or whoever can choose a name in
     /// one request could have another taken for its retry.
-    pub(crate) fn fingerprint(&self) -> u64 {
+    pub fn fingerprint(&self) -> u64 {
         let hasher = BufWriter::with_capacity(HASHED_AT_ONCE, blake3::Hasher::new());
         let hasher = postcard::to_io(&(&self.preconditions, &self.changes), hasher).ok();
         let hash =

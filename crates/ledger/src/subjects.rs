@@ -26,6 +26,21 @@ impl Ledger {
         members.into_iter().map(|member| self.name(member))
     }
 
+    /// At most `limit` of its own members from the id `first` on, and the id of the next.
+    pub fn page_of_members(
+        &self,
+        group: &str,
+        first: u32,
+        limit: usize,
+    ) -> (Vec<Name>, Option<u32>) {
+        let reverse = self.reverse.pin();
+        let first =
+            self.subject(group).map(|group| Edge::link(Relation::Members, group, Id(first)));
+        let mut members = first.into_iter().flat_map(|first| reverse.view().edges_from(first));
+        let page = members.by_ref().take(limit).map(|edge| self.name(edge.to)).collect();
+        (page, members.next().map(|edge| edge.to.0))
+    }
+
     /// Whether `subject` is at either end of at most `limit` grants, memberships and tuples in all.
     pub fn has_facts_within(&self, subject: &str, limit: usize) -> bool {
         use Relation::{Grants, Groups, Members, Objects, Shares, Users, Usersets};

@@ -55,6 +55,13 @@ impl Suspensions {
     pub fn lock_out(&self, subject: &str) -> bool {
         lock_out(self.0.view(), subject, &[])
     }
+
+    /// Whether `subject` has joined any group.
+    pub fn has_groups(&self, subject: &str) -> bool {
+        let view = self.0.view();
+        view.id(Space::Subject, subject)
+            .is_some_and(|it| view.edges(Relation::Groups, it).next().is_some())
+    }
 }
 
 impl Ledger {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use inforce_ledger::Ledger;
 use inforce_protocol::Position;
 use inforce_state::{AppliedRights, State};
 use parking_lot::Mutex;
@@ -53,9 +52,9 @@ impl NextExpiry {
         Some(Position(self.applying.load(Relaxed))).filter(|&upto| upto != Position::ZERO)
     }
 
-    pub(crate) fn follow(&self, ledger: &Ledger) {
-        self.unix_ms.store(ledger.next_expiry().unwrap_or(NEVER), Relaxed);
-        self.needs_sweep.store(ledger.needs_sweep(), Relaxed);
+    pub(crate) fn follow(&self, state: &State) {
+        self.unix_ms.store(state.ledger.next_expiry().unwrap_or(NEVER), Relaxed);
+        self.needs_sweep.store(state.needs_sweep(), Relaxed);
         self.applying.store(0, Relaxed);
     }
 

@@ -10,10 +10,24 @@ use inforce_api::{
     ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
 };
 use inforce_ledger::{
-    Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, also_covered, condition_bytes,
+    Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, also_covered, condition_bytes, fold_subject,
 };
 
 use crate::{Error, MAX_UNLISTED};
+
+/// Who the administrators are.
+#[derive(Clone, Copy)]
+pub struct Staff<'a> {
+    /// Whether one has this name.
+    pub is_administrator: &'a dyn Fn(&str) -> bool,
+    /// Whether that one has the right `provision`.
+    pub may_provision: &'a dyn Fn(&str) -> bool,
+}
+
+impl Staff<'_> {
+    pub(crate) const NOBODY: Self =
+        Self { is_administrator: &|_| false, may_provision: &|_| false };
+}
 
 /// Collects the changes of one position.
 pub(crate) struct Access<'a> {
@@ -21,7 +35,9 @@ pub(crate) struct Access<'a> {
     ledger: &'a Ledger,
     /// The same, if it has stores. Taken late, since that waits for the reverse index.
     pin: OnceCell<Option<Pin>>,
-    is_administrator: &'a dyn Fn(&str) -> bool,
+    staff: Staff<'a>,
+    /// See [`LogEntry::ignores_case`](crate::LogEntry::ignores_case).
+    ignores_case: bool,
     changes: Vec<Change>,
     /// How many of them count towards the limits on a request.
     counted_changes: usize,
@@ -32,11 +48,12 @@ pub(crate) struct Access<'a> {
 }
 
 impl<'a> Access<'a> {
-    pub(crate) fn new(ledger: &'a Ledger, is_administrator: &'a dyn Fn(&str) -> bool) -> Self {
+    pub(crate) fn new(ledger: &'a Ledger, staff: Staff<'a>, ignores_case: bool) -> Self {
         Self {
             ledger,
             pin: Default::default(),
-            is_administrator,
+            staff,
+            ignores_case,
             changes: Default::default(),
             counted_changes: 0,
             counted_bytes: 0,
@@ -62,7 +79,26 @@ impl<'a> Access<'a> {
     }
 
     pub(crate) fn is_administrator(&self, name: &str) -> bool {
-        (self.is_administrator)(name)
+        (self.staff.is_administrator)(name)
+    }
+
+    pub(crate) fn may_provision(&self, name: &str) -> bool {
+        (self.staff.may_provision)(name)
+    }
+
+    /// The other subjects that a provider cannot tell from `name`.
+    pub(crate) fn known_spellings(&self, name: &Name) -> Vec<Name> {
+        if self.ignores_case { self.ledger.other_spellings(name).collect() } else { Vec::new() }
+    }
+
+    pub(crate) fn unknown_folded_spelling(&self, name: &Name) -> Option<Name> {
+        let folded = Name::new(&*fold_subject(name)).ok()?;
+        (self.ignores_case && folded != *name && !self.ledger.knows_subject(&folded))
+            .then_some(folded)
+    }
+
+    pub(crate) fn is_same_name(&self, one: &Name, other: &Name) -> bool {
+        one == other || (self.ignores_case && fold_subject(one) == fold_subject(other))
     }
 
     pub(crate) fn has_members(&self, name: &Name) -> bool {
@@ -169,6 +205,17 @@ impl<'a> Access<'a> {
         self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
     }
 
+    /// Deletes a group that the directory does not list. It stays handed over until its last part.
+    pub(crate) fn delete_handed_over(&mut self, group: &Name) {
+        self.offboard(group);
+        self.is_partial |= self.has_members_from(group, MAX_UNLISTED);
+        self.remove(self.ledger.members_of(group, MAX_UNLISTED), [group; 2]);
+        if self.is_partial {
+            let adoptable = Name::new(ADOPTABLE).expect("it is a name");
+            self.take_away(Change::Join { subject: group.clone(), group: adoptable });
+        }
+    }
+
     /// Vacates a group's name, and takes out the `listed` members, or some others if there are none.
     pub(crate) fn disband_partly(&mut self, group: &Name, listed: Vec<Name>) {
         self.is_partial = true;
@@ -195,7 +242,7 @@ impl<'a> Access<'a> {
     }
 
     /// Leaves nothing for the next holder of a name, except that suspensions and blocks stay with it.
-    fn vacate(&mut self, name: &Name) {
+    pub(crate) fn vacate(&mut self, name: &Name) {
         if self.ledger.is_in_suspended_group(name) {
             self.suspend(name);
         }
@@ -203,7 +250,7 @@ impl<'a> Access<'a> {
     }
 
     /// Moves grants, tuples, groups, members and any suspension to another name.
-    pub(crate) fn rename(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
+    pub(crate) fn transfer(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let ledger = self.ledger;
         for HeldGrant { action, resource, expires_at, .. } in ledger.grants_of(old) {
             self.push(Change::Grant { subject: new.clone(), action, resource, expires_at })?;
@@ -225,9 +272,7 @@ impl<'a> Access<'a> {
         if ledger.is_suspended(old) {
             self.push(Change::Suspend { subject: new.clone() })?;
         }
-        self.move_tuples(old, new)?;
-        self.vacate(old);
-        Ok(())
+        self.move_tuples(old, new)
     }
 
     /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.

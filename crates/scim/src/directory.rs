@@ -5,13 +5,14 @@ mod cost;
 mod follow;
 mod people;
 mod provision;
+mod spellings;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Ledger, deactivation_bytes};
+use inforce_ledger::{Ledger, deactivation_bytes, fold_case, fold_subject};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,6 +62,9 @@ pub struct Directory {
     /// What deactivating every user could add to the state.
     #[serde(skip)]
     reserved_bytes: u64,
+    /// The same for their folded spellings.
+    #[serde(skip)]
+    folded_bytes: u64,
 }
 
 impl Serialize for Directory {
@@ -80,6 +84,8 @@ impl<'de> Deserialize<'de> for Directory {
         directory.record_bytes = directory.records.iter().flatten().map(|it| it.1.bytes()).sum();
         let users = directory.all(Kind::User).iter();
         directory.reserved_bytes = users.map(|(&id, user)| user.reserved_bytes(id)).sum();
+        let users = directory.all(Kind::User).iter();
+        directory.folded_bytes = users.map(|(&id, user)| user.folded_bytes(id)).sum();
         Ok(directory)
     }
 }
@@ -110,8 +116,8 @@ impl Directory {
 
     /// The room that the state must keep for deactivations. A name that it knows now counts too,
     /// since any revocation may be the last that mentions it.
-    pub fn reserved_bytes(&self) -> u64 {
-        self.reserved_bytes
+    pub fn reserved_bytes(&self, ignores_case: bool) -> u64 {
+        self.reserved_bytes + if ignores_case { self.folded_bytes } else { 0 }
     }
 
     /// The subject of the user or the group that has this id.
@@ -143,16 +149,16 @@ impl Directory {
         self.named(Kind::User, subject).find(|it| *it.1.subject == *subject)
     }
 
-    /// The resources whose subject this is, without regard to ASCII case.
+    /// The resources whose subject this is, without regard to case.
     fn named(&self, kind: Kind, subject: &str) -> impl Iterator<Item = (Id, &Record)> {
         let ids =
             paired(&self.by_subject, self.subject_key(subject)).filter(move |id| id.kind == kind);
         let records = ids.filter_map(|id| Some((id, &**self.record(id)?)));
-        records.filter(move |it| it.1.subject.eq_ignore_ascii_case(subject))
+        records.filter(move |it| fold_case(&it.1.subject) == fold_case(subject))
     }
 
     fn subject_key(&self, subject: &str) -> u64 {
-        self.hasher.hash_one(subject.to_ascii_lowercase())
+        self.hasher.hash_one(fold_case(subject))
     }
 
     pub(crate) fn resource(&self, id: Id, with_members: bool) -> Option<Resource> {
@@ -173,6 +179,16 @@ impl Directory {
         paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
     }
 
+    /// The resources that have this name, in any case.
+    pub(crate) fn with_name(&self, kind: Kind, name: &str) -> Vec<Id> {
+        let Ok(subject) = TypedId { kind: kind.subject_type(), id: name }.subject() else {
+            return Vec::new();
+        };
+        // Release 0.1 let 2 users differ only by case beyond ASCII, and a provider expects one.
+        let exact = self.named(kind, &subject).find(|it| it.1.subject == subject);
+        exact.map_or_else(|| self.named(kind, &subject).map(|it| it.0).collect(), |it| vec![it.0])
+    }
+
     pub(crate) fn members(&self, group: Id) -> impl Iterator<Item = Id> {
         paired(&self.members, group)
     }
@@ -189,12 +205,20 @@ impl Directory {
         paired(&groups, id).for_each(|group| self.set_member(group, id, false));
     }
 
+    fn insert(&mut self, id: Id, record: Record) {
+        self.by_key.extend(record.keys(id));
+        self.by_subject.insert((self.subject_key(&record.subject), id));
+        self.store(id, record);
+    }
+
     fn store(&mut self, id: Id, record: Record) {
         self.record_bytes += record.bytes();
         self.reserved_bytes += record.reserved_bytes(id);
+        self.folded_bytes += record.folded_bytes(id);
         if let Some(old) = self.records[id.kind as usize].insert(id, record.into()) {
             self.record_bytes -= old.bytes();
             self.reserved_bytes -= old.reserved_bytes(id);
+            self.folded_bytes -= old.folded_bytes(id);
         }
     }
 
@@ -202,6 +226,7 @@ impl Directory {
         let record = self.records[id.kind as usize].remove(&id)?;
         self.record_bytes -= record.bytes();
         self.reserved_bytes -= record.reserved_bytes(id);
+        self.folded_bytes -= record.folded_bytes(id);
         self.by_subject.remove(&(self.subject_key(&record.subject), id));
         for key in record.keys(id) {
             self.by_key.remove(&key);
@@ -232,6 +257,15 @@ impl Record {
 
     fn reserved_bytes(&self, id: Id) -> u64 {
         if id.kind == Kind::User { deactivation_bytes(&self.subject) } else { 0 }
+    }
+
+    fn folded_bytes(&self, id: Id) -> u64 {
+        let folded = fold_subject(&self.subject);
+        if id.kind == Kind::User && *folded != *self.subject {
+            deactivation_bytes(&folded)
+        } else {
+            0
+        }
     }
 
     pub(crate) fn attributes(&self) -> Object {

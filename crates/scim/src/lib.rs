@@ -20,6 +20,7 @@ mod revision;
 mod schema;
 mod view;
 
+pub use access::Staff;
 pub use directory::{Directory, MAX_UNLISTED, Provisioned, Resource};
 pub use error::Error;
 pub use id::{Id, Kind};

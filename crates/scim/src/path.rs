@@ -10,6 +10,9 @@ use crate::Kind;
 /// How deep brackets may nest. The parser recurses for each.
 const MAX_DEPTH: usize = 16;
 
+/// Enough to name 20,000 members. What is parsed takes up to 40 times the memory of its text.
+const MAX_BYTES: usize = 1 << 20;
+
 /// A path as it was written, without the core schema's URN.
 #[derive(Debug)]
 pub(crate) struct Path<'a> {
@@ -69,6 +72,7 @@ struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     fn whole<T>(kind: Kind, text: &'a str, rule: fn(&mut Self) -> Option<T>) -> Option<T> {
+        (text.len() <= MAX_BYTES).then_some(())?;
         let mut parser = Self { kind, rest: text.trim_end(), depth: 0 };
         rule(&mut parser).filter(|_| parser.rest.is_empty())
     }

@@ -11,6 +11,7 @@ use crate::{Directory, Error, Id, Kind, Object, Projection, View};
 
 /// A filter without an index makes each of its tests on every resource.
 const MAX_TESTS: usize = 32;
+const MAX_FILTER_BYTES: usize = 64 << 10;
 
 const DEFAULT_COUNT: i64 = 100;
 pub(crate) const MAX_COUNT: i64 = 1_000;
@@ -40,6 +41,12 @@ impl Query {
         let query = serde_json::from_value(search.into());
         let query = query.map_err(|error| Error::Problem(error.into()))?;
         Ok((query, Projection { attributes, excluded_attributes }))
+    }
+
+    /// Whether it asks only for resources whose id, name or email the asker knows.
+    pub fn is_lookup(&self, kind: Kind) -> bool {
+        let filter = self.filter.as_ref().and_then(|it| parse(kind, it));
+        filter.is_some_and(|it| candidates(&Directory::default(), kind, &it).is_some())
     }
 
     /// One page of the resources of these `kinds`, oldest first.
@@ -86,15 +93,18 @@ fn matching(directory: &Directory, kinds: &[Kind], filter: &str) -> Result<Vec<I
 }
 
 fn parse(kind: Kind, filter: &str) -> Option<Filter> {
-    let filter = Filter::of(&Expression::parse(kind, filter)?, &|name| kind.attribute(name))?;
+    let expression =
+        (filter.len() <= MAX_FILTER_BYTES).then(|| Expression::parse(kind, filter))??;
+    let filter = Filter::of(&expression, &|name| kind.attribute(name))?;
     (filter.tests().len() <= MAX_TESTS).then_some(filter)
 }
 
 /// A provider looks each person up before it touches them, so those lookups must not scan.
 fn candidates(directory: &Directory, kind: Kind, filter: &Filter) -> Option<Vec<Id>> {
-    let keyed = [(None, kind.named_by()), (None, EXTERNAL_ID), (Some(EMAILS), "value")];
+    let keyed = [(None, EXTERNAL_ID), (Some(EMAILS), "value")];
     filter.candidates(None, &|within, name, text| match (within, name) {
         (None, ID) => Some(Id::parse(text).into_iter().filter(|id| id.kind == kind).collect()),
+        (None, _) if name == kind.named_by() => Some(directory.with_name(kind, text)),
         compared => keyed.contains(&compared).then(|| directory.called(kind, text).collect()),
     })
 }

@@ -4,7 +4,6 @@
 //! the log after a later one. Such a request may still remove access, but never restore it.
 
 use imbl::OrdMap;
-use inforce_api::Name;
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,13 +21,15 @@ pub struct LogEntry {
     pub unix_ms: u64,
     /// Whether the sender has the right `change` too, and so gains nothing by taking a name.
     pub sender_may_change: bool,
+    /// Whether the operation reaches every spelling of a name. Those of release 0.1 did not.
+    pub ignores_case: bool,
 }
 
 /// Access that a provider can remove.
 #[derive(Clone, Copy)]
 pub(crate) enum Entitlement<'a> {
     /// A user's being active under this name.
-    Login(&'a Name),
+    Login(&'a str),
     /// Being in a group: the group, then the member.
     Membership(Id, Id),
     /// Every membership of a group. A whole list of members removes all whom the list leaves out.

@@ -9,6 +9,7 @@ use inforce_rights::{Actor, Administrators, Context, Credential, Need, Refusal};
 use inforce_scim::Directory;
 
 use super::accounts::Accounts;
+use super::appointments::has_other_rights;
 use super::mode::Mode;
 
 /// All that an administrator's rights and allowances depend on, at the last position applied.
@@ -64,6 +65,19 @@ impl AppliedRights {
             return Err(Refusal::Unidentified(name.to_string()));
         }
         self.mode.admit_need(actor.credential, need).map(|()| rights.clone())
+    }
+
+    /// Whether `actor` is the identity provider, and is locked out only because it could be a user who
+    /// has left. Its removals must go on, or everybody who leaves later would keep their access.
+    pub fn may_only_remove(&self, actor @ Actor { name, credential }: &Actor, now_ms: u64) -> bool {
+        let locked_out = &|it: &str| self.suspensions.lock_out(it);
+        let mut provisioners = self.administrators.all().filter(|(_, rights)| rights.provision);
+        matches!(credential, Credential::Token(_))
+            && self.directory.is_only_suspected(name)
+            && !self.suspensions.has_groups(name)
+            && (self.administrators.admit(actor, Need::Provision, Context { now_ms, locked_out }))
+                .is_ok_and(|rights| !has_other_rights(rights))
+            && provisioners.all(|(it, _)| it == name)
     }
 
     /// One administrator, with their user and their tokens.

@@ -107,9 +107,10 @@ impl State {
         is_admitted.then_some(()).ok_or_else(|| Refusal::Unidentified(name.to_string()))
     }
 
-    /// Takes on the directory as a request of `sender` has left it.
-    pub(super) fn replace_directory(&mut self, mut directory: Directory, sender: &Name) {
-        if self.administrators.contains(sender) {
+    /// Takes on the directory as a request of `sender` has left it. There is no sender to note if it
+    /// may only remove people, and is to stay so.
+    pub(super) fn replace_directory(&mut self, mut directory: Directory, sender: Option<&Name>) {
+        if let Some(sender) = sender.filter(|it| self.administrators.contains(it)) {
             directory.note_sender(sender, &self.directory);
         }
         self.directory = directory;
@@ -163,7 +164,7 @@ fn is_provider(rights: &Rights, is: Option<InDirectory>) -> bool {
 }
 
 /// Whether there is any besides `provision`.
-fn has_other_rights(rights: &Rights) -> bool {
+pub(super) fn has_other_rights(rights: &Rights) -> bool {
     *rights != Rights { provision: rights.provision, ..Rights::default() }
 }
 

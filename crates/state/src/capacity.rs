@@ -12,6 +12,7 @@ use inforce_scim::{Operation, Provisioned};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Allowance;
+use super::old_leavers::OldLeavers;
 use super::{AppliedRights, State};
 
 /// What an entry takes in the log and the trail besides its command.
@@ -60,7 +61,7 @@ impl State {
     pub fn size(&self) -> StateSize {
         StateSize {
             bytes: self.ledger.size(),
-            reserved_bytes: self.directory.reserved_bytes(),
+            reserved_bytes: self.directory.reserved_bytes(self.old_leavers == OldLeavers::Done),
             ceiling_bytes: self.ceiling.0,
             directory_bytes: self.directory.size(),
             expiry_bytes: self.ledger.expiry_bytes(),

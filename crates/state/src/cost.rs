@@ -10,7 +10,7 @@ use bytes::Bytes;
 use inforce_log::Cost;
 use inforce_scim::Operation;
 
-use super::command::{Command, Write};
+use super::command::{Command, Edition, Write};
 use super::execute::unreadable;
 use super::{At, Consequences, State};
 
@@ -31,9 +31,17 @@ impl State {
             Command::decode(command).map_err(|error| unreadable(at.position, error))?;
         let sender = decoded.sender(rest);
         let is_judged_in = |steps| sender.as_ref().is_none_or(|it| self.judges_within(it, steps));
+        let ignores_case = at.edition != Edition::First;
         let is_within = match cost {
+            Cost::Usual | Cost::Brief
+                if ignores_case && self.has_many_spellings(&decoded, rest) =>
+            {
+                false
+            }
             Cost::Usual => is_judged_in(USUAL_STEPS) && !self.renames_user(&decoded, rest),
-            Cost::Brief => is_judged_in(BRIEF_STEPS) && self.applies_briefly(&decoded, rest),
+            Cost::Brief => {
+                is_judged_in(BRIEF_STEPS) && self.applies_briefly(&decoded, rest, ignores_case)
+            }
             Cost::Search | Cost::OpenEnded => true,
         };
         if is_within {
@@ -66,13 +74,20 @@ impl State {
         })
     }
 
-    fn applies_briefly(&self, command: &Command, rest: &[u8]) -> bool {
+    fn has_many_spellings(&self, command: &Command, rest: &[u8]) -> bool {
+        matches!(command, Command::Provision(_))
+            && Operation::decode(rest)
+                .is_ok_and(|it| !self.directory.has_few_spellings(&it, &self.ledger))
+    }
+
+    fn applies_briefly(&self, command: &Command, rest: &[u8], ignores_case: bool) -> bool {
         match command {
             Command::Write { .. } => {
                 postcard::from_bytes(rest).is_ok_and(|it| self.writes_briefly(&it))
             }
-            Command::Provision(_) => Operation::decode(rest)
-                .is_ok_and(|operation| self.directory.applies_briefly(&operation, &self.ledger)),
+            Command::Provision(_) => Operation::decode(rest).is_ok_and(|operation| {
+                self.directory.applies_briefly(&operation, &self.ledger, ignores_case)
+            }),
             _ => true,
         }
     }

@@ -11,7 +11,7 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
-use super::command::{Command, FirstSent, Write};
+use super::command::{Command, Edition, FirstSent, Write};
 use super::{At, Consequences, State};
 
 impl State {
@@ -25,6 +25,7 @@ impl State {
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
             Command::decode(command).map_err(|error| unreadable(at.position, error))?;
+        self.note_edition(at.edition);
         let sender = decoded.sender(rest);
         let before = self.usage();
         let news_before = consequences.news.len();
@@ -59,6 +60,9 @@ impl State {
                     Err(refusal) => (Err(refusal), EventKind::Act(act)),
                 };
                 (done.map(outcome_of), kind, in_force)
+            }
+            Command::Sweep(in_force) if at.edition != Edition::First && self.has_old_leavers() => {
+                return self.sweep_old_leavers(at, in_force, consequences).map(|()| Bytes::new());
             }
             Command::Expire(in_force, _) | Command::Sweep(in_force) => {
                 let delta = match decoded {
@@ -177,7 +181,7 @@ impl State {
         let write =
             &postcard::from_bytes::<Write>(encoded).map_err(|it| unreadable(position, it))?;
         let request = &write.request;
-        match timely.and_then(|()| self.screen(unix_ms, credential, write)) {
+        match timely.and_then(|()| self.screen(at.edition, unix_ms, credential, write)) {
             Err(refusal) => {
                 self.ledger.pass(position);
                 return Ok(self.unless_applied(request, refusal));
@@ -207,6 +211,7 @@ impl State {
                 self.directory.forget_vacated(&request.changes);
             }
             self.directory.follow(&request.changes, &self.ledger);
+            self.repeats.note(request, &self.ledger);
         }
         delta.merge(effect);
         Ok(Ok(outcome))
@@ -219,7 +224,7 @@ impl State {
         credential: Credential,
         write: &Write<'_>,
     ) -> Result<Outcome, Refusal> {
-        match self.screen(unix_ms, credential, write) {
+        match self.screen(Edition::CURRENT, unix_ms, credential, write) {
             Ok(objection) => Ok(self.ledger.dry_run(&write.request, objection)),
             Err(refusal) => self.unless_applied(&write.request, refusal),
         }
@@ -228,6 +233,7 @@ impl State {
     /// Judges the sender's rights, the room, and then the safeguards.
     fn screen(
         &self,
+        edition: Edition,
         now_ms: u64,
         credential: Credential,
         Write { request, refuse }: &Write<'_>,
@@ -239,7 +245,13 @@ impl State {
         self.spare_providers(request)?;
         self.admit_size(request, now_ms)?;
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
-        Ok(self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it)))
+        let objection =
+            self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it));
+        if objection.is_some() || edition == Edition::First {
+            return Ok(objection);
+        }
+        let repeat = self.repeats.objection(request, &self.ledger);
+        Ok(repeat.or_else(|| self.directory.objection(&request.changes, &self.ledger)))
     }
 
     /// What the receipt of `changes` needs of this state.

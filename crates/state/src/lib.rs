@@ -13,7 +13,9 @@ pub mod enrolments;
 mod execute;
 mod founding;
 pub mod mode;
+mod old_leavers;
 pub mod provision;
+mod repeats;
 mod skip;
 pub mod snapshot;
 #[cfg(test)]
@@ -43,6 +45,9 @@ use self::enrolments::Enrolments;
 use self::execute::unreadable;
 pub use self::founding::FoundingKind;
 use self::mode::Mode;
+use self::old_leavers::OldLeavers;
+pub use self::repeats::KEYLESS;
+use self::repeats::Repeats;
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {
@@ -71,6 +76,8 @@ pub struct State {
     /// How the history began.
     pub founding_kind: FoundingKind,
     ceiling: Ceiling,
+    old_leavers: OldLeavers,
+    repeats: Repeats,
 }
 
 /// Where an entry is in the log, and when the leader appended it.
@@ -147,6 +154,8 @@ impl State {
             accounts: Accounts::default(),
             founding_kind: FoundingKind::default(),
             ceiling: Ceiling::default(),
+            old_leavers: OldLeavers::default(),
+            repeats: Repeats::default(),
         })
     }
 

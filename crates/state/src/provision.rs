@@ -8,10 +8,10 @@ use inforce_api::AuditOutcome;
 use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_rights::{Context, Need, Refusal};
-use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource};
+use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource, Staff};
 use serde::{Deserialize, Serialize};
 
-use super::command::Provision;
+use super::command::{Edition, Provision};
 use super::{At, Consequences, State};
 
 /// What became of an operation, if its actor had the right.
@@ -37,18 +37,30 @@ impl State {
     ) -> io::Result<Bytes> {
         let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms: unix_ms, locked_out };
-        let is_administrator = &|it: &str| self.administrators.contains(it);
-        let judged =
-            self.administrators.admit(actor, Need::Provision, context).and_then(|rights| {
-                self.admit_provisioner(actor)?;
-                let part = self.mode.admit_operation(actor.credential, operation)?;
-                let arrived = *arrived;
-                let sender_may_change = rights.change;
-                let entry = LogEntry { arrived, position, unix_ms, sender_may_change };
-                let apply =
-                    |it: &_| self.directory.apply(it, &self.ledger, is_administrator, entry);
-                self.within_ceiling(part.as_ref().unwrap_or(operation), apply)
-            });
+        let admitted = self.administrators.admit(actor, Need::Provision, context);
+        let only_removes = admitted.is_err()
+            && self.applied_rights().may_only_remove(actor, unix_ms)
+            && at.edition != Edition::First;
+        let apply = |operation: &Operation, sender_may_change| {
+            let part = self.mode.admit_operation(actor.credential, operation)?;
+            let ignores_case = at.edition != Edition::First;
+            let entry =
+                LogEntry { arrived: *arrived, position, unix_ms, sender_may_change, ignores_case };
+            let apply = |it: &_| {
+                self.with_staff(|staff| self.directory.apply(it, &self.ledger, staff, entry))
+            };
+            self.within_ceiling(part.as_ref().unwrap_or(operation), apply)
+        };
+        let judged = match admitted {
+            Ok(rights) => {
+                self.admit_provisioner(actor).and_then(|()| apply(operation, rights.change))
+            }
+            Err(_) if only_removes && operation.only_removes() => apply(operation, false),
+            Err(_) if only_removes => (operation.deactivation())
+                .ok_or_else(|| Refusal::Unidentified(actor.name.to_string()))
+                .and_then(|it| apply(&it, false)),
+            Err(refusal) => Err(refusal),
+        };
         let reason = operation.reason();
         // Only the last part takes the command's own idempotency key.
         let is_partial = matches!(judged, Ok(Ok(Provisioned { is_partial: true, .. })));
@@ -69,7 +81,7 @@ impl State {
                 if outcome != Outcome::Applied {
                     return encode(&Err(Refusal::IdReused));
                 }
-                self.replace_directory(directory.clone(), &actor.name);
+                self.replace_directory(directory.clone(), (!only_removes).then_some(&actor.name));
                 delta.merge(effect);
                 AuditOutcome::Applied
             }
@@ -87,6 +99,13 @@ impl State {
             if is_partial { Progress::Partial } else { Progress::Done(it.resource) }
         };
         encode(&judged.map(|applied| applied.map(progress)))
+    }
+
+    pub(super) fn with_staff<T>(&self, work: impl FnOnce(Staff<'_>) -> T) -> T {
+        work(Staff {
+            is_administrator: &|it| self.administrators.contains(it),
+            may_provision: &|it| self.administrators.rights(it).is_some_and(|it| it.provision),
+        })
     }
 
     /// In a full state or directory a deletion still applies, and so does a deactivation, if need be without the

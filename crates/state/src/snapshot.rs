@@ -18,6 +18,8 @@ use super::accounts::Accounts;
 use super::capacity::Ceiling;
 use super::enrolments::Enrolments;
 use super::mode::Mode;
+use super::old_leavers::OldLeavers;
+use super::repeats::{Repeats, SavedRepeats};
 use super::{FoundingKind, State};
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
@@ -43,6 +45,8 @@ pub struct Snapshot {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Additions {
     founding_kind: FoundingKind,
+    old_leavers: OldLeavers,
+    repeats: SavedRepeats,
 }
 
 impl State {
@@ -68,7 +72,11 @@ impl State {
             accounts: self.accounts.clone(),
             ceiling: self.ceiling,
         };
-        let additions = Additions { founding_kind: self.founding_kind };
+        let additions = Additions {
+            founding_kind: self.founding_kind,
+            old_leavers: self.old_leavers,
+            repeats: self.repeats.save(),
+        };
         Box::new(move |out| {
             ledger.write(&mut *out)?;
             trail()?.write(&mut *out)?;
@@ -104,6 +112,8 @@ impl State {
             accounts: snapshot.accounts,
             founding_kind: additions.founding_kind,
             ceiling: snapshot.ceiling,
+            old_leavers: additions.old_leavers,
+            repeats: Repeats::restore(additions.repeats),
         };
         state.set_membership(snapshot.nodes, snapshot.roster);
         state.replace(snapshot.replaced);

@@ -2,6 +2,8 @@
 
 mod costs;
 mod departures;
+mod retries;
+mod spellings;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

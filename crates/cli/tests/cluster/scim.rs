@@ -374,6 +374,23 @@ async fn a_request_for_a_group_that_fails_still_takes_members_out_and_adds_none(
 }
 
 #[tokio::test]
+async fn a_provider_without_a_flag_looks_up_and_deactivates_after_a_deactivation_by_hand() {
+    let cluster = Cluster::start(0).await;
+    let token = cluster.appoint("okta", "--provision").await;
+    let okta = Provider { token, ..cluster.provider() };
+    okta.create("Users", json!({"userName": "ana"})).await;
+    let (eva, _) = okta.create("Users", json!({"userName": "Éva"})).await;
+    cluster.inforce("join ana scim/deactivated").run().await.succeeded();
+
+    assert_eq!(okta.get("Users?filter=userName eq \"éva\"").await.1["totalResults"], 1);
+    let (_, mut user) = okta.get(&eva).await;
+    user["active"] = false.into();
+    assert_eq!(okta.send(Method::PUT, &eva, user).await.1["active"], false);
+    assert_eq!(okta.send(Method::PATCH, &eva, patch(active(true))).await.0, 403);
+    assert_eq!(okta.get("Users").await.0, 403);
+}
+
+#[tokio::test]
 async fn of_simultaneous_creations_on_all_nodes_one_gets_the_name() {
     let cluster = Cluster::start(0).await;
     let create = async |(turn, name): (usize, &str)| {

@@ -122,6 +122,19 @@ impl Ledger {
         home.flatten().is_some_and(|home| !self.stores.labels[&home.label.0].can_deny)
     }
 
+    /// Whether `op` would add or remove a tuple, or put another model in force.
+    pub fn would_alter(&self, op: &Op<'_>) -> bool {
+        match *op {
+            Op::WriteTuple { tuple, .. } => !self.has(tuple) || self.has_tombstone(tuple),
+            Op::DeleteTuple { tuple, .. } => self.has(tuple),
+            Op::WriteModel { store, definition, .. } => {
+                let newest = self.stores.find(store).and_then(|store| store.model(None));
+                newest.is_none_or(|model| model.json() != definition)
+            }
+            _ => false,
+        }
+    }
+
     fn has(&self, tuple: TupleKey<'_>) -> bool {
         self.edge(tuple).is_some_and(|edge| self.index.view().contains(edge))
     }

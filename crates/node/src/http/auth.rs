@@ -51,6 +51,33 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        Self::authenticate(request, api).await?.charge(api).await
+    }
+}
+
+impl Caller {
+    /// The caller of a SCIM request, who may be one that [may only remove](inforce_state::AppliedRights::may_only_remove).
+    pub(super) async fn provider(request: &Parts, api: &Api) -> Result<Self, Problem> {
+        let caller = Self::authenticate(request, api).await?;
+        if !api.may_only_remove(&caller) {
+            let admitted =
+                async { api.admit(&caller.clone().charge(api).await?, Need::Provision).await };
+            match admitted.await {
+                Err(_) if api.may_only_remove(&caller) => {}
+                admitted => return admitted.map(|_| caller),
+            }
+        }
+        api.rate_limiter.charge(
+            &caller.0.name,
+            Duration::from_secs(1) / api.access.requests_per_second.get(),
+        )?;
+        if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
+            charge.transfer(Payer::Caller(caller.0.name.as_str().into()))?;
+        }
+        Ok(caller)
+    }
+
+    async fn authenticate(request: &Parts, api: &Api) -> Result<Self, Problem> {
         let token = inforce_http::bearer(&request.headers)?;
         let actor = match (Presented::parse(token), &api.access.provider) {
             _ if api.access.root.matches(token) => Actor::root(),
@@ -59,14 +86,17 @@ impl FromRequestParts<Arc<Api>> for Caller {
             (None, None) => return Err(Refusal::BadToken.into()),
         };
         request_log::note_caller(&actor.name);
-        let caller = Self(actor);
-        api.limit_rate(&caller)?;
+        Ok(Self(actor))
+    }
+
+    async fn charge(self, api: &Api) -> Result<Self, Problem> {
+        api.limit_rate(&self)?;
         // A stranger's budget has no room for a body, so it is settled now who pays.
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
-            api.screen(&caller).await?;
-            charge.transfer(api.payer_for(&caller))?;
+            api.screen(&self).await?;
+            charge.transfer(api.payer_for(&self))?;
         }
-        Ok(caller)
+        Ok(self)
     }
 }
 
@@ -179,6 +209,12 @@ impl Api {
         let rights = applied.admit(actor, need, self.peers.wall_clock.unix_ms())?;
         self.leases.admit_until(applied.administrators.expiry_ms(actor.credential))?;
         Ok(rights)
+    }
+
+    pub(super) fn may_only_remove(&self, Caller(actor): &Caller) -> bool {
+        let applied = self.node.reader.rights.get();
+        applied.may_only_remove(actor, self.peers.wall_clock.unix_ms())
+            && self.leases.admit_until(applied.administrators.expiry_ms(actor.credential)).is_ok()
     }
 
     fn identify(&self, token: &Presented) -> Result<Actor, Problem> {

@@ -20,6 +20,7 @@ use inforce_index::relate::Unanswerable;
 use inforce_ledger::{Pin, Store};
 use inforce_openfga::{Code, Failure};
 use inforce_rights::Need;
+use inforce_state::KEYLESS;
 use inforce_state::command::FirstSent;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -119,7 +120,12 @@ impl<P: Clone + Send + 'static> Call<P> {
         T: Serialize + DeserializeOwned + Send + 'static,
     {
         self.api.admit(&self.caller, Need::Read).await?;
-        let question = self.api.documents.json(self.body()).await?;
+        let mut bytes = self.api.documents.bytes(self.body()).await?;
+        // To OpenFGA, no body is a message with no fields.
+        if bytes.trim_ascii().is_empty() {
+            bytes = b"{}".into();
+        }
+        let question = self.api.documents.parse_into(bytes, Ok).await?;
         request_log::note_question(&question);
         Ok(question)
     }
@@ -151,7 +157,10 @@ impl<P: Clone + Send + 'static> Call<P> {
         &self,
     ) -> Result<impl FnOnce(Vec<Change>) -> Result<Draft, Failure> + use<P>, Failure> {
         let encode = self.api.encoder(&self.caller, self.first_sent).await?;
-        let id = self.id.clone().unwrap_or_else(RequestId::random);
+        let id = self
+            .id
+            .clone()
+            .map_or_else(|| format!("{KEYLESS}{}", RequestId::random()).parse(), Ok)?;
         Ok(move |changes| Ok(encode(&WriteRequest { id, ..WriteRequest::new(changes) })?))
     }
 

@@ -16,7 +16,6 @@ use axum::response::{IntoResponse, Response};
 use inforce_api::{Problem, ProblemKind};
 use inforce_http::{BaseUrl, Charge, Path, Query};
 use inforce_protocol::Position;
-use inforce_rights::Need;
 use inforce_scim::{Error, Id, Kind, View};
 use serde::Deserialize;
 use serde_json::Value;
@@ -80,8 +79,7 @@ impl FromRequestParts<Arc<Api>> for Scim {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
         let arrival = api.stalls.arrival(&api.node.reader.rights);
         let before_pause = api.arrivals.before_pause();
-        let caller = Caller::from_request_parts(request, api).await?;
-        api.admit(&caller, Need::Provision).await?;
+        let caller = Caller::provider(request, api).await?;
         let Path(target) = Path::from_request_parts(request, api).await?;
         let Query(projection) = Query::from_request_parts(request, api).await?;
         let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;

@@ -5,7 +5,8 @@
 //! *unidentified*. She could be any user, so the first deactivation locks her out, unless she sent
 //! it herself: a provider must not stop itself.
 
-use inforce_api::{InDirectory, Name};
+use inforce_api::{DEACTIVATED, InDirectory, Name};
+use inforce_ledger::Ledger;
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, Record};
@@ -25,6 +26,16 @@ impl Directory {
     /// Whether the provider has sent any user, even if it has deleted them all since.
     pub fn is_in_use(&self) -> bool {
         self.has_had_leaver || !self.all(Kind::User).is_empty()
+    }
+
+    /// Whether some user may have been deactivated, deleted or renamed.
+    pub fn may_have_leavers(&self, ledger: &Ledger) -> bool {
+        self.is_in_use() && ledger.knows_subject(DEACTIVATED)
+    }
+
+    /// Whether the administrator `name` was said to be some user, even one who has been deleted since.
+    pub fn is_stated_user(&self, name: &str) -> bool {
+        matches!(self.administrators.get(name), Some(Stated::User(_)))
     }
 
     /// Who the administrator `name` is, unless she is unidentified or her user has been deleted.
@@ -100,9 +111,13 @@ impl Directory {
 
     /// Whether the administrator `name` is locked out because she may be a user who has left.
     pub fn may_have_left(&self, name: &str) -> bool {
-        let is_stated = matches!(self.administrators.get(name), Some(Stated::User(_)));
         let could_be_a_leaver = self.has_had_leaver && !self.is_sole_sender(name);
-        (could_be_a_leaver || is_stated) && self.identify(name).is_none()
+        (could_be_a_leaver || self.is_stated_user(name)) && self.identify(name).is_none()
+    }
+
+    /// The same, if nothing ties her to any particular user.
+    pub fn is_only_suspected(&self, name: &str) -> bool {
+        self.may_have_left(name) && !self.is_stated_user(name) && !self.has_user(name)
     }
 
     /// Whether the administrator `name` is locked out: under that name, or as any user whom she is

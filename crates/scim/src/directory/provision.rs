@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inforce_api::{Change, DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Ledger, Op};
+use inforce_ledger::{Ledger, Op, fold_subject};
 use serde_json::Value;
 
 use super::{Directory, Record, Resource, paired};
-use crate::access::Access;
+use crate::access::{Access, Staff};
 use crate::removals::Entitlement;
 use crate::schema::{ACTIVE, EXTERNAL_ID};
 use crate::{Error, Id, Kind, LogEntry, Object, Operation, Revision};
@@ -39,11 +39,10 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
-        is_administrator: &dyn Fn(&str) -> bool,
+        staff: Staff<'_>,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let apply =
-            |operation: &Operation| self.apply_whole(operation, ledger, is_administrator, entry);
+        let apply = |operation: &Operation| self.apply_whole(operation, ledger, staff, entry);
         apply(operation).or_else(|error| apply(&operation.deactivation().ok_or(error)?))
     }
 
@@ -51,11 +50,11 @@ impl Directory {
         &self,
         operation: &Operation,
         ledger: &Ledger,
-        is_administrator: &dyn Fn(&str) -> bool,
+        staff: Staff<'_>,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
         let mut directory = self.clone();
-        let mut access = Access::new(ledger, is_administrator);
+        let mut access = Access::new(ledger, staff, entry.ignores_case);
         let resource = match *operation {
             Operation::Create(id, ref revision) | Operation::Revise(id, ref revision) => {
                 if matches!(operation, Operation::Revise(..)) {
@@ -90,22 +89,23 @@ impl Directory {
         let old_administrator = self.administrator(&attributes, access);
         let mut attributes = revision.apply(attributes)?;
         let administrator = self.administrator(&attributes, access);
-        let subject = self.free_subject(id.kind, &attributes)?;
+        let subject = self.free_subject(id.kind, &attributes, entry)?;
         let mut active = revision.active().or_else(|| attributes.get(ACTIVE)?.as_bool());
         let before = old.as_ref().map(|old| &old.subject);
         if before != Some(&subject) {
             self.adopt(id.kind, &subject, entry, access)?;
         }
-        if id.kind == Kind::User {
-            // The stored `active` may be older than the ledger's state, and so lets nobody in.
-            let is_locked = before.is_some_and(|it| access.is_deactivated(it))
-                || access.withholds_access(&subject);
-            if is_locked && revision.active().is_none() {
-                active = Some(false);
-                // RFC 7644 3.5.2.2: an attribute that a request removes is then unassigned.
-                if !revision.mentions(ACTIVE) {
-                    attributes.insert(ACTIVE.to_owned(), false.into());
-                }
+        let is_new_name = before.is_none_or(|it| !access.is_same_name(it, &subject));
+        if is_new_name {
+            self.adopt_spellings(id.kind, &subject, access)?;
+        }
+        // The stored `active` may be older than the ledger's state, and so lets nobody in.
+        let is_unsaid = id.kind == Kind::User && revision.active().is_none();
+        if is_unsaid && self.is_locked(before, &subject, is_new_name, access) {
+            active = Some(false);
+            // RFC 7644 3.5.2.2: an attribute that a request removes is then unassigned.
+            if !revision.mentions(ACTIVE) {
+                attributes.insert(ACTIVE.to_owned(), false.into());
             }
         }
         let record = Record {
@@ -114,13 +114,11 @@ impl Directory {
             created_unix_ms: old.as_ref().map_or(entry.unix_ms, |old| old.created_unix_ms),
             modified_unix_ms: entry.unix_ms,
         };
-        self.by_key.extend(record.keys(id));
-        self.by_subject.insert((self.subject_key(&subject), id));
-        self.store(id, record);
+        self.insert(id, record);
 
         let before = old.as_ref().map_or(&subject, |old| &old.subject);
         if *before != subject {
-            access.rename(before, &subject)?;
+            self.rename(id.kind, [before, &subject], access)?;
         }
         if id.kind == Kind::Group {
             if *before != subject && access.is_deactivated(before) {
@@ -132,6 +130,8 @@ impl Directory {
         self.revise_login(active, [before, &subject], entry, access)?;
         if !active {
             self.note_leaver(id, old.as_deref(), access);
+        } else if is_new_name || revision.active().is_some() {
+            self.activate_spellings(&subject, entry, access)?;
         }
         if *before != subject {
             self.keep_locked_out(before, id, access);
@@ -143,6 +143,19 @@ impl Directory {
             self.keep_locked_out(name, id, access);
         }
         revise_administrator(active, before, [old_administrator, administrator], access)
+    }
+
+    fn is_locked(
+        &self,
+        before: Option<&Name>,
+        now: &Name,
+        is_new_name: bool,
+        access: &Access<'_>,
+    ) -> bool {
+        let others = || self.other_spellings(Kind::User, now, access);
+        before.is_some_and(|it| access.is_deactivated(it))
+            || access.withholds_access(now)
+            || (is_new_name && others().iter().any(|it| access.withholds_access(it)))
     }
 
     /// The administrator who is appointed under a user's `externalId`. That is what most providers
@@ -226,7 +239,7 @@ impl Directory {
                 self.removals.may_restore(Entitlement::Login(name), entry)?;
             }
         }
-        if before != now {
+        if !access.is_same_name(before, now) {
             self.deactivate(before, entry, access);
         }
         if active {
@@ -240,6 +253,10 @@ impl Directory {
     fn deactivate(&mut self, user: &Name, entry: LogEntry, access: &mut Access<'_>) {
         self.removals.record(Entitlement::Login(user), entry);
         access.deactivate(user);
+        if entry.ignores_case {
+            self.removals.record(Entitlement::Login(&fold_subject(user)), entry);
+            self.deactivate_spellings(user, access);
+        }
     }
 
     /// Only a member who is new to the provider's list joins. So a provider that sends its whole
@@ -277,14 +294,17 @@ impl Directory {
                 (true, true) => continue,
                 (_, false) => {
                     self.removals.record(Entitlement::Membership(group, member), entry);
-                    leaving.push(record);
+                    leaving.extend(self.other_spellings(member.kind, &record.subject, access));
+                    leaving.push(record.subject.clone());
                 }
             }
             if was_in != is_in {
                 self.set_member(group, member, is_in);
             }
         }
-        access.remove(leaving.iter().map(|record| record.subject.clone()), [before, now]);
+        for [before, now] in self.successions(Kind::Group, [before, now], access)? {
+            access.remove(leaving.iter().cloned(), [&before, &now]);
+        }
         Ok(())
     }
 
@@ -292,7 +312,9 @@ impl Directory {
         if id.kind == Kind::Group && self.shrink(id, access) {
             return Ok(());
         }
-        access.offboard(&self.record(id).ok_or(Error::NotFound)?.subject);
+        let subject = &self.record(id).ok_or(Error::NotFound)?.subject;
+        access.offboard(subject);
+        self.offboard_spellings(id.kind, subject, access);
         if access.is_partial {
             return Ok(());
         }
@@ -328,7 +350,12 @@ impl Directory {
     }
 
     /// The subject that these attributes name, unless another resource has it.
-    fn free_subject(&self, kind: Kind, attributes: &Object) -> Result<Name, Error> {
+    fn free_subject(
+        &self,
+        kind: Kind,
+        attributes: &Object,
+        entry: LogEntry,
+    ) -> Result<Name, Error> {
         let name = attributes.get(kind.named_by()).and_then(Value::as_str).unwrap_or_default();
         // Its subject would be `user/NAME`, so a deactivation would miss the name that is checked.
         if kind == Kind::User && name.contains('/') {
@@ -336,7 +363,10 @@ impl Directory {
         }
         let subject = TypedId { kind: kind.subject_type(), id: name }.subject();
         let subject = subject.map_err(|_| Error::Value(kind.named_by().to_owned()))?;
-        if self.named(kind, &subject).next().is_some() {
+        if self
+            .named(kind, &subject)
+            .any(|it| entry.ignores_case || it.1.subject.eq_ignore_ascii_case(&subject))
+        {
             return Err(Error::Taken(kind.named_by().to_owned()));
         }
         Ok(subject)

@@ -166,7 +166,7 @@ fn filters_find_what_providers_look_for() {
         assert_eq!(page["totalResults"], expected.iter().count(), "{filter}");
         assert_eq!(page["Resources"][0]["id"], json!(expected.map(|id| id.to_string())));
     }
-    let deep = format!("{}active pr{}", "(".repeat(100_000), ")".repeat(100_000));
+    let deep = format!("{}active pr{}", "(".repeat(30_000), ")".repeat(30_000));
     for filter in [
         "userName is \"a\"",
         "active gt true",

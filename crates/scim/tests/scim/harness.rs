@@ -4,7 +4,7 @@ use inforce_api::{Change, Grant, Verdict, WriteRequest};
 use inforce_ledger::{Ledger, Op, Request};
 use inforce_protocol::Position;
 use inforce_scim::{
-    Directory, Error, Id, Kind, LogEntry, Operation, Projection, Query, Revision, View,
+    Directory, Error, Id, Kind, LogEntry, Operation, Projection, Query, Revision, Staff, View,
 };
 use serde_json::{Value, json};
 
@@ -91,9 +91,11 @@ impl Hospital {
             position: now.next(),
             unix_ms: 0,
             sender_may_change: false,
+            ignores_case: true,
         };
         let is_administrator = &|name: &str| self.administrators.contains(&name);
-        let provisioned = self.directory.apply(&logged, &self.ledger, is_administrator, entry)?;
+        let staff = Staff { is_administrator, may_provision: &|_| false };
+        let provisioned = self.directory.apply(&logged, &self.ledger, staff, entry)?;
         self.directory = provisioned.directory;
         self.write(provisioned.changes);
         if provisioned.is_partial { self.apply(operation) } else { Ok(()) }

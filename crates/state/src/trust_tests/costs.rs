@@ -46,7 +46,7 @@ impl Node {
         node
     }
 
-    fn given(&mut self, changes: impl IntoIterator<Item = Value>) {
+    pub(super) fn given(&mut self, changes: impl IntoIterator<Item = Value>) {
         let id = self.state.ledger.position().to_string();
         assert_eq!(self.write(&Actor::root(), &id, changes.into_iter().collect()), APPLIED);
     }

@@ -17,7 +17,7 @@ impl Node {
         self.act(sender, "", Administration::Rights(change))
     }
 
-    fn appoint_provider(&mut self, who: &str) -> Actor {
+    pub(super) fn appoint_provider(&mut self, who: &str) -> Actor {
         let rights = json!({"provision": true});
         assert_eq!(self.appoint_as(&Actor::root(), who, rights, json!("outside")), APPLIED);
         signed_in(who)
@@ -50,7 +50,7 @@ impl Node {
         may_write
     }
 
-    fn restart(&mut self) {
+    pub(super) fn restart(&mut self) {
         let mut snapshot = Vec::new();
         self.state.snapshot(|| Ok(Trail::default()))(&mut snapshot).unwrap();
         self.state = State::restore(&snapshot[..], None).unwrap().0;
@@ -61,7 +61,7 @@ fn signed_in(who: &str) -> Actor {
     Actor { name: name(who), credential: Credential::Provider { expires_unix_ms: u64::MAX } }
 }
 
-fn id_of(operation: &Operation) -> Id {
+pub(super) fn id_of(operation: &Operation) -> Id {
     let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) = *operation;
     id
 }
@@ -71,13 +71,13 @@ fn revocation(token: &Actor) -> Administration {
     Administration::Rights(RightsChange::RevokeToken { name: token.name.clone(), id })
 }
 
-fn creation(user: Value) -> Operation {
+pub(super) fn creation(user: Value) -> Operation {
     let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
     Operation::Create(Id::random(Kind::User), revision)
 }
 
 /// Sets attributes of the user whom `other` is about.
-fn revision(other: &Operation, value: Value) -> Operation {
+pub(super) fn revision(other: &Operation, value: Value) -> Operation {
     let patch = json!({"Operations": [{"op": "replace", "value": value}]});
     let revision = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
     Operation::Revise(id_of(other), revision)
@@ -293,6 +293,35 @@ fn an_unidentified_provider_outlasts_no_departure_that_somebody_else_sends() {
         // Had she been the provider, an operator's word is all that it needs.
         node.appoint_provider("sub-of-maria");
         assert!(node.provision_as(&maria, &creation(json!({"userName": "cy", "active": false}))));
+    }
+}
+
+#[test]
+fn an_unidentified_provider_that_is_locked_out_still_removes_people_and_does_nothing_else() {
+    let stops: [fn(&mut Node); 3] = [
+        |node| assert_eq!(node.act(&Actor::root(), "", dismissal("okta")), APPLIED),
+        |node| node.given([json!({"op": "suspend", "subject": "okta"})]),
+        |node| node.now_ms += 3_600_000,
+    ];
+    for stop in stops {
+        let mut node = Node::new();
+        let okta = node.appoint_unidentified_provider("okta");
+        let [_, bo, cy, di, eve] =
+            ["ana", "bo", "cy", "di", "eve"].map(|it| node.hire(json!({"userName": it})));
+        let nurses = spellings::group("nurses", &di);
+        assert!(node.provision_as(&okta, &nurses));
+        node.given(["bo", "cy", "group/nurses"].map(|it| on_ward("grant", it)));
+        node.given([json!({"op": "join", "subject": "ana", "group": "scim/deactivated"})]);
+
+        let renaming = revision(&bo, json!({"userName": "okta", "active": false}));
+        for removal in [renaming, Operation::Delete(id_of(&cy)), spellings::emptying(&nurses)] {
+            assert!(node.provision_as(&okta, &removal));
+        }
+        assert_eq!(["bo", "cy", "di"].map(|it| node.allows(it)), [false; 3]);
+        assert!(node.state.directory.has_user("bo") && !node.may_provision(&okta));
+        assert!(!node.provision_as(&okta, &revision(&bo, json!({"active": true}))));
+        stop(&mut node);
+        assert!(!node.provision_as(&okta, &eve));
     }
 }
 

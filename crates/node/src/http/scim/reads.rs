@@ -18,7 +18,7 @@ use crate::http::{Api, Shared};
 #[utoipa::path(get, path = "/{endpoint}/{id}", params(Target, Projection), responses(Documents))]
 pub(super) async fn get_resource(State(api): Shared, scim: Scim) -> Reply {
     let id = scim.target.id()?;
-    read(&api, scim, move |directory, view| {
+    read(&api, scim, true, move |directory, view| {
         let text = view.get_text(directory, id)?;
         Ok(([(CONTENT_TYPE, inforce_scim::CONTENT_TYPE)], text).into_response())
     })
@@ -39,7 +39,10 @@ pub(super) async fn list_resources(
 ) -> Reply {
     let kind = scim.target.kind()?;
     let inforce_http::Query(query) = query?;
-    read(&api, scim, move |directory, view| found(query.run(directory, &[kind], view))).await
+    read(&api, scim, query.is_lookup(kind), move |directory, view| {
+        found(query.run(directory, &[kind], view))
+    })
+    .await
 }
 
 /// SCIM: search users or groups
@@ -99,17 +102,23 @@ async fn search(api: &Api, kinds: Vec<Kind>, mut scim: Scim, body: Body) -> Repl
     let search = api.documents.json_into(body, |it| Ok(Query::of_search(it))).await?;
     let query;
     (query, scim.view.projection) = search?;
-    read(api, scim, move |directory, view| found(query.run(directory, &kinds, view))).await
+    let is_lookup = kinds.iter().all(|&kind| query.is_lookup(kind));
+    read(api, scim, is_lookup, move |directory, view| found(query.run(directory, &kinds, view)))
+        .await
 }
 
+/// A provider looks a user up before it deactivates her, so one that may only remove may do that too.
 async fn read(
     api: &Api,
     Scim { caller, view, .. }: Scim,
+    is_lookup: bool,
     look: impl FnOnce(&Directory, &View) -> Reply + Send + 'static,
 ) -> Reply {
     let directory =
         api.node.reader.read(|state| state.directory.clone()).await.map_err(unavailable)?;
-    api.judge(&caller, Need::Provision).map_err(Problem::from)?;
+    if !(is_lookup && api.may_only_remove(&caller)) {
+        api.judge(&caller, Need::Provision).map_err(Problem::from)?;
+    }
     let mode = api.node.reader.rights.get().mode;
     mode.admit_root(caller.0.credential)
         .map_err(|held| Failure::not_to_repeat(Problem::from(held).into()))?;

@@ -139,7 +139,11 @@ impl Submission<'_> {
             return Err(Failure::not_to_repeat(error));
         };
         let may_have_applied = match &error {
-            Error::Problem(problem) if is_denial(problem) => return Err(error.into()),
+            Error::Problem(problem)
+                if is_denial(problem) && !self.api.may_only_remove(&self.scim.caller) =>
+            {
+                return Err(error.into());
+            }
             Error::Problem(problem) => problem.outcome == Outcome::Unknown,
             _ => false,
         };

@@ -1,0 +1,260 @@
+//! Makes what a provider does to a name reach the other spellings of that name.
+//!
+//! To a provider, `Ana` and `ana` are one person, but a check compares bytes. So each removal, rename
+//! and activation is repeated for every spelling that the ledger knows. A deactivation also takes the
+//! folded spelling, known or not. That one is what most applications check, and its deactivation tells
+//! a later write, in one lookup, to refuse a new spelling. A spelling that is an administrator's group
+//! is never the provider's, so neither side may make such a pair.
+
+use std::cell::LazyCell;
+use std::collections::HashSet;
+
+use inforce_api::{Change, DEACTIVATED, Name};
+use inforce_ledger::{Hazard, Ledger, Objection, Op, also_covered, fold_subject};
+
+use super::{Directory, MAX_UNLISTED};
+use crate::access::{Access, Staff};
+use crate::removals::Entitlement;
+use crate::{Error, Kind, LogEntry};
+
+/// Each spelling takes up to 4 changes, besides what it holds.
+const MAX_AT_ONCE: usize = MAX_UNLISTED / 4;
+
+impl Directory {
+    /// The subjects besides `name` that are the same user or group.
+    pub(super) fn other_spellings(
+        &self,
+        kind: Kind,
+        name: &Name,
+        access: &Access<'_>,
+    ) -> Vec<Name> {
+        let mut others = access.known_spellings(name);
+        others.retain(|it| self.may_claim(kind, it, name, access));
+        others
+    }
+
+    fn may_claim(&self, kind: Kind, other: &Name, name: &Name, access: &Access<'_>) -> bool {
+        // Release 0.1 let 2 users differ only by case beyond ASCII.
+        if self.named(kind, other).any(|(_, it)| it.subject == *other) {
+            return false;
+        }
+        if kind == Kind::Group {
+            return access.is_handed_over(other);
+        }
+        let is_a_provider = access.may_provision(other) && !self.is_stated_user(other);
+        let covered = also_covered(other).and_then(|it| Name::new(&*it).ok());
+        !is_a_provider
+            && !self.is_administrators_group(kind, other, access)
+            && covered.is_none_or(|it| it == *name || self.may_claim(kind, &it, name, access))
+    }
+
+    fn is_administrators_group(&self, kind: Kind, name: &Name, access: &Access<'_>) -> bool {
+        match kind {
+            Kind::User => {
+                self.plain_groups.contains(name)
+                    && (access.has_members(name)
+                        || (access.holds_anything(name) && !access.is_handed_over(name)))
+            }
+            Kind::Group => {
+                !access.is_handed_over(name) && (access.has_members(name) || access.is_object(name))
+            }
+        }
+    }
+
+    /// Refuses a new name if a removal would have to leave one of its spellings alone.
+    pub(super) fn adopt_spellings(
+        &mut self,
+        kind: Kind,
+        name: &Name,
+        access: &Access<'_>,
+    ) -> Result<(), Error> {
+        for other in access.known_spellings(name) {
+            if self.is_administrators_group(kind, &other, access) {
+                return Err(Error::NotHandedOver(other.to_string()));
+            }
+            if access.is_deactivated(&other) && access.is_administrator(&other) {
+                return Err(Error::Taken(kind.named_by().to_owned()));
+            }
+            if kind == Kind::User {
+                self.plain_groups.remove(&other);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each spelling of `before`, with its own last, and what that becomes once the name is `now`. The
+    /// folded spelling becomes the folded new name, and a typed one stays typed.
+    pub(super) fn successions(
+        &self,
+        kind: Kind,
+        [before, now]: [&Name; 2],
+        access: &Access<'_>,
+    ) -> Result<Vec<[Name; 2]>, Error> {
+        let succession = |other: Name| {
+            if access.is_same_name(before, now) {
+                return Ok([other.clone(), other]);
+            }
+            let (prefix, id) =
+                other.strip_prefix("user:").map_or(("", &*other), |id| ("user:", id));
+            let is_folded = id != before.as_str() && id == fold_subject(before);
+            let id = if is_folded { fold_subject(now) } else { now.as_str().into() };
+            let new = Name::new(format!("{prefix}{id}"));
+            Ok([other, new.map_err(|_| Error::Value(kind.named_by().to_owned()))?])
+        };
+        let others = self.other_spellings(kind, before, access).into_iter().map(succession);
+        others.chain([Ok([before.clone(), now.clone()])]).collect()
+    }
+
+    /// Moves all that each spelling of the first name holds.
+    pub(super) fn rename(
+        &self,
+        kind: Kind,
+        names: [&Name; 2],
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        let mut successions = self.successions(kind, names, access)?;
+        successions.retain(|[old, new]| old != new);
+        if successions.len() > MAX_AT_ONCE {
+            return Err(Error::TooMany);
+        }
+        successions.iter().try_for_each(|[old, new]| access.transfer(old, new))?;
+        successions.iter().for_each(|[old, _]| access.vacate(old));
+        Ok(())
+    }
+
+    /// Deactivates the other spellings of `user`, and returns those that were not so already.
+    pub(super) fn deactivate_spellings(&self, user: &Name, access: &mut Access<'_>) -> Vec<Name> {
+        let mut others = self.other_spellings(Kind::User, user, access);
+        let folded = access.unknown_folded_spelling(user);
+        others.extend(folded.filter(|it| self.may_claim(Kind::User, it, user, access)));
+        others.retain(|it| !access.is_deactivated(it));
+        access.is_partial |= others.len() > MAX_AT_ONCE;
+        others.truncate(MAX_AT_ONCE);
+        others.iter().for_each(|it| access.deactivate(it));
+        others
+    }
+
+    /// An administrator comes back only together with her user. Otherwise any user whose name looked
+    /// like hers could revive her.
+    pub(super) fn activate_spellings(
+        &self,
+        user: &Name,
+        entry: LogEntry,
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        for other in self.other_spellings(Kind::User, user, access) {
+            if access.is_deactivated(&other)
+                && (access.is_deactivated(user) || !access.is_administrator(&other))
+            {
+                self.removals.may_restore(Entitlement::Login(&fold_subject(user)), entry)?;
+                access.activate(&other)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn offboard_spellings(&self, kind: Kind, name: &Name, access: &mut Access<'_>) {
+        let mut others = self.other_spellings(kind, name, access);
+        others.retain(|it| access.holds_anything(it) || access.is_object(it));
+        access.is_partial |= others.len() > MAX_AT_ONCE;
+        for other in others.iter().take(MAX_AT_ONCE) {
+            match kind {
+                Kind::User => access.offboard(other),
+                Kind::Group => access.delete_handed_over(other),
+            }
+        }
+    }
+
+    /// The changes that extend the deactivations of `leavers` to their other spellings, for those
+    /// that were made when case still counted.
+    pub fn extend_deactivations(
+        &self,
+        leavers: &[Name],
+        ledger: &Ledger,
+        staff: Staff<'_>,
+    ) -> Vec<Change> {
+        let mut access = Access::new(ledger, staff, true);
+        let mut seen = HashSet::new();
+        for leaver in
+            leavers.iter().filter(|it| !it.contains('/') && !self.plain_groups.contains(it))
+        {
+            let folded = fold_subject(leaver);
+            let users = Vec::from_iter(self.named(Kind::User, &folded).map(|(_, it)| &it.subject));
+            // A rename that changed only the case has left the old spelling deactivated.
+            if users.iter().all(|it| access.is_deactivated(it)) && seen.insert(folded.clone()) {
+                for other in self.deactivate_spellings(leaver, &mut access) {
+                    // An upgrade deletes nothing, but the name's next holder must not inherit this.
+                    if users.is_empty() && access.holds_anything(&other) {
+                        access.suspend(&other);
+                    }
+                }
+            }
+        }
+        access.finish()
+    }
+
+    /// The first of an administrator's `changes` that would use a spelling which no removal reaches.
+    pub fn objection(&self, changes: &[Op<'_>], ledger: &Ledger) -> Option<Objection> {
+        if !self.is_in_use() && self.all(Kind::Group).is_empty() {
+            return None;
+        }
+        let at = |hazard, change: Option<usize>| Some(Objection { hazard, change: change? as u32 });
+        at(Hazard::DeactivatedSpelling, self.first_for_a_leaver(changes, ledger)).or_else(|| {
+            at(Hazard::ProvidersSpelling, self.first_to_make_a_namesake(changes, ledger))
+        })
+    }
+
+    fn first_for_a_leaver(&self, changes: &[Op<'_>], ledger: &Ledger) -> Option<usize> {
+        let by_hand = LazyCell::new(|| {
+            HashSet::<_>::from_iter(changes.iter().filter_map(|change| match *change {
+                Op::Join { subject, group: DEACTIVATED } => Some((subject, true)),
+                Op::Leave { subject, group: DEACTIVATED } => Some((subject, false)),
+                _ => None,
+            }))
+        });
+        let escapes = |name: &str| {
+            let folded = fold_subject(name);
+            folded != name
+                && ledger.is_member(&folded, DEACTIVATED)
+                && !ledger.is_member(name, DEACTIVATED)
+                && !self.has_user(name)
+                && !self.plain_groups.contains(name)
+                && ![(name, true), (&*folded, false)].iter().any(|it| by_hand.contains(it))
+        };
+        ledger.knows_subject(DEACTIVATED).then_some(())?;
+        let mut last = "";
+        changes.iter().position(|change| {
+            let name = match *change {
+                Op::Grant { grant, .. } => grant.subject,
+                Op::Join { subject, group } if group != DEACTIVATED => subject,
+                Op::WriteTuple { tuple, tombstone: false, .. } => {
+                    tuple.user.strip_prefix("user:").unwrap_or(last)
+                }
+                _ => last,
+            };
+            name != std::mem::replace(&mut last, name) && escapes(name)
+        })
+    }
+
+    /// The first change that makes a group of another spelling of a provider's user or group.
+    fn first_to_make_a_namesake(&self, changes: &[Op<'_>], ledger: &Ledger) -> Option<usize> {
+        let access = Access::new(ledger, Staff::NOBODY, true);
+        let is_namesake = |name: &str| {
+            let kind = if name.contains('/') { Kind::Group } else { Kind::User };
+            let owners = Vec::from_iter(self.named(kind, name).map(|(_, it)| it.subject.as_str()));
+            let is_taken = !owners.is_empty() || self.is_no_group(&fold_subject(name), ledger);
+            let is_one_already = |it: Name| {
+                self.is_administrators_group(kind, &it, &access)
+                    || (kind == Kind::Group && access.is_handed_over(&it))
+            };
+            is_taken && !owners.contains(&name) && !Name::new(name).is_ok_and(is_one_already)
+        };
+        let mut seen = HashSet::new();
+        changes.iter().position(|change| match *change {
+            Op::Join { group, .. } => seen.insert((group, true)) && is_namesake(group),
+            Op::WriteTuple { tuple, tombstone: false, .. } => (tuple.object.strip_prefix("group:"))
+                .is_some_and(|id| seen.insert((id, false)) && is_namesake(&format!("group/{id}"))),
+            _ => false,
+        })
+    }
+}
