@@ -76,12 +76,19 @@ fn relates(
         return Err(Unanswerable::TooComplex.into());
     }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
-    let tuple = tuple.map_err(Unanswerable::from)?;
+    let tuple = tuple.or_else(|_| parse_known(state, question))?;
     if state.has_departures() {
         let view = View::new(state, IdLimits::default(), true);
         return relate::check_and_count(&view, scope, tuple, &mut (), spent);
     }
     relate::check_and_count(&state, scope, tuple, &mut (), spent)
+}
+
+#[cold]
+fn parse_known<'a>(state: State, question: &Question<'a>) -> Result<Tuple<'a>, Unanswerable> {
+    // If the region is damaged, the check finds that when it looks the name up again.
+    let is_known = |name: &str| !matches!(state.find(Space::Subject, name.as_bytes()), Ok(None));
+    Ok(Tuple::parse_known([question.subject, question.action, question.resource], &is_known)?)
 }
 
 /// Decides for a subject, an action and a resource, given with their records.

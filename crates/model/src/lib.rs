@@ -8,6 +8,7 @@
 mod compiler;
 mod condition;
 mod given;
+mod known;
 mod step;
 mod syntax;
 mod unanswerable;

@@ -9,7 +9,7 @@ use arrayvec::ArrayString;
 const MAX_TYPE_BYTES: usize = 254;
 const MAX_RELATION_BYTES: usize = 50;
 /// An object's name in the index is no longer than its spelling here.
-const MAX_OBJECT_BYTES: usize = 1024;
+pub(crate) const MAX_OBJECT_BYTES: usize = 1024;
 
 const USER: &str = "user";
 /// The id that stands for everybody of a type.
@@ -165,8 +165,16 @@ impl<'a> Tuple<'a> {
     /// Checks the spelling of each part.
     #[inline]
     pub fn parse(user: &'a str, relation: &'a str, object: &'a str) -> Result<Self, Malformed> {
-        let user = User::parse(user)?;
-        let object = Object::parse(object).filter(|it| it.id != WILDCARD);
+        Self::of_parts(User::parse(user)?, relation, Object::parse(object))
+    }
+
+    #[inline]
+    pub(crate) fn of_parts(
+        user: User<'a>,
+        relation: &'a str,
+        object: Option<Object<'a>>,
+    ) -> Result<Self, Malformed> {
+        let object = object.filter(|it| it.id != WILDCARD);
         let relation = is_relation(relation).then_some(relation).ok_or(Malformed::Relation)?;
         Ok(Self { user, relation, object: object.ok_or(Malformed::Object)? })
     }

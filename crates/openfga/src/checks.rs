@@ -33,7 +33,7 @@ impl OwnedScope {
 /// `POST /stores/{store}/check`, or one check of a batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Check {
-    tuple_key: TupleKey,
+    tuple_key: Asked,
     #[serde(default, deserialize_with = "or_none")]
     authorization_model_id: Option<Ulid>,
     #[serde(default, skip_serializing)]
@@ -44,12 +44,24 @@ pub struct Check {
     correlation_id: String,
 }
 
+/// As in OpenFGA, any other field is ignored.
+#[derive(Debug, Serialize, Deserialize)]
+struct Asked {
+    user: String,
+    relation: String,
+    object: String,
+}
+
 impl Check {
     /// The tuple that it asks about, and in what scope.
     pub fn into_question(self) -> (TupleKey, OwnedScope) {
         let model = self.authorization_model_id;
         let tuples = self.contextual_tuples.tuple_keys;
-        (self.tuple_key, OwnedScope::new(model, self.context, tuples))
+        let Asked { user, relation, object } = self.tuple_key;
+        (
+            TupleKey { user, relation, object, condition: None },
+            OwnedScope::new(model, self.context, tuples),
+        )
     }
 }
 

@@ -3,8 +3,10 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
+use inforce_api::PageSize;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 
 pub(crate) fn or_default<'de, D, T>(from: D) -> Result<T, D::Error>
 where
@@ -21,4 +23,15 @@ where
 {
     let text = Option::<String>::deserialize(from)?.filter(|text| !text.is_empty());
     text.map(|text| text.parse().map_err(Error::custom)).transpose()
+}
+
+/// Protocol buffers take `5`, `5.0` and `"5"` alike.
+pub(crate) fn page_size<'de, D: Deserializer<'de>>(from: D) -> Result<PageSize, D::Error> {
+    let rows = match Value::deserialize(from)? {
+        Value::Null => return Ok(PageSize::default()),
+        Value::String(text) => text.parse().ok(),
+        number => number.as_f64(),
+    };
+    let rows = rows.filter(|it| it.fract() == 0.0).unwrap_or_default();
+    PageSize::try_from(rows as usize).map_err(Error::custom)
 }

@@ -2,7 +2,7 @@
 
 use inforce_api::Ulid;
 use inforce_index::relate::Unanswerable;
-use inforce_model::{Context, Malformed, Object, Rewrite};
+use inforce_model::{Context, Object, Rewrite};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -36,10 +36,19 @@ impl Expand {
         OwnedScope::new(self.authorization_model_id.clone(), Context::default(), tuples)
     }
 
+    /// The object, as it was spelled.
+    pub fn object(&self) -> &str {
+        &self.tuple_key.object
+    }
+
     /// The reply. It follows the model's JSON, since a plan has lost the shape of its unions.
-    pub fn reply(&self, model: &Model, users: &mut Users<'_>) -> Result<Value, Failure> {
-        let Userset { object, relation } = &self.tuple_key;
-        let object = Object::parse(object).ok_or(Unanswerable::Malformed(Malformed::Object))?;
+    pub fn reply(
+        &self,
+        object: Object<'_>,
+        model: &Model,
+        users: &mut Users<'_>,
+    ) -> Result<Value, Failure> {
+        let relation = &self.tuple_key.relation;
         let kind = model.type_definitions.iter().find(|it| it["type"] == object.kind);
         let rewrite = kind.and_then(|kind| kind["relations"].get(relation));
         let rewrite = Rewrite::deserialize(rewrite.ok_or(Unanswerable::UnknownRelation)?);

@@ -8,7 +8,7 @@ use inforce_api::{
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::empty::{or_default, or_none};
+use crate::empty::{or_default, or_none, page_size};
 use crate::{Code, Failure};
 
 /// A user, a relation, an object and perhaps a condition.
@@ -141,7 +141,7 @@ pub struct Read {
     #[serde(default, deserialize_with = "or_default")]
     pub tuple_key: Pattern,
     /// The most tuples to list.
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "page_size")]
     pub page_size: PageSize,
     /// That of the page before.
     #[serde(default, deserialize_with = "or_default")]

@@ -289,6 +289,81 @@ async fn a_write_that_is_repeated_under_its_key_undoes_no_revocation() {
 }
 
 #[tokio::test]
+async fn a_retry_without_a_key_undoes_no_revocation_at_another_node() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    let rota = Store { token: cluster.appoint("rota", "--change").await, ..store.clone() };
+    rota.change("writes", [TREATS]).await;
+    store.change("deletes", [TREATS]).await;
+    let (status, failure) =
+        rota.at(&cluster.nodes()[1].url).post("write", &changing("writes", [TREATS])).await;
+    assert_eq!((status, &*text(&failure["code"])), (400, "validation_error"));
+    assert_eq!(store.check(TREATS).await, "false");
+}
+
+#[tokio::test]
+async fn a_read_needs_no_body_and_the_changes_end_with_the_token_that_was_given() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    store.change("writes", [TREATS, "user:bo treats patient:1"]).await;
+    for (body, count) in [("", 2), ("\n", 2), (r#"{"page_size": "1"}"#, 1)] {
+        let (_, page) = reply(store.request(Method::POST, "read").body(body)).await;
+        assert_eq!(page["tuples"].as_array().map(Vec::len), Some(count), "{page}");
+    }
+    let mut token = json!("");
+    for _ in 0..10 {
+        let (_, page) = store.get(&format!("changes?continuation_token={}", text(&token))).await;
+        if std::mem::replace(&mut token, page["continuation_token"].clone()) == token {
+            return;
+        }
+    }
+    panic!("each empty page has a new token");
+}
+
+#[tokio::test]
+async fn a_listed_member_or_group_can_be_checked_though_no_tuple_can_spell_it() {
+    const GUEST: &str = "ana_northwind.example#EXT#@larkspur.example";
+    const GROUP: &str = "group:Night Porters";
+    let cluster = Cluster::start(1).await;
+    let store = Store::on(&cluster).await;
+    let members =
+        json!({"relations": {"member": {"directly_related_user_types": [{"type": "user"}]}}});
+    let group =
+        json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": members});
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
+    assert_eq!(store.post("authorization-models", &model).await.0, 201);
+    cluster.inforce("store bind hospital member").run().await.succeeded();
+    let membership = |op: &str, subject: &str| {
+        serde_json::from_value(
+            json!({"op": op, "subject": subject, "group": "group/Night Porters"}),
+        )
+        .unwrap()
+    };
+    cluster.write([GUEST, "Bo Li"].map(|it| membership("join", it))).await;
+
+    let doors = [store.clone(), store.at(cluster.servers()[0].url.as_ref().unwrap())];
+    let expect = async |id: &str, allowed: Value| {
+        let check = json!({"tuple_key": {"user": format!("user:{id}"), "relation": "member", "object": GROUP}});
+        for door in &doors {
+            assert_eq!(door.post("check", &check).await.1["allowed"], allowed, "{id}");
+        }
+    };
+    let object = json!({"type": "group", "id": "Night Porters"});
+    let question =
+        json!({"object": object, "relation": "member", "user_filters": [{"type": "user"}]});
+    let (_, listed) = store.post("list-users", &question).await;
+    for (nth, id) in ["Bo Li", GUEST].into_iter().enumerate() {
+        assert_eq!(listed["users"][nth]["object"]["id"], id);
+        expect(id, true.into()).await;
+        let question = json!({"user": format!("user:{id}"), "relation": "member", "type": "group"});
+        assert_eq!(store.post("list-objects", &question).await.1["objects"], json!([GROUP]));
+    }
+    cluster.write([membership("leave", GUEST)]).await;
+    expect(GUEST, false.into()).await;
+    expect("Bo Li ", Value::Null).await;
+}
+
+#[tokio::test]
 async fn rights_and_the_audit_trail_apply() {
     let cluster = Cluster::start(0).await;
     let store = Store::on(&cluster).await;

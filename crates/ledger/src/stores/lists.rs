@@ -77,6 +77,14 @@ impl Lister<'_> {
         self.graph.model
     }
 
+    /// Reads the object of a question.
+    pub fn object<'t>(&self, text: &'t str) -> Result<Object<'t>, ListError> {
+        let object = Object::parse_known(text, &|it| self.pin.knows_subject(it));
+        Ok(object
+            .filter(|it| it.id != WILDCARD)
+            .ok_or(Unanswerable::Malformed(Malformed::Object))?)
+    }
+
     /// The objects of type `kind` on which `user` has `relation`, sorted.
     pub fn objects(
         &mut self,
@@ -85,7 +93,8 @@ impl Lister<'_> {
         kind: &str,
     ) -> Result<Vec<String>, ListError> {
         let root = self.definition(kind, Some(relation))?;
-        let user = User::parse(user).map_err(Unanswerable::from)?;
+        let user = User::parse_known(user, &|it| self.pin.knows_subject(it))
+            .map_err(Unanswerable::from)?;
         let asker = self.definition(user.object.kind, user.relation);
         let asker = asker.map_err(|_| Unanswerable::UnknownUser)?;
         let mut objects = Vec::new();
@@ -108,8 +117,7 @@ impl Lister<'_> {
         object: &str,
     ) -> Result<UserIds, ListError> {
         let kind = self.definition(wanted.kind, wanted.relation)?;
-        let object = Object::parse(object).filter(|object| object.id != WILDCARD);
-        let object = object.ok_or(Unanswerable::Malformed(Malformed::Object))?;
+        let object = self.object(object)?;
         let root = self.definition(object.kind, Some(relation))?;
         let mut ids = UserIds::default();
         for (candidate, sign) in walk::users(&mut self.graph, object, root, kind)? {

@@ -55,6 +55,16 @@ impl Pin {
         StoresPage { position: self.position, stores, next }
     }
 
+    /// Whether some fact mentions this subject.
+    pub fn knows_subject(&self, name: &str) -> bool {
+        self.index.view().id(Space::Subject, name).is_some()
+    }
+
+    /// Reads the user, the relation and the object of a check.
+    pub fn question<'a>(&self, names: [&'a str; 3]) -> Result<Tuple<'a>, Unanswerable> {
+        Ok(Tuple::parse_known(names, &|it| self.knows_subject(it))?)
+    }
+
     /// What a check under a model would answer. It runs the very code that workers run.
     pub fn relates(
         &self,

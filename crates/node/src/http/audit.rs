@@ -81,7 +81,7 @@ pub(super) async fn explain_past(
     let present = api.read(&caller).await?;
     let check = ExplainQuery { subject, action, resource, store, model, context: None };
     let position = present.position();
-    let explain = move |trail: &Reader| match under_model(&check)? {
+    let explain = move |trail: &Reader| match under_model(&check, &present)? {
         Some((scope, question)) => trail.explain_at_in(scope, question, at, &present),
         None => trail.explain_at(&check.names(), at, &present),
     };

@@ -77,7 +77,7 @@ pub(super) async fn explain(
     let context = check.context.as_deref().unwrap_or("{}").parse();
     let context = context.map_err(Problem::bad_request)?;
     let given = Given { context, ..Given::default() };
-    let explain = move |pin: &Pin| match under_model(&check)? {
+    let explain = move |pin: &Pin| match under_model(&check, pin)? {
         Some((scope, question)) => pin.explain_in(Scope { given: Some(&given), ..scope }, question),
         None => Ok(pin.explain(&check.names())),
     };
@@ -85,14 +85,15 @@ pub(super) async fn explain(
 }
 
 /// The check as a model takes it, unless it is one of grants.
-pub(super) fn under_model(
-    check: &ExplainQuery,
-) -> Result<Option<(Scope<'_>, Tuple<'_>)>, Unanswerable> {
+pub(super) fn under_model<'a>(
+    check: &'a ExplainQuery,
+    pin: &Pin,
+) -> Result<Option<(Scope<'a>, Tuple<'a>)>, Unanswerable> {
     let model = check.model.as_deref();
     match check.store.as_deref() {
         Some(store) => Ok(Some((
             Scope { model, ..Scope::new(store) },
-            Tuple::parse(&check.subject, &check.action, &check.resource)?,
+            pin.question([&check.subject, &check.action, &check.resource])?,
         ))),
         None if model.is_some() => Err(Unanswerable::NoStore),
         None => Ok(None),

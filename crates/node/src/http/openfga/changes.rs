@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use inforce_api::{
-    AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo, TupleEffects,
+    AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo, Timestamp,
+    TupleEffects,
 };
 use inforce_audit::{ReadError, Reader};
 use inforce_model::Tuple;
@@ -16,6 +17,10 @@ use super::{Call, Reply};
 
 /// Clients take an empty page for the end, so a search goes on through other stores' entries.
 const SEARCH_TIME: Duration = Duration::from_secs(5);
+
+/// An empty page repeats the token that it was given, since that tells clients to stop. But each poll
+/// then searches from the same place, so one that takes this long moves the token on.
+const IDLE_SEARCH_TIME: Duration = Duration::from_millis(100);
 
 /// A continuation token: the changes through `position` have been listed, and `listed` of those at
 /// the next position.
@@ -63,7 +68,8 @@ impl Search<'_> {
         let began = Instant::now();
         // Another history has other entries at the same positions, and another filter other counts.
         let scope = format!("{}-{}", self.origin, self.query.kind.as_deref().unwrap_or_default());
-        let mut cursor = self.start(&scope)?;
+        let start = self.start(&scope)?;
+        let mut cursor = start;
         let mut changes = Vec::new();
         let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
         while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
@@ -80,7 +86,27 @@ impl Search<'_> {
                 cursor = Cursor { position, listed: 0 };
             }
         }
-        Ok(Changes { changes, continuation_token: cursor.token(&scope) })
+        let stays =
+            changes.is_empty() && began.elapsed() < IDLE_SEARCH_TIME && !self.is_aging(start)?;
+        let given = self.query.continuation_token.clone().unwrap_or_default();
+        Ok(Changes {
+            changes,
+            continuation_token: if stays { given } else { cursor.token(&scope) },
+        })
+    }
+
+    /// Whether an entry from over a day ago follows `cursor`. A token that stayed there for good would
+    /// be refused once the trail was trimmed.
+    fn is_aging(&self, cursor: Cursor) -> Result<bool, Problem> {
+        let limit = PageSize::try_from(1).expect("a page may have 1 row");
+        let next = AuditQuery {
+            after: Some(cursor.position),
+            limit,
+            oldest_first: true,
+            ..AuditQuery::default()
+        };
+        let yesterday = Timestamp::now() - Duration::from_secs(86_400);
+        Ok(!self.trail.search(&AuditQuery { until: Some(yesterday), ..next })?.entries.is_empty())
     }
 
     fn start(&self, scope: &str) -> Result<Cursor, Failure> {

@@ -7,7 +7,6 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_index::relate::Unanswerable;
 use inforce_ledger::{ListError, Lister, Pin, UserIds, UserKind};
-use inforce_model::Tuple;
 use inforce_openfga::{
     Allowed, BatchCheck, BatchReply, Check, Code, Expand, Failure, ListObjects, ListUsers, Objects,
     OwnedScope, Users,
@@ -45,7 +44,7 @@ pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
 
 fn allows(pin: &Pin, store: &str, check: Check) -> Result<bool, Failure> {
     let (key, scope) = check.into_question();
-    let tuple = Tuple::parse(&key.user, &key.relation, &key.object).map_err(Unanswerable::from)?;
+    let tuple = pin.question([&key.user, &key.relation, &key.object])?;
     Ok(pin.relates(scope.within(store), tuple, &mut ())?)
 }
 
@@ -53,8 +52,10 @@ pub(super) async fn expand(call: Call) -> Reply<Value> {
     let expand = call.question::<Expand>().await?;
     call.list(expand.scope(), move |lister| {
         let model = models::shown(lister.model());
-        expand
-            .reply(&model, &mut |object, relation| lister.named(object, relation).map_err(failure))
+        let object = lister.object(expand.object()).map_err(failure)?;
+        expand.reply(object, &model, &mut |object, relation| {
+            lister.named(object, relation).map_err(failure)
+        })
     })
     .await
 }

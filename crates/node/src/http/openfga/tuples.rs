@@ -2,7 +2,7 @@
 
 use axum::Json;
 use inforce_index::relate::Unanswerable;
-use inforce_ledger::{Selection, StoredTuple, TupleCursor};
+use inforce_ledger::{Pin, Selection, StoredTuple, TupleCursor};
 use inforce_model::{Malformed, Object, User};
 use inforce_openfga::{Code, Failure, Pattern, Read, StampedTuple, TupleKey, Tuples, Write};
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ pub(super) async fn read(call: Call) -> Reply<Tuples> {
     };
     call.read(move |pin, path| {
         let store = path.find(pin)?;
-        let (tuples, next) = pin.tuples(store, selection(&tuple_key)?, start, page_size.get());
+        let (tuples, next) = pin.tuples(store, selection(&tuple_key, pin)?, start, page_size.get());
         let timestamp = store.info().created_at;
         let stamped = |StoredTuple { user, relation, object, condition, .. }| StampedTuple {
             key: TupleKey { user, relation, object, condition },
@@ -34,15 +34,24 @@ pub(super) async fn read(call: Call) -> Reply<Tuples> {
     .await
 }
 
-fn selection(Pattern { user, relation, object }: &Pattern) -> Result<Selection<'_>, Failure> {
-    let user = user.as_deref().map(User::parse).transpose().map_err(Unanswerable::from)?;
+fn selection<'a>(
+    Pattern { user, relation, object }: &'a Pattern,
+    pin: &Pin,
+) -> Result<Selection<'a>, Failure> {
+    let is_known = &|it: &str| pin.knows_subject(it);
+    let user = user
+        .as_deref()
+        .map(|it| User::parse_known(it, is_known))
+        .transpose()
+        .map_err(Unanswerable::from)?;
     let relation = relation.as_deref();
     let object = object.as_deref();
     match (user, object, object.and_then(|object| object.strip_suffix(':'))) {
         (None, None, _) if relation.is_none() => Ok(Selection::All),
         (Some(user), _, Some(kind)) => Ok(Selection::Of { user, relation, kind }),
         (_, Some(object), None) => {
-            let object = Object::parse(object).ok_or(Unanswerable::from(Malformed::Object))?;
+            let object = Object::parse_known(object, is_known)
+                .ok_or(Unanswerable::from(Malformed::Object))?;
             Ok(Selection::On { object, relation, user })
         }
         _ => {
