@@ -169,7 +169,7 @@ async fn a_sealed_cluster_is_replayed_whole_and_a_failed_restore_keeps_what_it_r
     assert_eq!(late.unwrap_err().kind(), Some(ProblemKind::Unavailable));
     cluster.inforce("admin appoint fay --read --timeout 1s").run().await.ended(75, "");
     let deletion = cluster.http(0, Method::DELETE, &format!("/scim/v2/{user}"));
-    assert_eq!(reply(deletion).await.0, 503, "the provider must try again later");
+    assert_eq!(reply(deletion).await.0, 429, "the provider must try again later");
     let sealed_at = Position(sealed["position"].as_u64().unwrap());
     let trail = cluster.client.verify_audit(Some(sealed_at)).await.unwrap();
     let copy = cluster.dir().join("copy");

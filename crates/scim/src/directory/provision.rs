@@ -117,8 +117,9 @@ impl Directory {
         self.insert(id, record);
 
         let before = old.as_ref().map_or(&subject, |old| &old.subject);
+        let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
         if *before != subject {
-            self.rename(id.kind, [before, &subject], access)?;
+            self.rename(id.kind, [before, &subject], !active, access)?;
         }
         if id.kind == Kind::Group {
             if *before != subject && access.is_deactivated(before) {
@@ -126,7 +127,6 @@ impl Directory {
             }
             return self.revise_members(id, revision, [before, &subject], entry, access);
         }
-        let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));
         self.revise_login(active, [before, &subject], entry, access)?;
         if !active {
             self.note_leaver(id, old.as_deref(), access);

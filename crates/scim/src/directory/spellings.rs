@@ -43,7 +43,11 @@ impl Directory {
         }
         let is_a_provider = access.may_provision(other) && !self.is_stated_user(other);
         let covered = also_covered(other).and_then(|it| Name::new(&*it).ok());
+        // No wildcard reaches the subject `user:ana`, so it has only what it holds.
+        let is_idle =
+            covered.is_some() && !access.holds_anything(other) && !access.is_deactivated(other);
         !is_a_provider
+            && !is_idle
             && !self.is_administrators_group(kind, other, access)
             && covered.is_none_or(|it| it == *name || self.may_claim(kind, &it, name, access))
     }
@@ -105,20 +109,27 @@ impl Directory {
         others.chain([Ok([before.clone(), now.clone()])]).collect()
     }
 
-    /// Moves all that each spelling of the first name holds.
+    /// Moves all that each spelling of the first name holds. If its user `is_inactive`, each new spelling
+    /// is deactivated here, since the ledger may not know it yet.
     pub(super) fn rename(
         &self,
         kind: Kind,
         names: [&Name; 2],
+        is_inactive: bool,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let mut successions = self.successions(kind, names, access)?;
-        successions.retain(|[old, new]| old != new);
+        successions.retain(|[old, new]| {
+            old != new
+                && (also_covered(old).is_none() || access.holds_anything(old) || old == names[0])
+        });
         if successions.len() > MAX_AT_ONCE {
             return Err(Error::TooMany);
         }
         successions.iter().try_for_each(|[old, new]| access.transfer(old, new))?;
         successions.iter().for_each(|[old, _]| access.vacate(old));
+        let others = successions.iter().filter(|[_, new]| is_inactive && new != names[1]);
+        others.for_each(|[_, new]| access.deactivate(new));
         Ok(())
     }
 

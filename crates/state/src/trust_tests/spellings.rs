@@ -105,11 +105,12 @@ fn a_rename_takes_the_other_spellings_along_and_a_change_of_case_leaves_them_be(
     let mut node = Node::new();
     let leaves = node.hire(json!({"userName": "Ana"}));
     node.given(["ana", "ANA", "user:ana"].map(|it| on_ward("grant", it)));
-    let names = ["ana", "ANA", "user:ana", "bea", "Bea", "BEA", "user:bea"];
+    let names = ["ana", "ANA", "user:ana", "bea", "Bea", "BEA", "user:bea", "cy", "user:cy"];
     for (operation, allowed) in [
         (revision(&leaves, json!({"userName": "Bea"})), "bea Bea user:bea"),
         (revision(&leaves, json!({"userName": "BEA"})), "bea BEA user:bea"),
-        (leaves, ""),
+        (leaves.clone(), ""),
+        (revision(&leaves, json!({"userName": "Cy"})), ""),
     ] {
         assert!(node.provision(&operation));
         assert_eq!(

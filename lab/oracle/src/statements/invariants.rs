@@ -22,7 +22,7 @@ impl Scene<'_> {
                 _ => Ok(()),
             },
             Step::Provision(Provision::Delete(old)) => self.removal(old.plain()),
-            Step::Provision(Provision::Deactivate(person)) => self.suspension(person.plain()),
+            Step::Provision(Provision::Deactivate(person)) => self.suspension(person.typed()),
             Step::Provision(Provision::Create(new)) => self.newcomer(new),
             Step::BreakGlass(emergency) => {
                 let check = self.after.world.check_for(emergency);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Duty, Store, Terms, World, bound_tuple};
 use crate::model::{Expression, Key, Label, Model};
-use crate::names::{Link, Name, StoreName, Tuple};
+use crate::names::{Entity, Grant, Link, Name, StoreName, Tuple};
 use crate::step::{Change, NewTuple, Request};
 
 impl World {
@@ -108,6 +108,12 @@ impl World {
             earlier.iter().any(|it| matches!(it, Change::RevokeAll(it) if it.covers(group)))
         };
         match *change {
+            Change::Grant(Grant { subject: name, .. }, _)
+            | Change::Join(Link { below: name, .. })
+                if self.escapes_deactivation(name) =>
+            {
+                return Duty::Refuse;
+            }
             Change::Grant(grant, lifetime) => {
                 _ = self.grants.insert(grant, lifetime.end(self.now_ms))
             }
@@ -182,7 +188,7 @@ impl World {
 
     /// Whoever is taken out of a group that is locked out stays so, by a suspension of their own.
     fn leave_all(&mut self, name: Name) {
-        let is_left = |it: &Link| it.below == name && *it != super::deactivation(name.entity);
+        let is_left = |it: &Link| it.below == name && it.above != Entity::Deactivated.plain();
         let was_held =
             self.memberships.iter().any(|it| is_left(it) && self.is_locked_out(it.above));
         if was_held && !self.is_suspended(name) {

@@ -31,9 +31,12 @@ impl World {
             }
             Provision::RemoveMember(link) => {
                 self.listed.remove(&link);
-                if self.memberships.contains(&link.plain()) {
-                    self.keep_suspended(link.plain());
-                    self.leave(link.plain());
+                for below in self.spellings(link.below) {
+                    let link = Link { below, above: link.above.plain() };
+                    if self.memberships.contains(&link) {
+                        self.keep_suspended(link);
+                        self.leave(link);
+                    }
                 }
             }
         }
@@ -55,13 +58,37 @@ impl World {
         refuse_if(is_taken).max(if is_mentioned { Duty::Either } else { Duty::Accept })
     }
 
+    /// The names that a request about `entity` reaches: a person's typed one too, if it holds anything.
+    fn spellings(&self, entity: Entity) -> Vec<Name> {
+        let typed = entity.typed();
+        let holds = self.grants.keys().any(|it| it.subject == typed)
+            || self
+                .memberships
+                .iter()
+                .any(|it| it.below == typed && it.above.entity != Entity::Deactivated);
+        (holds && entity.kind() == Type::User)
+            .then_some(typed)
+            .into_iter()
+            .chain([entity.plain()])
+            .collect()
+    }
+
+    /// Whether `name` is a deactivated person's typed name, and is not deactivated itself.
+    pub(super) fn escapes_deactivation(&self, name: Name) -> bool {
+        name.entity.kind() == Type::User
+            && self.is_deactivated(name.entity)
+            && !self.memberships.contains(&Link { below: name, ..deactivation(name.entity) })
+    }
+
     fn activate(&mut self, person: Entity) {
-        self.memberships.remove(&deactivation(person));
+        self.memberships.retain(|it| it.map(|name| name.entity.plain()) != deactivation(person));
     }
 
     fn deactivate(&mut self, person: Entity) {
         self.suspended.insert(Entity::Deactivated.plain());
-        self.memberships.insert(deactivation(person));
+        for below in self.spellings(person) {
+            self.memberships.insert(Link { below, ..deactivation(person) });
+        }
     }
 
     /// Whoever the provider takes out of the reach of a suspension is suspended in their own name.
@@ -73,18 +100,21 @@ impl World {
 
     /// Leaves an administrator's suspension with the name, and nothing else but blocks.
     fn vacate(&mut self, old: Entity) {
-        let mut groups = self.groups_of(old.plain());
-        groups.remove(&Entity::Deactivated.plain());
-        if groups.iter().any(|&it| it != old.plain() && self.is_suspended(it)) {
-            self.suspended.insert(old.plain());
-        }
-        self.revoke_all(old.plain());
-        self.memberships.retain(|it| it.above != old.plain());
-        self.stores.values_mut().for_each(|store| store.bury(|tuple| tuple.object == old));
-        self.provisioned.remove(&old);
+        let before = self.clone();
         if old.kind() == Type::User {
             self.deactivate(old);
         }
+        for name in before.spellings(old) {
+            let mut groups = before.groups_of(name);
+            groups.remove(&Entity::Deactivated.plain());
+            if groups.iter().any(|&it| it != name && before.is_suspended(it)) {
+                self.suspended.insert(name);
+            }
+            self.revoke_all(name);
+        }
+        self.memberships.retain(|it| it.above != old.plain());
+        self.stores.values_mut().for_each(|store| store.bury(|tuple| tuple.object == old));
+        self.provisioned.remove(&old);
     }
 
     fn delete(&mut self, old: Entity) {
@@ -99,25 +129,30 @@ impl World {
     fn rename(&mut self, old: Entity, new: Entity) -> Duty {
         let mut duty = self.adopt(new);
         let renamed = |it: Entity| if it == old { new } else { it };
-        let respelled = |it: Name| if it == old.plain() { new.plain() } else { it };
+        let names = self.spellings(old);
+        let respelled =
+            |it: Name| if names.contains(&it) { Name { entity: new, ..it } } else { it };
         let before = self.clone();
         self.vacate(old);
-        for (&grant, &end) in before.grants.iter().filter(|it| it.0.subject == old.plain()) {
-            self.grants.insert(Grant { subject: new.plain(), ..grant }, end);
+        for (&grant, &end) in before.grants.iter().filter(|it| names.contains(&it.0.subject)) {
+            self.grants.insert(Grant { subject: respelled(grant.subject), ..grant }, end);
         }
         self.activate(new);
         let is_own_member = |it: &&Link| it.below == old.plain() && it.above == old.plain();
         let moved =
             before.memberships.iter().filter(|it| !is_own_member(it)).map(|it| it.map(respelled));
-        self.memberships
-            .extend(moved.filter(|&it| it != deactivation(new) || before.is_deactivated(old)));
-        if before.is_suspended(old.plain()) {
-            self.suspended.insert(new.plain());
+        self.memberships.extend(moved.filter(|&it| {
+            it.map(|name| name.entity.plain()) != deactivation(new) || before.is_deactivated(old)
+        }));
+        self.suspended
+            .extend(names.iter().copied().filter(|&it| before.is_suspended(it)).map(respelled));
+        if before.is_deactivated(old) {
+            self.deactivate(new);
         }
         self.listed = take(&mut self.listed).into_iter().map(|it| it.map(renamed)).collect();
         self.stores = before.stores;
         for store in self.stores.values_mut() {
-            duty = duty.max(store.rename(old, new));
+            duty = duty.max(store.rename(old, new, names.contains(&old.typed())));
         }
         duty
     }
@@ -125,14 +160,16 @@ impl World {
 
 impl Store {
     /// Moves every tuple. Where the new name has the same one already, the wider of the two stays.
-    fn rename(&mut self, old: Entity, new: Entity) -> Duty {
+    fn rename(&mut self, old: Entity, new: Entity, typed_too: bool) -> Duty {
+        let moves = |it: Tuple| it.mentions(old) || (typed_too && it.user == User::Literal(old));
         let renamed = |it: Entity| if it == old { new } else { it };
         let mut duty = Duty::Accept;
-        for (tuple, terms) in self.tuples.clone().into_iter().filter(|it| it.0.mentions(old)) {
+        for (tuple, terms) in self.tuples.clone().into_iter().filter(|it| moves(it.0)) {
             self.tuples.remove(&tuple);
             let user = match tuple.user {
                 User::One(entity) => User::One(renamed(entity)),
                 User::Members(entity) => User::Members(renamed(entity)),
+                User::Literal(entity) if typed_too => User::Literal(renamed(entity)),
                 other => other,
             };
             let moved = Tuple { user, object: renamed(tuple.object), ..tuple };
