@@ -319,6 +319,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to deactivations, tokens and expiries](changed-tests/rights.md)
 - [The fixes to the SDKs' clients](changed-tests/sdks.md)
 - [The fixes to keys, rights, SCIM and enrolment](changed-tests/security.md)
+- [The fix for paused servers](changed-tests/clocks.md)
 - [Changed tests: expiry, admission and elections](changed-tests/time.md)
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
 - [The fix for clocks that are before the certificates](changed-tests/certificates.md)

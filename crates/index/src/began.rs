@@ -95,6 +95,9 @@ impl Began {
         if self.at >= deadline {
             header.lapse().wait(lapse, timeout);
         } else if self.at_the_latest >= deadline && confirmed <= self.round {
+            // At the deadline the round trip becomes a lapse, in which neighbours can be asked.
+            let left = deadline.since(boottime());
+            let timeout = if left.is_zero() { timeout } else { left.min(timeout) };
             header.confirmed().wait(confirmed, timeout);
         }
         Ok(())
