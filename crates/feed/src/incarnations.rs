@@ -5,7 +5,6 @@
 //! closed if that is not admitted, which to the cache is a lost message and costs only time.
 
 mod allowance;
-mod bucket;
 
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZeroU32;
@@ -13,12 +12,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use inforce_link::LinkError;
-use inforce_protocol::{CacheName, Incarnation, ToGrantor};
+use inforce_protocol::{CacheName, Incarnation, Rate, ToGrantor, TokenBucket};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 pub(crate) use self::allowance::Allowance;
-use self::bucket::{Bucket, Rate};
 
 /// A server may start all its caches this many times over, before its rate limit applies.
 const RESTARTS_AT_ONCE: u32 = 2;
@@ -41,13 +39,13 @@ pub struct Incarnations {
 
 struct Admitted {
     servers: HashMap<CacheName, Server>,
-    starts: Bucket,
+    starts: TokenBucket<Instant>,
 }
 
 struct Server {
     /// Last named last. These may dial again for free.
     known: VecDeque<Incarnation>,
-    starts: Bucket,
+    starts: TokenBucket<Instant>,
     allowance: Arc<Allowance>,
 }
 
@@ -60,7 +58,7 @@ pub(crate) struct Permit {
 impl Incarnations {
     /// For servers that may each run this many caches.
     pub fn new(caches_each: NonZeroU32) -> Self {
-        let starts = Bucket::full(Instant::now(), FLEET);
+        let starts = TokenBucket::full(Instant::now(), FLEET);
         let admitted = Mutex::new(Admitted { servers: HashMap::new(), starts });
         Self { caches_each: caches_each.get(), admitted }
     }
@@ -112,7 +110,10 @@ impl Server {
         let burst = caches.saturating_mul(RESTARTS_AT_ONCE);
         Self {
             known: VecDeque::new(),
-            starts: Bucket::full(now, Rate::per_second(caches.div_ceil(RESTART_SECONDS), burst)),
+            starts: TokenBucket::full(
+                now,
+                Rate::per_second(caches.div_ceil(RESTART_SECONDS), burst),
+            ),
             allowance: Arc::new(Allowance::new(now, caches)),
         }
     }

@@ -28,6 +28,7 @@ pub mod sharing;
 mod time;
 mod timeline;
 mod token;
+mod token_bucket;
 mod version;
 
 pub use address::{BadAddress, NodeAddress};
@@ -49,4 +50,5 @@ pub use time::{
     OVERDUE_AFTER, WallTime,
 };
 pub use token::{BadOrigin, BadToken, Origin, Token};
+pub use token_bucket::{Rate, TokenBucket};
 pub use version::{BadVersion, Version};

@@ -62,6 +62,14 @@ impl Add<Duration> for Moment {
     }
 }
 
+impl Sub for Moment {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.since(earlier)
+    }
+}
+
 impl Sub<Duration> for Moment {
     type Output = Self;
 

@@ -43,7 +43,8 @@ impl Allowance {
     }
 }
 
-/// What has been taken of an [`Allowance`].
+/// What has been taken of an [`Allowance`]. It is no [`inforce_protocol::TokenBucket`], since its
+/// fields are a disk format, and its rounding decides how old entries replay.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Used {
     bytes: u64,

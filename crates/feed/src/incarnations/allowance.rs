@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use inforce_link::LinkError;
+use inforce_protocol::{Rate, TokenBucket};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use super::bucket::{Bucket, Rate};
-use inforce_link::LinkError;
 
 /// Lease requests a second, for each cache that a server may have. A lease of 500 ms takes under 10.
 const REQUESTS_EACH: u32 = 50;
@@ -57,11 +56,11 @@ enum Payer {
 
 /// One server's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
 pub(crate) struct Allowance {
-    requests: Mutex<Bucket>,
-    confirmations: Mutex<Bucket>,
-    snapshots: Mutex<Bucket>,
-    past_ranges: Mutex<Bucket>,
-    on_credit: Mutex<Bucket>,
+    requests: Mutex<TokenBucket<Instant>>,
+    confirmations: Mutex<TokenBucket<Instant>>,
+    snapshots: Mutex<TokenBucket<Instant>>,
+    past_ranges: Mutex<TokenBucket<Instant>>,
+    on_credit: Mutex<TokenBucket<Instant>>,
     /// The links that wait to pay for the past, in the order in which they came.
     line: tokio::sync::Mutex<()>,
     seats: Arc<Semaphore>,
@@ -70,7 +69,7 @@ pub(crate) struct Allowance {
 impl Allowance {
     pub(super) fn new(now: Instant, caches: u32) -> Self {
         let requests = caches.saturating_mul(REQUESTS_EACH);
-        let bucket = |rate| Mutex::new(Bucket::full(now, rate));
+        let bucket = |rate| Mutex::new(TokenBucket::full(now, rate));
         Self {
             requests: bucket(Rate::per_second(requests, requests)),
             confirmations: bucket(CONFIRMATIONS.times(caches.div_ceil(USUAL_CACHES))),
@@ -120,7 +119,7 @@ impl Allowance {
         soonest
     }
 
-    fn book_past(&self, now: Instant, payer: Payer, kib: u32) {
+    fn book_past(&self, now: Instant, payer: Payer, kib: u64) {
         let bucket = if payer == Payer::Reserve { &self.past_ranges } else { &self.snapshots };
         bucket.lock().book(now, kib);
         if payer == Payer::Credit {
@@ -149,8 +148,8 @@ impl Allowance {
     }
 }
 
-fn kib(bytes: usize) -> u32 {
-    bytes.div_ceil(1 << 10).try_into().unwrap_or(u32::MAX)
+fn kib(bytes: usize) -> u64 {
+    bytes.div_ceil(1 << 10) as u64
 }
 
 #[cfg(test)]

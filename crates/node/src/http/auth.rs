@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
@@ -16,6 +16,7 @@ use axum::http::request::Parts;
 use inforce_api::{Name, Problem, ProblemKind, Rights};
 use inforce_http::{Charge, Payer, Secret};
 use inforce_ledger::Pin;
+use inforce_protocol::{Rate, TokenBucket};
 use inforce_rights::{Actor, Credential, Need, Presented, Refusal};
 use parking_lot::Mutex;
 
@@ -24,8 +25,8 @@ use super::oidc::Provider;
 use super::problems::unavailable;
 use super::request_log;
 
-/// An administrator may send this much of their allowance at once.
-const BURST: Duration = Duration::from_secs(10);
+/// An administrator may send this many seconds' worth of requests at once.
+const BURST_SECONDS: u32 = 10;
 
 /// Past this many names, those whose allowance is whole again are forgotten.
 const NAMES_KEPT: usize = 10_000;
@@ -67,10 +68,7 @@ impl Caller {
                 admitted => return admitted.map(|_| caller),
             }
         }
-        api.rate_limiter.charge(
-            &caller.0.name,
-            Duration::from_secs(1) / api.access.requests_per_second.get(),
-        )?;
+        api.rate_limiter.charge(&caller.0.name, api.access.requests_per_second)?;
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
             charge.transfer(Payer::Caller(caller.0.name.as_str().into()))?;
         }
@@ -133,7 +131,7 @@ impl Api {
         }
         let is_good = self.judge(caller, Need::Nothing).is_ok();
         let limiter = if is_good { &self.rate_limiter } else { &self.strangers_limiter };
-        limiter.charge(&actor.name, Duration::from_secs(1) / self.access.requests_per_second.get())
+        limiter.charge(&actor.name, self.access.requests_per_second)
     }
 
     fn payer_for(&self, caller: &Caller) -> Payer {
@@ -230,22 +228,23 @@ impl Api {
     }
 }
 
-/// For each administrator, the time at which their requests so far will have been paid for.
+/// What each administrator has left of their rate of requests.
 #[derive(Default)]
-pub(super) struct RateLimiter(Mutex<HashMap<Name, Instant>>);
+pub(super) struct RateLimiter(Mutex<HashMap<Name, TokenBucket<Instant>>>);
 
 impl RateLimiter {
-    pub(super) fn charge(&self, name: &Name, cost: Duration) -> Result<(), Problem> {
-        let mut paid_by = self.0.lock();
+    pub(super) fn charge(&self, name: &Name, per_second: NonZeroU32) -> Result<(), Problem> {
+        let mut buckets = self.0.lock();
         let now = Instant::now();
-        if paid_by.len() > NAMES_KEPT {
-            paid_by.retain(|_, paid| *paid > now);
+        if buckets.len() > NAMES_KEPT {
+            buckets.retain(|_, bucket| !bucket.is_full(now));
         }
-        let paid = paid_by.entry(name.clone()).or_insert(now);
-        if *paid >= now + BURST {
+        let rate =
+            Rate::per_second(per_second.get(), per_second.get().saturating_mul(BURST_SECONDS));
+        let bucket = buckets.entry(name.clone()).or_insert(TokenBucket::full(now, rate));
+        if !bucket.try_take(now, 1) {
             return Err(Problem::new(ProblemKind::Overloaded, "you are sending requests too fast"));
         }
-        *paid = now.max(*paid) + cost;
         Ok(())
     }
 }

@@ -3,8 +3,8 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::Path;
-use std::time::Duration;
 
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
@@ -23,7 +23,7 @@ use super::auth::RateLimiter;
 const ROUTINE: [&str; 4] = ["/v1/status", "/v1/waits", "/v1/changes", "/v1/changes/follow"];
 
 /// Each name, and all strangers together, get a line for 10 failures a second. The rest are counted.
-const FAILURE_COST: Duration = Duration::from_millis(100);
+const FAILURES_PER_SECOND: NonZeroU32 = NonZeroU32::new(10).unwrap();
 
 /// A question's line has room for no more.
 const MAX_QUESTION_BYTES: usize = 4 << 10;
@@ -91,7 +91,7 @@ impl RequestLog {
             return (notes.question.is_some() || !ROUTINE.contains(&path)).then_some(&self.served);
         }
         let payer = notes.caller.clone().or_else(|| "(strangers)".parse().ok())?;
-        let charged = self.failures.charge(&payer, FAILURE_COST);
+        let charged = self.failures.charge(&payer, FAILURES_PER_SECOND);
         charged.inspect_err(|_| self.failed.skip()).is_ok().then_some(&self.failed)
     }
 }

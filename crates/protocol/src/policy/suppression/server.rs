@@ -8,7 +8,7 @@ use super::penalty::Penalty;
 use crate::policy::tuning::{
     CREDIT_ONE_IN, DELAY_AT_ONCE, DELAY_ONE_IN, LATENESS_SUPPRESSION, OUTAGE, Scale,
 };
-use crate::{MAX_LEASE, Moment};
+use crate::{MAX_LEASE, Moment, Rate, TokenBucket};
 
 #[derive(Debug, Default)]
 pub(super) struct ServerAccount {
@@ -74,21 +74,27 @@ impl ServerAccount {
     }
 }
 
-/// Leaks 1 ms in every `ONE_IN`.
-#[derive(Debug, Default)]
-struct LeakyBucket<const ONE_IN: u32> {
-    empty_at: Moment,
+/// Leaks 1 ms in every `ONE_IN`. Its level is what a bucket of nanoseconds lacks.
+#[derive(Debug)]
+struct LeakyBucket<const ONE_IN: u32>(TokenBucket<Moment>);
+
+impl<const ONE_IN: u32> Default for LeakyBucket<ONE_IN> {
+    fn default() -> Self {
+        let every = Duration::from_nanos(ONE_IN.into());
+        Self(TokenBucket::full(Moment::ZERO, Rate { every, burst: u32::MAX }))
+    }
 }
 
 impl<const ONE_IN: u32> LeakyBucket<ONE_IN> {
     /// Returns whether it has overflowed.
     fn add(&mut self, now: Moment, amount: Duration, capacity: Duration) -> bool {
         let level = self.level(now) + amount;
-        self.empty_at = now + level.min(capacity) * ONE_IN;
+        *self = Self::default();
+        self.0.book(now, level.min(capacity).as_nanos() as u64);
         level > capacity
     }
 
     fn level(&self, now: Moment) -> Duration {
-        self.empty_at.since(now) / ONE_IN
+        Duration::from_nanos(self.0.missing(now))
     }
 }
