@@ -263,7 +263,7 @@ A promise about time or recovery was broken.
 | [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
 | [A `revoke_all` of a subject in millions of groups holds the log for too long](offboarding_from_millions_of_groups.md) | **open** |
 | [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |
-| [With a bare majority, a clock that the log shows to be wrong still delays expiries and renewals](clock_before_the_log_counts.md) | **open** |
+| [With a bare majority, a clock that the log shows to be wrong still delays expiries and renewals](clock_before_the_log_counts.md) | mended |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
 | [Two faults were enough to get a server suppressed](two_faults_suppress.md) | mended |

@@ -7,7 +7,6 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | cost | fix |
 | --- | --- |
 | A call is refused, as `expiry_overdue`, if one of its answers depends on an expiry that is over 1 s late. Promise 16 gives way to promise 15. | [expiry](expired_grant_outlives_leader.md), [two clocks](slow_clock_of_two_prolongs_grants.md) |
-| While any expiry is overdue, a node makes its own checks, lists and explanations wait, and the breaking of the glass too. After 6 s it refuses them, which lasts as long as the only 2 clocks have never agreed, or have drifted apart. | [overdue at a node](node_answers_by_overdue_expiry.md), [two clocks](slow_clock_of_two_prolongs_grants.md), [drift](drifting_clock_of_two.md) |
 | A learner that has served a server's history, and then serves another, makes that server leave its own, as a voter does. | [restores to learners](restore_to_learners_is_ignored.md) |
 | A node that was added while it was down, and then starts on a rehearsal's or a trial's disk, makes every server that reaches it refuse, until it is removed or joins with an empty disk. | [restores to learners](restore_to_learners_is_ignored.md) |
 | A cache asks a distant node directly up to once a second, while that node's answers come sooner through the feeder. | [slow starts](slow_start_passes_for_distance.md), [near feeders](near_feeder_hides_distance.md) |

@@ -12,6 +12,6 @@ Exports, backups and the audit trail do not wait, and an export gives each expir
 
 **Test.** `expiry::a_node_answers_no_check_or_explanation_by_an_overdue_expiry` and `expiry::nobody_breaks_the_glass_by_an_overdue_expiry`.
 
-**Cost.** While any expiry is overdue, those requests wait for it, even if it does not bear on them. With a leader whose clock is right, that is about 50 ms.
+**Cost.** Those requests waited for any expiry, even one that did not bear on them. [That is mended](../expiry-on-time.md), and the 750 ms are gone.
 
 **Review.** A second reader found that it went by [the earlier of two clocks that have never agreed](slow_clock_of_two_prolongs_grants.md), which is mended.

@@ -115,7 +115,7 @@ impl Decision {
 }
 
 /// How a decision came about.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Context {
     /// It was made at this position.
@@ -167,7 +167,7 @@ pub struct PageRequest {
 }
 
 /// One page of what a search found, in byte order.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Results {
     /// How to go on.
     pub page: Page,
@@ -178,7 +178,7 @@ pub struct Results {
 }
 
 /// How to go on with a search.
-#[derive(Clone, Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Page {
     /// Empty on the last page.
     pub next_token: String,
@@ -192,6 +192,19 @@ pub enum Found {
     Entity(Entity),
     /// An action.
     Action(Action),
+}
+
+/// What a search finds has no properties.
+impl PartialEq for Found {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Entity(one), Self::Entity(other)) => {
+                one.kind == other.kind && one.id == other.id
+            }
+            (Self::Action(one), Self::Action(other)) => one.name == other.name,
+            _ => false,
+        }
+    }
 }
 
 impl Entity {

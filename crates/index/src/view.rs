@@ -13,7 +13,7 @@ use crate::edge::{IdLimits, Key};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::set::Keys;
-use crate::layout::state::State;
+use crate::layout::state::{ExpiryTracker, State};
 use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
@@ -42,6 +42,7 @@ pub struct Pinned {
     pub(crate) has_departures: bool,
     pub(crate) forward: Option<Arc<Pinned>>,
     pub(crate) footprint: Footprint,
+    pub(crate) tracker: Option<Arc<ExpiryTracker>>,
 }
 
 impl Pinned {
@@ -57,13 +58,21 @@ impl Pinned {
 
     /// Reads the pinned state.
     pub fn view(&self) -> View<'_> {
+        let state = intact(State::at(&self.region, *self.position));
         View {
-            state: intact(State::at(&self.region, *self.position)),
+            state: self.tracker.as_deref().map_or(state, |it| state.with(it)),
             id_limits: self.id_limits,
             shortcuts: Some(&self.shortcuts),
             has_departures: self.has_departures,
             forward: self.forward.as_deref(),
         }
+    }
+
+    /// The same state, but read as if every edge that expires by `time` had ended (C8).
+    #[must_use]
+    pub fn expired_by(&self, time: Expiry) -> Self {
+        let forward = self.forward.as_ref().map(|it| Arc::new(it.expired_by(time)));
+        Self { tracker: Some(Arc::new(ExpiryTracker::at(time))), forward, ..self.clone() }
     }
 
     /// Has a reverse index show only what `forward` has, since it is not told of sets that end, or

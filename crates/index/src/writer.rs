@@ -144,7 +144,16 @@ impl Writer {
         let has_departures = self.has_departures;
         let shortcuts = Arc::default();
         let footprint = self.store.footprint();
-        Pinned { region, position, id_limits, shortcuts, has_departures, forward: None, footprint }
+        Pinned {
+            region,
+            position,
+            id_limits,
+            shortcuts,
+            has_departures,
+            forward: None,
+            footprint,
+            tracker: None,
+        }
     }
 
     /// Whether any pin keeps memory from being reused.

@@ -5,11 +5,11 @@
 use inforce_api::{BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, StoreName, unix_ms};
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::relate::{Recorder, Scope};
-use inforce_index::{Edge, Space};
+use inforce_index::{Edge, Space, Verdict, View};
 use inforce_model::{Object, Tuple, WILDCARD, spellings};
 
 use crate::reads::edge_of;
-use crate::{Hazard, Ledger, Op, Store, Triple, TupleKey};
+use crate::{Hazard, Ledger, Op, Pin, Store, Triple, TupleKey};
 
 /// How an emergency access is given.
 #[derive(Debug)]
@@ -57,12 +57,8 @@ impl Ledger {
         recorder: &mut impl Recorder,
     ) -> Result<Opening, Obstacle> {
         let right = format!("{BREAK_GLASS_PREFIX}{}", access.written());
-        let has_right_on = |resource: &str| {
-            self.allows(Triple { subject: &access.subject, action: &right, resource })
-        };
-        let has_own_right = has_right_on(&access.resource);
-        let has_right_on_type = Object::parse(&access.resource)
-            .is_some_and(|object| has_right_on(&Object { id: WILDCARD, ..object }.to_string()));
+        let [has_own_right, has_right_on_type] =
+            rights(self.index.view(), &access.subject, &right, &access.resource);
         if !has_own_right && !has_right_on_type {
             return Err(Obstacle::NoRight(right));
         }
@@ -168,6 +164,23 @@ impl Ledger {
     fn outlasts(&self, held: Edge, access: &EmergencyAccess) -> bool {
         self.index.view().expiry(held).is_none_or(|end| end >= unix_ms(access.expires_at))
     }
+}
+
+impl Pin {
+    /// Whether `subject` may break the glass to get `written`: on `resource`, and on all of its type.
+    pub fn emergency_rights(&self, subject: &str, written: &str, resource: &str) -> [bool; 2] {
+        rights(self.index.view(), subject, &format!("{BREAK_GLASS_PREFIX}{written}"), resource)
+    }
+}
+
+/// Whether `subject` has `action` on `resource`, and on all of its type.
+fn rights(view: View<'_>, subject: &str, action: &str, resource: &str) -> [bool; 2] {
+    let has_right_on = |resource: &str| {
+        let edge = edge_of(view, Triple { subject, action, resource });
+        edge.is_some_and(|it| matches!(view.decide(it.from, it.action, it.to), Verdict::Granted(_)))
+    };
+    let all = Object::parse(resource).map(|object| Object { id: WILDCARD, ..object }.to_string());
+    [has_right_on(resource), all.is_some_and(|all| has_right_on(&all))]
 }
 
 /// How a tuple names this one subject. Somebody who is called `*` must not open a chart to everybody.

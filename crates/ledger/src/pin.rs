@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use inforce_index::{Edge, Footprint, Id, Pinned, Relation, Space, View, WriteError};
+use inforce_index::{Edge, Expiry, Footprint, Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
 use crate::reads::{name_of, prefetched};
@@ -23,6 +23,15 @@ impl Pin {
     /// The position.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The same, but without what expires by `unix_ms`. That is the state of no position, so it
+    /// serves only to tell whether an answer depends on an overdue expiry (C8).
+    #[must_use]
+    pub fn expired_by(&self, unix_ms: u64) -> Self {
+        let [index, reverse] =
+            [&self.index, &self.reverse].map(|it| it.expired_by(Expiry::at(unix_ms)));
+        Self { index, reverse, ..self.clone() }
     }
 
     /// What the pin costs, in each of the ledger's two regions.

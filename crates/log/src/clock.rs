@@ -3,6 +3,7 @@
 //! A stamp revokes the grants that expire before it, and says how old the audit trail is. Neither
 //! can be undone, so one node's wall clock is trusted only while most of the others agree.
 
+mod behind;
 #[cfg(test)]
 mod model_tests;
 #[cfg(test)]
@@ -17,6 +18,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use inforce_protocol::{Membership, NodeName};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+
+pub use self::behind::ClockReport;
+use self::behind::Past;
+use crate::Stamp;
 
 /// Far more than a reading is delayed on its way, so nodes with good clocks use their own.
 const MAX_SKEW_MS: u64 = 5_000;
@@ -55,6 +60,7 @@ struct Readings {
     settled: Option<Reading>,
     /// The latest that the time may have been when a majority's clocks were last heard.
     last_latest: Option<Reading>,
+    past: Past,
 }
 
 /// What a wall clock read at one moment. It runs on by the monotonic clock.
@@ -236,9 +242,28 @@ impl WallClock {
         UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
     }
 
-    /// Notes what a peer's own clock has just read. The reading runs on if all peers fall silent.
-    pub fn hear(&self, peer: NodeName, unix_ms: u64) {
-        self.0.lock().hear(peer, Reading { unix_ms, at: Instant::now() }, Self::local_ms());
+    /// What this node tells its peers.
+    pub fn report(&self) -> ClockReport {
+        self.0.lock().report(Self::local_ms(), Instant::now())
+    }
+
+    /// Notes what a peer has just reported. Its clock runs on if all peers fall silent.
+    pub fn hear(&self, peer: NodeName, report: impl Into<ClockReport>) {
+        self.0.lock().hear_report(peer, report.into(), Self::local_ms(), Instant::now());
+    }
+
+    /// Notes the `stamp` of an entry in this node's log.
+    pub(crate) fn note_logged(&self, stamp: Stamp) {
+        self.0.lock().past.logged_ms = stamp.unix_ms.saturating_sub(stamp.lead_ms);
+    }
+
+    /// Applies a `rule` to the readings, with the time that this node goes by and the moment.
+    fn judge<T>(&self, rule: impl FnOnce(&mut Readings, u64, Instant) -> T) -> T {
+        let mut readings = self.0.lock();
+        let local_ms = Self::local_ms();
+        let now = Instant::now();
+        let own = readings.report(local_ms, now).unix_ms();
+        rule(&mut readings, own, now)
     }
 
     /// Forgets the peers that have left the cluster, and notes the size of its roster.
@@ -256,6 +281,7 @@ impl WallClock {
             // The clocks behind these may be a minority now. Before any roster, its own was enough.
             readings.confirmed = None;
             readings.settled = None;
+            readings.past.witnessed_ms = 0;
             readings.departed = std::mem::take(&mut readings.members);
             readings.departed.retain(|it| !members.contains(it));
         }
@@ -274,27 +300,27 @@ impl WallClock {
 
     /// The time by which to end grants, once a majority's clocks judge it, this node's included.
     pub fn witnessed_ms(&self) -> Option<u64> {
-        self.0.lock().witnessed(Self::local_ms(), Instant::now())
+        self.judge(|it, own, now| it.witnessed(own, now))
     }
 
     pub(crate) fn stamp(&self) -> Times {
-        self.0.lock().stamp(Self::local_ms(), Instant::now())
+        self.judge(|it, own, now| it.stamp(own, now))
     }
 
     /// The latest that the time may be. Servers refuse what has expired by then (C8), so a grant
     /// that the nodes cannot yet end in good faith does not go on allowing.
     pub fn latest_ms(&self) -> u64 {
-        self.0.lock().latest(Self::local_ms(), Instant::now())
+        self.judge(|it, own, now| it.latest(own, now))
     }
 
     /// A time by which all that has happened so far had happened, though one clock be behind.
     pub fn not_early_ms(&self) -> u64 {
-        self.0.lock().not_early(Self::local_ms(), Instant::now())
+        self.judge(|it, own, now| it.not_early(own, now))
     }
 
     /// The time, in milliseconds since 1970.
     pub fn unix_ms(&self) -> u64 {
-        self.0.lock().agreed(Self::local_ms(), Instant::now())
+        self.judge(|it, own, now| it.agreed(own, now))
     }
 }
 

@@ -33,7 +33,7 @@ mod types;
 mod watchdog;
 
 pub use backup::Backup;
-pub use clock::WallClock;
+pub use clock::{ClockReport, WallClock};
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};

@@ -18,6 +18,7 @@ mod metrics;
 mod oidc;
 mod openfga;
 mod origin;
+mod overdue;
 mod problems;
 mod questions;
 mod request_log;

@@ -5,28 +5,22 @@ use std::time::Duration;
 
 use inforce_ledger::Pin;
 use inforce_log::{Log, ProposeError};
-use inforce_protocol::{OVERDUE_AFTER, Position};
+use inforce_protocol::Position;
 use inforce_rights::Administrators;
 use inforce_state::State;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::leases::Leases;
 use crate::peers::Peers;
 use crate::shared_state::{SharedRights, SharedState, with_state};
-use crate::write::{WriteError, refuse_if_retired, wait_until_in_force};
+use crate::write::{WriteError, wait_until_in_force};
 
 /// A node that takes longer to apply a committed entry had better send its client to another.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// How long a request waits for its turn to ask for a read index.
 const TURN_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long a read waits for an overdue expiry. A leader's clock can be 5 s behind, and not be outvoted.
-const EXPIRY_TIMEOUT: Duration = Duration::from_secs(6);
-
-/// As often as the leader looks for expiries.
-const EXPIRY_POLL: Duration = Duration::from_millis(50);
 
 /// Reads this node's copy of the state. Clones are cheap.
 #[derive(Clone)]
@@ -82,31 +76,6 @@ impl StateReader {
     /// the call. Writes go on while it is read.
     pub(crate) async fn pin(&self) -> Result<Pin, WriteError> {
         self.read(|state| state.ledger.pin()).await
-    }
-
-    /// C8: the same, once nothing is left that was overdue to expire at the call, or `None` if that
-    /// takes too long. A new leader can commit a barrier before its first expiry.
-    pub(crate) async fn pin_unexpired(&self) -> Result<Option<Pin>, WriteError> {
-        let began = Instant::now();
-        // N4: until then this node's clock may be the only one that it has heard, and be behind.
-        while !self.leases.is_granting() {
-            if began.elapsed() >= EXPIRY_TIMEOUT {
-                return Err(ProposeError::NotApplied.into());
-            }
-            self.log.read_index().await?;
-            sleep(EXPIRY_POLL).await;
-        }
-        let now_ms = self.peers.wall_clock.latest_ms();
-        let overdue_ms = now_ms.saturating_sub(OVERDUE_AFTER.as_millis() as u64);
-        while began.elapsed() < EXPIRY_TIMEOUT {
-            let (pin, next) = self.read(|it| (it.ledger.pin(), it.ledger.next_expiry())).await?;
-            if next.is_none_or(|due_ms| due_ms > overdue_ms) {
-                return refuse_if_retired(&self.leases).map(|()| Some(pin));
-            }
-            drop(pin);
-            sleep(EXPIRY_POLL).await;
-        }
-        Ok(None)
     }
 
     /// Takes something from the state, at such a position as [`pin`](Self::pin) describes.

@@ -62,6 +62,15 @@ impl NextExpiry {
         self.needs_sweep.load(Relaxed)
     }
 
+    /// How long it is from `now_ms` until a grant is due to expire, unless one already is.
+    pub(crate) fn due_in(&self, now_ms: u64) -> Option<Duration> {
+        self.unix_ms
+            .load(Relaxed)
+            .checked_sub(now_ms)
+            .filter(|&ms| ms > 0)
+            .map(Duration::from_millis)
+    }
+
     /// For how long a grant has been due to expire at `now_ms`, if any is.
     pub(crate) fn overdue(&self, now_ms: u64) -> Option<Duration> {
         now_ms.checked_sub(self.unix_ms.load(Relaxed)).map(Duration::from_millis)

@@ -31,7 +31,7 @@ impl OwnedScope {
 }
 
 /// `POST /stores/{store}/check`, or one check of a batch.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
     tuple_key: Asked,
     #[serde(default, deserialize_with = "or_none")]
@@ -45,7 +45,7 @@ pub struct Check {
 }
 
 /// As in OpenFGA, any other field is ignored.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Asked {
     user: String,
     relation: String,
@@ -73,7 +73,7 @@ pub struct Allowed {
 }
 
 /// `POST /stores/{store}/batch-check`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchCheck {
     checks: Vec<Check>,
     #[serde(default, deserialize_with = "or_none")]
@@ -101,12 +101,12 @@ impl BatchCheck {
 }
 
 /// The answers to a batch.
-#[derive(Debug, Default, Serialize)]
+#[derive(PartialEq, Debug, Default, Serialize)]
 pub struct BatchReply {
     result: BTreeMap<String, Answer>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(PartialEq, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Answer {
     Allowed(bool),

@@ -11,7 +11,7 @@ use crate::tuples::TupleKeys;
 use crate::{Code, Failure, Model, OwnedScope};
 
 /// `POST /stores/{store}/expand`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expand {
     tuple_key: Userset,
     #[serde(default, deserialize_with = "or_none")]
@@ -20,7 +20,7 @@ pub struct Expand {
     contextual_tuples: TupleKeys,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Userset {
     object: String,
     relation: String,

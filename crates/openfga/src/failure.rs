@@ -59,7 +59,7 @@ impl Code {
 }
 
 /// The body of an error. It is a [`Problem`] as well, so that our own client can read it.
-#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Serialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
     pub(crate) code: Code,

@@ -35,7 +35,7 @@ impl ListObjects {
 }
 
 /// The reply to [`ListObjects`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(PartialEq, Debug, Serialize, Deserialize)]
 pub struct Objects {
     /// All of them, sorted.
     pub objects: Vec<String>,
@@ -65,7 +65,7 @@ impl ListUsers {
 }
 
 /// A kind of user.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UserFilter {
     /// Their type.
     #[serde(rename = "type")]
@@ -76,7 +76,7 @@ pub struct UserFilter {
 }
 
 /// The reply to [`ListUsers`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(PartialEq, Debug, Serialize, Deserialize)]
 pub struct Users {
     /// All of them, sorted.
     pub users: Vec<User>,
@@ -86,7 +86,7 @@ pub struct Users {
 }
 
 /// `type:id`, in parts.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
 pub struct Object {
     /// Its type.
     #[serde(rename = "type")]
@@ -96,7 +96,7 @@ pub struct Object {
 }
 
 /// `type:id`, `type:id#relation` or `type:*`, in parts.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(PartialEq, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the type's comment explains its variants")]
 pub enum User {

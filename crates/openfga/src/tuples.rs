@@ -15,7 +15,7 @@ use crate::{Code, Failure};
 pub type TupleKey = inforce_model::ContextualTuple;
 
 /// Contextual tuples, as most requests wrap them.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TupleKeys {
     #[serde(default, deserialize_with = "or_default")]
     pub(crate) tuple_keys: Vec<TupleKey>,

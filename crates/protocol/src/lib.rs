@@ -47,7 +47,7 @@ pub use reason::Reason;
 pub use roster::{Roster, Rosters};
 pub use time::{
     ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment,
-    OVERDUE_AFTER, WallTime,
+    WallTime,
 };
 pub use token::{BadOrigin, BadToken, Origin, Token};
 pub use token_bucket::{Rate, TokenBucket};

@@ -22,13 +22,9 @@ const _: () = assert!(
     (ASKS_WITHIN.as_millis() + ANSWERED_WITHIN.as_millis()) * 11 <= FOUNDING_WAIT.as_millis() * 9
 );
 
-/// For this long after a lease has lapsed, a check waits for the renewal rather than fail, unless its
-/// handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
+/// For this long after a lease has lapsed or a grant's time has come, a check waits rather than fail,
+/// unless its handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(1);
-
-/// An expiry that a cache still lacks this long after its time is overdue (C8). The rest of promise
-/// 15's 1 s is for a cache's clock that runs slow throughout the longest lease.
-pub const OVERDUE_AFTER: Duration = Duration::from_millis(750);
 
 const NANOS_PER_MS: u64 = 1_000_000;
 
@@ -87,6 +83,11 @@ impl WallTime {
     /// The clock that shows `unix_ms` at `moment`.
     pub fn showing(unix_ms: u64, moment: Moment) -> Self {
         Self(unix_ms.saturating_sub(moment.0 / NANOS_PER_MS))
+    }
+
+    /// The same clock, set forward by `ms`, unless it has never been read.
+    pub(crate) fn ahead_by(self, ms: u64) -> Self {
+        if self.0 == 0 { self } else { Self(self.0.saturating_add(ms)) }
     }
 
     /// What it shows at `moment`. One that has never been read stays at zero.

@@ -4,3 +4,9 @@
 | --- | --- | --- |
 | `enrolment_waits_until_every_member_has_been_upgraded`, `a_store_is_refused_while_a_member_could_not_read_it` | Replaced by `a_member_of_release_0_1_is_turned_away_at_the_handshake`. | They held features back for members of version 7, which can no longer join at all. |
 | `no_receipt_is_begun_for_a_repeat` | It watches a channel in place of the node's store of receipts. | The state has left the node's crate. |
+| The two `known_issue_a_clock_that_is_before_the_log_…` tests | Renamed, and no longer expected to fail. | The bug is mended. |
+| `nor_does_a_node_go_by_the_earlier_of_two_clocks`, `a_slow_clock_prolongs_no_token_while_a_node_is_down` | The second clock and the expiries move 10 minutes ahead, where the first clock moved back. The assertions are the same. | A clock that goes back is now found out, so the old scene ends in a plain denial. |
+| The protocol's `expiries::`, and one of `rounds::` | They expect the node's time plus 3 ms, where it was less 750 ms. | A grant decides no check after its time. |
+| The log's `clock::model_tests` | Nodes report and hear as in production, with borrowing. | It covers more. |
+| `a_nodes_own_checks_wait_for_its_first_lease` | It calls `outwait_expiries`. | That has replaced `pin_unexpired`. |
+| The probes of `verify` that do not wait | After `expiry_overdue` they ask again, with the grace period. The checker is unchanged. | [A server's time is early by a request's way](../../expiry-on-time.md). |

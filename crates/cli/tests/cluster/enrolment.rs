@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inforce_api::{EnrolmentRequest, Timestamp, TokenRequest, WriteRequest};
+use inforce_api::{EnrolmentRequest, TokenRequest, WriteRequest};
 use inforce_enrol::{Reply, Request, Token};
 use inforce_faults::Wipe;
 use inforce_link::{Dialer, Generation, Issuer, LinkError, Purpose, new_key};
@@ -20,7 +20,8 @@ use x509_parser::pem::parse_x509_pem;
 use crate::backups::restore;
 use crate::certificates::dialer;
 use crate::expiry::{
-    build_false_clock, restart_two_with_one_clock_before_the_log, restart_with_false_clock,
+    build_false_clock, restart_two_with_clocks_that_could_both_be_right,
+    restart_two_with_one_clock_before_the_log, with_false_clocks,
 };
 use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, http, reader, reply};
@@ -351,10 +352,9 @@ async fn a_server_keeps_no_useless_certificate_from_a_node_whose_clock_is_wrong(
     }
 }
 
-/// What the other node signs has expired, so no server renews.
+/// What the other node signs has expired.
 #[tokio::test]
-#[should_panic(expected = "the node with the right clock declines")]
-async fn known_issue_a_clock_that_is_before_the_log_stops_renewals_while_a_node_is_down() {
+async fn a_clock_that_is_before_the_log_stops_no_renewal_while_a_node_is_down() {
     let cluster = Cluster::start(0).await;
     cluster.make_tokens("web-1").await;
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
@@ -372,26 +372,18 @@ async fn known_issue_a_clock_that_is_before_the_log_stops_renewals_while_a_node_
         declines.get() || matches!(reply, Ok(Reply::Issued(_)))
     })
     .await;
-    // A cluster that a panic drops keeps its directory.
-    drop(cluster);
     assert!(!declines.get(), "the node with the right clock declines");
 }
 
 /// The log goes by the slow clock, since 2 nodes cannot tell which is wrong.
 #[tokio::test]
 async fn a_slow_clock_prolongs_no_token_while_a_node_is_down() {
-    let cluster = Cluster::start(0).await;
+    let cluster = with_false_clocks().await;
     let lasting = cluster.appoint("ana", "--read --change").await;
     let nodes = cluster.nodes();
-    let library = build_false_clock(cluster.dir());
-    nodes.iter().for_each(|node| node.kill());
-    fs::write(nodes[0].data.with_extension("ahead"), "-600").unwrap();
-    restart_with_false_clock(&nodes[0], &library);
-    nodes[1].start().unwrap();
-    cluster.wait_for_node(0).await.unwrap();
-    cluster.wait_for_node(1).await.unwrap();
+    let now = restart_two_with_clocks_that_could_both_be_right(&cluster).await;
 
-    let expires_at = Timestamp::now() - Duration::from_secs(1);
+    let expires_at = now - Duration::from_secs(1);
     let root = cluster.client.only(0);
     let servers = vec!["web-1".parse().unwrap()];
     let request = EnrolmentRequest { servers, expires_at, reason: None };
@@ -401,8 +393,6 @@ async fn a_slow_clock_prolongs_no_token_while_a_node_is_down() {
     let token = "--enrol-token-file tokens/web-1.token";
     let node = &nodes[0].address;
     let enrol = cluster.inforce(&format!("cert enrol --tls web-1 {token} --node {node}"));
-    let enrol =
-        enrol.env("LD_PRELOAD", &library).env("AHEAD", nodes[0].data.with_extension("ahead"));
     enrol.run().await.ended(1, "this token may have expired");
 
     let request = TokenRequest { name: "ana".parse().unwrap(), expires_at, reason: None };

@@ -41,7 +41,7 @@ pub(crate) fn build_false_clock(dir: &Path) -> PathBuf {
 }
 
 /// A cluster with no servers, in which [`move_leaders_clock`] works.
-async fn with_false_clocks() -> Cluster {
+pub(crate) async fn with_false_clocks() -> Cluster {
     let cluster = Cluster::start(0).await;
     let library = build_false_clock(cluster.dir());
     for (index, node) in cluster.nodes().iter().enumerate() {
@@ -84,6 +84,33 @@ async fn a_grant_ends_at_its_time_unless_it_was_renewed() {
     assert!(Timestamp::now() >= end, "it expired early");
     assert_eq!(cluster.export().await, ["hired,read,ward/4", "renewed,read,ward/4"]);
     cluster.inforce("permissions renewed").run().await.ended(0, "read ward/4 until 2");
+}
+
+#[tokio::test]
+async fn a_check_that_starts_at_a_grants_time_waits_and_is_denied() {
+    let cluster = Cluster::start(1).await;
+    let server = cluster.server(0);
+    let mut worker = Worker::with_grace(&server.cache);
+    let mut remote =
+        Worker::with_fallback(&cluster.dir().join("none"), server.url.as_ref().unwrap());
+    let first = Timestamp::from_second((Timestamp::now() + LIFETIME).as_second()).unwrap();
+    let end = |nth: u32| first + nth * Duration::from_millis(211);
+    cluster.write((0..5).map(|nth| until(end(nth), reader(nth)))).await;
+    for nth in 0..5 {
+        let grant = reader(nth);
+        let explain = cluster.http(0, Method::GET, "/v1/explain").query(&grant);
+        let check = http(Method::POST, format!("{}/v1/check", server.url.as_ref().unwrap()));
+        let left = Timestamp::now().duration_until(end(nth));
+        tokio::time::sleep(left.try_into().unwrap_or_default()).await;
+        let (local, remote, (_, agent), (_, node)) = tokio::join!(
+            worker.check(&grant),
+            remote.check(&grant),
+            reply(check.json(&grant)),
+            reply(explain),
+        );
+        assert_eq!([local, remote], [Deny; 2]);
+        assert_eq!([&agent["decision"], &node["decision"]], ["deny"; 2], "{agent} {node}");
+    }
 }
 
 #[tokio::test]
@@ -277,19 +304,83 @@ async fn nobody_breaks_the_glass_by_an_overdue_expiry() {
     .await;
 }
 
+/// All the nodes stop. By the first one's clock they return at once, and by the second's after 10
+/// minutes. The third does not return. The result is the second one's time.
+pub(crate) async fn restart_two_with_clocks_that_could_both_be_right(
+    cluster: &Cluster,
+) -> Timestamp {
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|node| node.kill());
+    std::fs::write(nodes[1].data.with_extension("ahead"), "600").unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    for node in 0..2 {
+        cluster.wait_for_node(node).await.unwrap();
+    }
+    Timestamp::now() + Duration::from_secs(600)
+}
+
+#[tokio::test]
+async fn an_expiry_that_is_stuck_holds_up_only_the_answers_of_a_node_that_it_would_change() {
+    let cluster = with_false_clocks().await;
+    let ana = cluster.appoint("ana", "--read").await;
+    cluster.hospital(&["user:bo treats patient:1"]).await;
+    let end =
+        restart_two_with_clocks_that_could_both_be_right(&cluster).await - Duration::from_secs(1);
+    let right = Grant { action: "break-glass:read".parse().unwrap(), ..reader("ana") };
+    let tuple = json!({"op": "write_tuple", "store": "h", "user": "user:cy", "relation": "treats", "object": "patient:1", "expires_at": end});
+    let tuple = serde_json::from_value(tuple).unwrap();
+    let changes = vec![right.grant(), reader("hired").grant(), until(end, reader("locum")), tuple];
+    cluster.client.only(1).write(&WriteRequest::new(changes)).await.unwrap();
+
+    let stores = reply(cluster.http(1, Method::GET, "/stores")).await.1;
+    let store = stores["stores"][0]["id"].as_str().unwrap();
+    let get = |path| cluster.http(1, Method::GET, path);
+    let post = |call, body: Value| {
+        cluster.http(1, Method::POST, &format!("/stores/{store}/{call}")).json(&body)
+    };
+    let check = |user| {
+        post(
+            "check",
+            json!({"tuple_key": {"user": user, "relation": "treats", "object": "patient:1"}}),
+        )
+    };
+    let list =
+        |user| post("list-objects", json!({"user": user, "relation": "treats", "type": "patient"}));
+    let url = format!("{}/v1/break-glass", cluster.nodes()[1].url);
+    let open = |seconds: u32| {
+        let open = json!({"id": seconds.to_string(), "action": "read", "resource": "ward/4", "reason": "arrest", "seconds": seconds});
+        http(Method::POST, url.clone()).bearer_auth(&ana).json(&open)
+    };
+    let (requests, expected): (Vec<_>, Vec<_>) = [
+        (get("/v1/explain?subject=hired&action=read&resource=ward/4"), 200),
+        (get("/v1/explain?subject=locum&action=read&resource=ward/4"), 503),
+        (get("/v1/permissions?subject=hired"), 200),
+        (get("/v1/permissions?subject=locum"), 503),
+        (get("/v1/holders?resource=ward/4"), 503),
+        (check("user:bo"), 200),
+        (check("user:cy"), 503),
+        (list("user:bo"), 200),
+        (list("user:cy"), 503),
+        (open(3_600), 200),
+        // Servers would take this one to be over already.
+        (open(60), 503),
+    ]
+    .into_iter()
+    .unzip();
+    let replies = futures_util::future::join_all(requests.into_iter().map(reply)).await;
+    assert_eq!(Vec::from_iter(replies.iter().map(|it| it.0)), expected, "{replies:?}");
+}
+
 /// Of two clocks that have never agreed, the earlier ends grants, so this one stays for minutes.
 #[tokio::test]
 async fn nor_does_a_node_go_by_the_earlier_of_two_clocks() {
     let cluster = with_false_clocks().await;
     let ana = cluster.appoint("ana", "--read").await;
     let nodes = cluster.nodes();
-    nodes.iter().for_each(|node| node.kill());
-    std::fs::write(nodes[0].data.with_extension("ahead"), "-600").unwrap();
-    nodes[..2].iter().for_each(|node| node.start().unwrap());
-    cluster.wait_for_node(1).await.unwrap();
+    let now = restart_two_with_clocks_that_could_both_be_right(&cluster).await;
 
     let right = Grant { action: "break-glass:read".parse().unwrap(), ..reader("ana") };
-    let end = Timestamp::now() - Duration::from_secs(1);
+    let end = now - Duration::from_secs(1);
     let write = WriteRequest::new(vec![until(end, right), until(end, reader("locum"))]);
     cluster.client.only(1).write(&write).await.unwrap();
 
@@ -325,10 +416,9 @@ pub(crate) async fn restart_two_with_one_clock_before_the_log(cluster: &Cluster)
     cluster.wait_for_node(1).await.unwrap();
 }
 
-/// The log's last entry shows which of the two clocks is wrong, and no node looks at that.
+/// The log's last entry shows which of the two clocks is wrong.
 #[tokio::test]
-#[should_panic(expected = "the expiry is over 1 s late")]
-async fn known_issue_a_clock_that_is_before_the_log_delays_expiries_while_a_node_is_down() {
+async fn a_clock_that_is_before_the_log_delays_no_expiry_while_a_node_is_down() {
     let cluster = Cluster::start(0).await;
     restart_two_with_one_clock_before_the_log(&cluster).await;
     let end = Timestamp::now();
@@ -340,8 +430,6 @@ async fn known_issue_a_clock_that_is_before_the_log_delays_expiries_while_a_node
         .unwrap();
     tokio::time::sleep(Duration::from_secs(1)).await;
     let grants = cluster.export().await;
-    // A cluster that a panic drops keeps its directory.
-    drop(cluster);
     assert_eq!(grants, ["ana,read,ward/4"], "the expiry is over 1 s late");
 }
 

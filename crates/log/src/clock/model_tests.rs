@@ -101,13 +101,17 @@ impl Cluster {
     fn gossip(&self, from: usize, to: usize, delay_ms: u64) {
         let mut known = self.log[..self.nodes[to].applied].iter().rev().take(2);
         if from != to && known.any(|it| it.nodes.iter().any(|it| it.name == name(from))) {
-            let reading = Reading { unix_ms: self.reads(from) - delay_ms, at: self.now };
-            self.nodes[to].clock.0.lock().hear(name(from), reading, self.reads(to));
+            let sent = self.nodes[from].clock.0.lock().report(self.reads(from), self.now);
+            let borrowed_ms = sent.borrowed_ms.map(|it| it - delay_ms);
+            let report = ClockReport { local_ms: sent.local_ms - delay_ms, borrowed_ms };
+            self.nodes[to].clock.0.lock().hear_report(name(from), report, self.reads(to), self.now);
         }
     }
 
     fn witnessed(&self, node: usize) -> Option<u64> {
-        self.nodes[node].clock.0.lock().witnessed(self.reads(node), self.now)
+        let mut readings = self.nodes[node].clock.0.lock();
+        let own = readings.report(self.reads(node), self.now).unix_ms();
+        readings.witnessed(own, self.now)
     }
 
     /// Something happens to `node`. Gossip that is not picked is lost, as is that of a dead node.

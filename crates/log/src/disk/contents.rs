@@ -7,6 +7,7 @@ use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::Header;
+use crate::Stamp;
 use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Membership, Vote, is_majority, weight};
 
@@ -92,6 +93,14 @@ impl Contents {
     /// D8. An empty log has none.
     pub(crate) fn history(&self) -> Option<HistoryId> {
         self.history.filter(|_| self.last().is_some())
+    }
+
+    /// The stamp of the last entry whose leader had heard a majority's clocks.
+    pub(crate) fn last_witnessed(&self) -> Option<Stamp> {
+        self.entries.iter().rev().find_map(|held| match &held.entry.payload {
+            EntryPayload::Normal(it) if it.stamp.lead_ms < it.stamp.unix_ms => Some(it.stamp),
+            _ => None,
+        })
     }
 
     pub(crate) fn is_torn(&self) -> bool {

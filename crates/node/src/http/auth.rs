@@ -170,28 +170,18 @@ impl Api {
     pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
         self.screen(caller).await?;
         let pin = self.node.reader.pin().await.map_err(unavailable)?;
-        self.hand_out(caller, pin)
+        self.hand_out(caller, &pin).map(|()| pin)
     }
 
-    /// The same for a question about access, which no overdue expiry may decide (C8).
-    pub(super) async fn read_unexpired(&self, caller: &Caller) -> Result<Pin, Problem> {
-        self.screen(caller).await?;
-        self.hand_out(caller, self.pin_unexpired().await?)
-    }
-
-    pub(super) async fn pin_unexpired(&self) -> Result<Pin, Problem> {
-        let pin = self.node.reader.pin_unexpired().await.map_err(unavailable)?;
-        pin.ok_or_else(|| unavailable("an expiry is overdue"))
-    }
-
-    fn hand_out(&self, caller: &Caller, pin: Pin) -> Result<Pin, Problem> {
+    /// Lets the caller read `pin`, if they have the right now that it has been taken.
+    pub(super) fn hand_out(&self, caller: &Caller, pin: &Pin) -> Result<(), Problem> {
         self.judge(caller, Need::Read)?;
         request_log::note_position(pin.position());
-        Ok(pin)
+        Ok(())
     }
 
     /// Turns away whoever is no administrator, without adding to the log.
-    async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
+    pub(super) async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
         match self.judge(caller, Need::Nothing) {
             Ok(_) => return Ok(()),
             Err(Refusal::BadToken) => return Err(Refusal::BadToken.into()),

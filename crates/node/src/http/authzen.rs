@@ -119,6 +119,7 @@ impl FromRequest<Arc<Api>> for Asked {
 }
 
 /// Which part of the results a page shows.
+#[derive(Clone)]
 struct Window {
     after: String,
     limit: usize,

@@ -1,5 +1,6 @@
 //! Routes that give the caller emergency access, and that list and review such accesses.
 
+use std::future::ready;
 use std::time::Instant;
 
 use axum::Json;
@@ -7,11 +8,11 @@ use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
     Administration, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS, Problem,
-    ReviewPage, ReviewQuery, ReviewRequest, WriteReply,
+    ProblemKind, ReviewPage, ReviewQuery, ReviewRequest, WriteReply,
 };
 use inforce_http::{Failures, Query};
-use inforce_protocol::OVERDUE_AFTER;
-use inforce_rights::{Act, Need};
+use inforce_ledger::Pin;
+use inforce_rights::{Act, Need, Refusal};
 use inforce_state::command::FirstSent;
 
 use super::age::Sent;
@@ -40,19 +41,37 @@ pub(super) async fn break_glass(
     let BreakGlassRequest { id, action, resource, store, via, reason, seconds } =
         api.bodies.json(body).await?;
     let seconds = seconds.unwrap_or(DEFAULT_BREAK_GLASS_SECONDS);
+    let names = [&caller.0.name, via.as_ref().unwrap_or(&action), &resource].map(Clone::clone);
+    let rights = |pin: &Pin| pin.emergency_rights(&names[0], &names[1], &names[2]);
     let action = Administration::BreakGlass { action, resource, seconds, store, via };
     let actor = caller.0;
     let id = Some(id);
     let reason = Some(reason);
     let act = Act { actor, id, reason, action, secret_hash: None };
-    // C8: the right may be overdue to expire. Only then is the emergency kept waiting, or at a node
-    // that has just started, which cannot tell yet.
-    let is_starting = !api.leases.is_granting();
-    let overdue = api.node.next_expiry.overdue(api.peers.wall_clock.latest_ms());
-    if is_starting || overdue.is_some_and(|it| it >= OVERDUE_AFTER) {
-        api.pin_unexpired().await?;
+    // C8: the emergency waits only if the right is overdue to expire, or at a node that has just
+    // started, which cannot tell yet.
+    let clock = &api.peers.wall_clock;
+    let is_overdue =
+        !api.leases.is_granting() || api.node.next_expiry.overdue(clock.latest_ms()).is_some();
+    let mut may_meet_overdue_block = false;
+    if is_overdue {
+        let rights =
+            api.node.outwait_expiries(|present| ready(Ok(present.settle(&rights)))).await?;
+        may_meet_overdue_block = rights.contains(&true);
     }
-    let write = api.limited_act(act, Some(first_sent)).await?;
+    // The access counts from the earlier of two clocks, and servers would end it by the later.
+    if clock.latest_ms() > clock.unix_ms() + u64::from(seconds.max(1)) * 1_000 {
+        return Err(Refusal::NoTime.into());
+    }
+    let write = match api.limited_act(act.clone(), Some(first_sent)).await {
+        Err(problem) if may_meet_overdue_block && problem.kind == ProblemKind::Forbidden => {
+            api.node
+                .outwait_expiries(|present| ready(Ok((!present.has_overdue()).then_some(()))))
+                .await?;
+            api.limited_act(act, Some(first_sent)).await?
+        }
+        written => written?,
+    };
     api.node.reader.apply_through(write.position).await?;
     let administrators = api.node.reader.administrators();
     let access = administrators.review_list.get(write.position);

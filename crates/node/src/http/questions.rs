@@ -1,5 +1,6 @@
 //! Queries such as `/v1/explain`, answered from a pinned state while writes go on.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -170,27 +171,45 @@ pub(super) async fn impact(
     answer(&api, &caller, move |pin| pin.impact(&request)).await
 }
 
-pub(super) async fn answer<T: Send + 'static>(
+pub(super) async fn answer<T: PartialEq + Send + 'static>(
     api: &Api,
     caller: &Caller,
-    ask: impl FnOnce(&Pin) -> T + Send + 'static,
+    ask: impl FnOnce(&Pin) -> T + Clone + Send + Sync + 'static,
 ) -> Result<Json<T>, Problem> {
-    let pin = api.read_unexpired(caller).await?;
-    api.questions.run(move || ask(&pin)).await.map(Json)
+    api.ask(caller, &api.questions, ask).await.map(Json)
 }
 
 impl Api {
-    /// Gives an answer that an application acts on, so a hold refuses it like a check (H2). The node
-    /// may load a held state meanwhile, or be released, so the hold is read before and after.
-    pub(super) async fn decide<T: Send + 'static>(
+    /// Answers a question about access, which no overdue expiry may decide (C8).
+    async fn ask<T: PartialEq + Send + 'static>(
         &self,
         caller: &Caller,
         queue: &FairQueue,
-        ask: impl FnOnce(&Pin) -> T + Send + 'static,
+        ask: impl FnOnce(&Pin) -> T + Clone + Send + Sync + 'static,
+    ) -> Result<T, Problem> {
+        self.screen(caller).await?;
+        let ask = Arc::new(ask);
+        self.node
+            .outwait_expiries(move |present| {
+                let ask = Arc::clone(&ask);
+                async move {
+                    self.hand_out(caller, &present.pin)?;
+                    queue.run(move || present.settle(&*ask)).await
+                }
+            })
+            .await
+    }
+
+    /// Gives an answer that an application acts on, so a hold refuses it like a check (H2). The node
+    /// may load a held state meanwhile, or be released, so the hold is read before and after.
+    pub(super) async fn decide<T: PartialEq + Send + 'static>(
+        &self,
+        caller: &Caller,
+        queue: &FairQueue,
+        ask: impl FnOnce(&Pin) -> T + Clone + Send + Sync + 'static,
     ) -> Result<T, Problem> {
         let was_held = self.leases.membership().held;
-        let pin = self.read_unexpired(caller).await?;
-        let answer = queue.run(move || ask(&pin)).await?;
+        let answer = self.ask(caller, queue, ask).await?;
         if was_held || self.leases.membership().held {
             return Err(Problem::new(ProblemKind::NotCurrent, Reason::Held));
         }

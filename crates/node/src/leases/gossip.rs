@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use inforce_feed::clock;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
-use inforce_log::WallClock;
+use inforce_log::ClockReport;
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
     CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
@@ -42,8 +42,7 @@ const MAX_REQUESTS: usize = 20_000;
 pub(crate) struct Message {
     gossip: Gossip,
     service: Service,
-    /// The sender's own wall clock.
-    unix_ms: u64,
+    wall_clock: ClockReport,
     probe: Option<Probe>,
     in_force: Finding,
 }
@@ -138,7 +137,7 @@ pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
             in_force,
             gossip: leases.upstream.outbox.take(),
             service: leases.service(),
-            unix_ms: WallClock::local_ms(),
+            wall_clock: leases.peers.wall_clock.report(),
             probe: leases.upstream.outbox.probe.lock().take(),
         };
         leases.upstream.outbox.messages.send(Frame::encode(&message)).ok();
@@ -221,9 +220,9 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, unix_ms, probe, in_force } =
+        let Message { gossip, service, wall_clock, probe, in_force } =
             link.receive_within(PEER_TIMEOUT).await?;
-        leases.hear_clock(peer.name, unix_ms);
+        leases.hear_clock(peer.name, wall_clock);
         dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);

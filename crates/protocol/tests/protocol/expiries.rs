@@ -1,14 +1,16 @@
 //! The clock by which a cache tells that an expiry is overdue (C8).
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use inforce_protocol::OVERDUE_AFTER;
 use inforce_protocol::cache::{Effect, Replica};
 
 use crate::stage::{ROUND, Stage, node, roster};
 
 const NOON: u64 = 1_800_000_000_000;
-const OVERDUE_MS: u64 = OVERDUE_AFTER.as_millis() as u64;
+pub(crate) const ROUNDING_MS: u64 = 3;
+const SLOW_MS: u64 = 750;
+const SLOW: Duration = Duration::from_millis(SLOW_MS);
 
 /// The nodes' wall clocks show these times.
 fn stage_at(clocks: [u64; 3]) -> Stage {
@@ -37,9 +39,9 @@ fn the_clock_comes_before_the_first_deadline_and_runs_on_with_no_news() {
         .iter()
         .find(|it| matches!(it, Effect::SetOverdue(_) | Effect::SetDeadline(_)));
     assert!(matches!(first, Some(Effect::SetOverdue(_))), "{first:?}");
-    assert_eq!(overdue(&stage), NOON - OVERDUE_MS);
-    stage.wait(OVERDUE_AFTER);
-    assert_eq!(overdue(&stage), NOON);
+    assert_eq!(overdue(&stage), NOON + ROUNDING_MS);
+    stage.wait(SLOW);
+    assert_eq!(overdue(&stage), NOON + SLOW_MS + ROUNDING_MS);
 }
 
 #[test]
@@ -50,7 +52,7 @@ fn one_wrong_clock_is_outvoted_even_by_a_node_that_has_gone() {
         stage.tell_cache(|cache, _| cache.disconnected(node(2)));
         stage.wait(ROUND);
         stage.renew();
-        assert_eq!(overdue(&stage), NOON + ROUND.as_millis() as u64 - OVERDUE_MS);
+        assert_eq!(overdue(&stage), NOON + ROUND.as_millis() as u64 + ROUNDING_MS);
     }
 }
 
@@ -65,12 +67,12 @@ fn a_slow_request_or_reply_makes_the_clock_neither_early_nor_late() {
             (0..3).for_each(|it| Replica::connected(cache, now, node(it)))
         });
         let early = if is_request_slow { Vec::new() } else { stage.grant() };
-        stage.wait(2 * OVERDUE_AFTER);
+        stage.wait(2 * SLOW);
         let replies = [early, stage.grant()].concat();
         assert_eq!(replies.len(), 3);
         stage.deliver(replies);
         let passed = stage.now.since(began).as_millis() as u64;
-        assert_eq!(overdue(&stage), NOON + passed - OVERDUE_MS);
+        assert_eq!(overdue(&stage), NOON + passed + ROUNDING_MS);
     }
 }
 
@@ -85,9 +87,9 @@ fn a_cache_whose_every_round_trip_is_slow_still_follows_the_clocks() {
         });
         stage.nodes.iter_mut().for_each(|it| it.set_wall_clock(stage.now, stepped));
         let replies = stage.grant();
-        stage.wait(2 * OVERDUE_AFTER);
+        stage.wait(2 * SLOW);
         stage.deliver(replies);
-        let possible = stepped - OVERDUE_MS..=stepped + OVERDUE_MS;
+        let possible = stepped + ROUNDING_MS..=stepped + 2 * SLOW_MS + ROUNDING_MS;
         assert!(possible.contains(&overdue(&stage)), "{} is not in {possible:?}", overdue(&stage));
     }
 }
@@ -100,5 +102,5 @@ fn the_clock_outlasts_a_roster_whose_majority_has_not_been_heard() {
     Arc::make_mut(&mut stage.log[2].membership).roster = roster([0, 3, 4]);
     stage.feed(stage.range(1, 2));
     assert_eq!(stage.check(), None);
-    assert_eq!(overdue(&stage), NOON - OVERDUE_MS);
+    assert_eq!(overdue(&stage), NOON + ROUNDING_MS);
 }

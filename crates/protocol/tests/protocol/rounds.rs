@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use inforce_protocol::cache::{Effect, Replica};
 use inforce_protocol::{
-    ClockTrust, HOST_SKEW, LeaseLength, LeaseReply, MAX_LEASE, Membership, OVERDUE_AFTER, Position,
-    Range, Renewal, Round, ToGrantor,
+    ClockTrust, HOST_SKEW, LeaseLength, LeaseReply, MAX_LEASE, Membership, Position, Range,
+    Renewal, Round, ToGrantor,
 };
 
+use crate::expiries::ROUNDING_MS;
 use crate::stage::{LEASE, ROUND, Stage, node, request, roster, server};
 
 /// Begins a round that checks wait for, and returns the nodes' answers to what it sends.
@@ -174,7 +175,7 @@ fn the_replies_that_confirm_a_round_set_the_clock_for_expiries_and_older_ones_do
     stage.deliver([replies, older].concat());
 
     let clocks = stage.effects.iter().enumerate().filter_map(|(nth, effect)| match effect {
-        Effect::SetOverdue(clock) => Some((nth, clock.unix_ms(stage.now + OVERDUE_AFTER))),
+        Effect::SetOverdue(clock) => Some((nth, clock.unix_ms(stage.now) - ROUNDING_MS)),
         _ => None,
     });
     let [(nth, shown)] = Vec::from_iter(clocks)[..] else { panic!("{:?}", stage.effects) };

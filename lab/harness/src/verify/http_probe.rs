@@ -61,8 +61,15 @@ impl HttpProbe {
         let model = model.map(name);
         let question = CheckRequest { wait_ms: self.wait_ms, store, model, ..grant.into() };
         let began = self.clock.now();
-        let response = http.post(format!("{}/v1/check", self.url)).json(&question).send();
-        let reply = async { read(response.await?, told).await }.await;
+        let post = |question: &CheckRequest| {
+            let response = http.post(format!("{}/v1/check", self.url)).json(question).send();
+            async move { read(response.await?, told).await }
+        };
+        let mut reply = post(&question).await;
+        // As in a worker, even a check that waits for no lease waits for an expiry.
+        if matches!(reply, Ok(Reply::Overdue)) && self.wait_ms.is_some() {
+            reply = post(&CheckRequest { wait_ms: None, ..question }).await;
+        }
         let replies = vec![reply.unwrap_or_else(|error| Reply::Refused(Some(error.to_string())))];
         let took = self.clock.now().0 - began.0;
         let manner = Manner::Http;

@@ -38,7 +38,7 @@ impl Worker {
     }
 
     /// One with the default grace period, on which short adaptive leases rely.
-    pub(super) fn with_grace(cache: &Path) -> Self {
+    pub(crate) fn with_grace(cache: &Path) -> Self {
         Self::start(inforce("check --stdin --cache").arg(cache))
     }
 

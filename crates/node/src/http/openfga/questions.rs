@@ -23,8 +23,8 @@ const LIST_TIME: Duration = Duration::from_secs(3);
 pub(super) async fn check(call: Call) -> Reply<Allowed> {
     let check = call.question().await?;
     let store = call.path.store.clone();
-    let ask = move |pin: &Pin| allows(pin, &store, check).map(|allowed| Json(Allowed { allowed }));
-    call.api.decide(&call.caller, &call.api.checks, ask).await?
+    let ask = move |pin: &Pin| allows(pin, &store, check);
+    Ok(Json(Allowed { allowed: call.api.decide(&call.caller, &call.api.checks, ask).await?? }))
 }
 
 pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
@@ -37,9 +37,9 @@ pub(super) async fn batch_check(call: Call) -> Reply<BatchReply> {
             let answer = (began.elapsed() < LIST_TIME).then(|| allows(pin, &store, check));
             reply.add(id, answer.unwrap_or_else(|| Err(Unanswerable::TooComplex.into())))?;
         }
-        Ok(Json(reply))
+        Ok(reply)
     };
-    call.api.decide(&call.caller, &call.api.checks, ask).await?
+    call.api.decide(&call.caller, &call.api.checks, ask).await?.map(Json)
 }
 
 fn allows(pin: &Pin, store: &str, check: Check) -> Result<bool, Failure> {
@@ -93,10 +93,10 @@ pub(super) async fn list_users(call: Call) -> Reply<Users> {
 }
 
 impl Call {
-    async fn list<T: Send + 'static>(
+    async fn list<T: PartialEq + Send + 'static>(
         &self,
         scope: OwnedScope,
-        list: impl FnOnce(&mut Lister<'_>) -> Result<T, Failure> + Send + 'static,
+        list: impl FnOnce(&mut Lister<'_>) -> Result<T, Failure> + Clone + Send + Sync + 'static,
     ) -> Reply<T> {
         let store = self.path.store.clone();
         let ask = move |pin: &Pin| {

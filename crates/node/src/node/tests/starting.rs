@@ -38,12 +38,13 @@ async fn a_nodes_own_checks_wait_for_its_first_lease() {
         sleep(A_WHILE).await;
     };
     tokio::select! {
-        Ok(Some(_)) = node.reader.pin_unexpired() => panic!("it went by the node's own clock"),
+        Ok(()) = node.outwait_expiries(async |_| Ok(Some(()))) => panic!("it went by the node's own clock"),
         () = meanwhile => {}
     }
 
     node.finish_starting().await;
-    eventually(async || matches!(node.reader.pin_unexpired().await, Ok(Some(_)))).await;
+    eventually(async || matches!(node.outwait_expiries(async |_| Ok(Some(()))).await, Ok(())))
+        .await;
     cluster.stop().await;
 }
 
