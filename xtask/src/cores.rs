@@ -9,10 +9,11 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// The cores of our affinity mask, but no more of them than a container's quota pays for.
+/// The highest come first, so that the tests get core 0 and its interrupts last.
 pub(crate) fn allowed() -> Result<Vec<usize>> {
     let mask = sched_getaffinity(None)?;
     let quota = thread::available_parallelism().map_or(1, NonZero::get);
-    Ok((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).take(quota).collect())
+    Ok((0..CpuSet::MAX_CPU).rev().filter(|&core| mask.is_set(core)).take(quota).collect())
 }
 
 /// Keeps this thread, and whatever it starts from now on, on `cores`.

@@ -16,6 +16,8 @@ pub(crate) enum Need {
     Machine { what: &'static str, probe: &'static str },
     /// Programs, by their paths in a Debian package. It is unpacked unless they are on the `PATH`.
     Debian { package: &'static str, programs: &'static [&'static str] },
+    /// A Debian package's files, which are unpacked into `target/tools/debian/PACKAGE`.
+    DebianFiles(&'static str),
     /// Arguments for `pip install`, in a virtual environment.
     PyPi { venv: &'static str, packages: &'static str },
     /// A program for `cargo install`, as `NAME@VERSION`.
@@ -85,7 +87,9 @@ impl Need {
         // Two needs may share a virtual environment or apt's lists, and then they share a lane.
         let (stage, lane) = match self {
             Self::Machine { what, .. } => (format!("find {what}"), "finding"),
-            Self::Debian { package, .. } => (format!("fetch {package}"), "apt"),
+            Self::Debian { package, .. } | Self::DebianFiles(package) => {
+                (format!("fetch {package}"), "apt")
+            }
             Self::PyPi { venv, packages } => (format!("fetch {packages} into {venv}"), venv),
             Self::Crate(name) => (format!("build {name}"), name),
             Self::Announced(_) => return None,
@@ -102,7 +106,7 @@ impl Need {
         match self {
             Self::Machine { .. } => vec![],
             Self::Debian { programs, .. } if on_path(programs) => vec![],
-            Self::Debian { package, .. } => {
+            Self::Debian { package, .. } | Self::DebianFiles(package) => {
                 vec![format!("Debian: {package} and what it lacks here, into target/tools")]
             }
             Self::PyPi { venv, packages } => vec![format!("PyPI: {packages}, into {venv}")],
@@ -119,6 +123,9 @@ impl Need {
             Self::Debian { package, programs } => {
                 APT.meet().context(Lacking(format!("{package} on the PATH")))?;
                 sh(&format!("xtask/unpack.sh {package} {}", programs.join(" ")))
+            }
+            Self::DebianFiles(package) => {
+                APT.meet().and_then(|()| sh(&format!("xtask/unpack.sh {package}")))
             }
             Self::PyPi { venv, packages } => {
                 PYTHON.meet()?;

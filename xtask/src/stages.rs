@@ -42,6 +42,7 @@ pub(crate) const STAGES: &[Stage] = &[
     standards::SCIM,
     standards::NGINX,
     standards::ENVOY,
+    tests("guests", GUESTS).needs(GUESTS_NEED),
     tests("integration", builds::INTEGRATION).needs(CLUSTERS_NEED),
     tests("fixed-leases", FIXED).needs(CLUSTERS_NEED),
     Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
@@ -63,6 +64,22 @@ const UNIT: Selection = Selection { build: "unit", programs: |_| true, ..builds:
 /// The cluster tests again. Fixed leases are renewed in another way, so faults take other paths.
 const FIXED: Selection =
     Selection { programs: Program::has_leases, leases: &[Leases::Fixed], ..builds::INTEGRATION };
+
+/// If the machine has the kernel installed, apt fetches only the package that names it.
+const GUESTS: Selection = Selection {
+    setup: || {
+        let roots = "$tools/debian/busybox-static:$tools/debian/linux-image-cloud-amd64:/";
+        Ok(format!("export GUEST_ROOT=\"{roots}\";"))
+    },
+    ..builds::ignored(&["guests::"])
+};
+
+const GUESTS_NEED: &[Need] = &[
+    Need::Machine { what: "an x86-64 processor", probe: "test $(uname -m) = x86_64" },
+    Need::Debian { package: "qemu-system-x86", programs: &["usr/bin/qemu-system-x86_64"] },
+    Need::DebianFiles("busybox-static"),
+    Need::DebianFiles("linux-image-cloud-amd64"),
+];
 
 pub(crate) const CLUSTERS_NEED: &[Need] =
     &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }];

@@ -10,6 +10,7 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster outside::proxies::", 1),
     ("cli/cluster outside::", 3),
     ("cli/cluster monitoring::", 2),
+    ("cli/cluster guests::", 3),
     ("oracle/seeds ", 4),
     ("sim/seeds ", 8),
     ("sim/command ", 3),
