@@ -2,17 +2,18 @@
 //!
 //! A cluster that is starved of CPU loses its leases, so a test never shares a core with a build.
 //! All cores begin with the builds. As builds end, the cores that the remaining ones cannot use
-//! pass to the tests, and never go back. The tests share their cores as one pool, since most of
-//! them idle between short bursts. Each has a weight in cores, and starts once what it needs is
-//! built and the weights of the running tests leave room for it.
+//! pass to the tests, and go back only while no test runs. The tests share their cores as one
+//! pool, since most of them idle between short bursts. Each has a weight in cores, and starts once
+//! what it needs is built and the weights of the running tests leave room for it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// Tests start only once they can have this many cores, or the whole of a smaller machine.
-const SMALLEST_POOL: usize = 8;
+/// Fewer cores cannot even out the bursts of several tests. A smaller machine builds everything
+/// first, and then runs one test at a time.
+const SMALLEST_POOL: usize = 6;
 
-/// Cores of the pool that no test's weight may claim. On 2 cores, tests thus run one at a time.
+/// Cores of the pool that no test's weight may claim.
 const SPARE: usize = 1;
 
 /// One build at a time for every so many cores, which bounds their memory.
@@ -77,6 +78,9 @@ impl Schedule {
 
     pub(crate) fn end(&mut self, job: usize, has_passed: bool) {
         self.states[job] = if has_passed { State::Passed } else { State::Failed };
+        if self.running().eq(self.running_builds()) {
+            self.pool = 0;
+        }
     }
 
     pub(crate) fn running(&self) -> impl Iterator<Item = usize> {
@@ -124,12 +128,13 @@ impl Schedule {
             self.ready().filter_map(|job| Some((self.claims[job].rank()?, job))).min()?;
         let running = self.running().map(|job| &self.claims[job]);
         let taken: usize = running.filter(|it| it.rank().is_some()).map(|it| it.cores).sum();
-        let wanted = taken + self.claims[job].cores + SPARE;
-        let wanted = if taken == 0 { wanted.min(self.machine) } else { wanted };
-        let pool = wanted.max(SMALLEST_POOL.min(self.machine)).max(self.pool);
-        if pool + self.claimed_by_builds() > self.machine {
+        let pool = self.machine.saturating_sub(self.claimed_by_builds());
+        let fits = pool >= SMALLEST_POOL && taken + self.claims[job].cores + SPARE <= pool;
+        let has_the_machine = taken == 0 && pool == self.machine;
+        if !fits && !has_the_machine {
             return None;
         }
+        assert!(pool >= self.pool, "a build would get a running test's core");
         self.pool = pool;
         Some(Step::Start { job, cores: 0..pool })
     }
@@ -203,10 +208,12 @@ mod tests {
         let tests = [test(0, 4, &[0]), test(0, 4, &[0]), test(0, 4, &[0])];
         let mut it = schedule(32, builds.into_iter().chain(tests));
         assert_eq!(after(&mut it, &[]), [start(0, 0..32), start(2, 0..32)]);
-        assert_eq!(after(&mut it, &[0]), [start(1, 0..32), start(3, 0..8), start(4, 0..9)]);
-        assert_eq!(it.cores_of_builds(), 9..32);
-        assert_eq!(after(&mut it, &[1]), [start(5, 0..13)]);
-        assert_eq!(it.cores_of_builds(), 13..32);
+        assert_eq!(after(&mut it, &[0]), [start(1, 0..32), start(3, 0..10), start(4, 0..10)]);
+        assert_eq!(it.cores_of_builds(), 10..32);
+        assert_eq!(after(&mut it, &[1]), [start(5, 0..30)]);
+        assert_eq!(it.cores_of_builds(), 30..32);
+        assert_eq!(after(&mut it, &[3, 4, 5]), []);
+        assert_eq!(it.cores_of_builds(), 0..32);
     }
 
     #[test]

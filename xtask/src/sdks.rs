@@ -63,11 +63,11 @@ pub(crate) const fn python(name: &'static str, run: fn() -> Result<()>) -> Stage
 }
 
 pub(crate) const fn node(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, NODE])
+    suite(name, run).after(&[BINARIES, NODE]).cores(1)
 }
 
 pub(crate) const fn go(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, GO])
+    suite(name, run).after(&[BINARIES, GO]).cores(1)
 }
 
 pub(crate) const fn java(name: &'static str, run: fn() -> Result<()>) -> Stage {
@@ -75,7 +75,7 @@ pub(crate) const fn java(name: &'static str, run: fn() -> Result<()>) -> Stage {
 }
 
 pub(crate) const fn c(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, C])
+    suite(name, run).after(&[BINARIES, C]).cores(1)
 }
 
 fn lint_python() -> Result<()> {

@@ -14,12 +14,12 @@ use crate::{dependencies, deploy, dist, lints, sdks, soak, standards};
 pub(crate) const STAGES: &[Stage] = &[
     // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
     // held to its length, and an adaptive one to what was granted.
-    with_binaries("verify-long", || verify(1, "--duration 390s")),
-    with_binaries("verify-fixed", || verify(2, "--lease 500ms --duration 390s")),
-    with_binaries("verify-adaptive", || verify(3, "--duration 220s")),
-    with_binaries("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
-    with_binaries("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
-    with_binaries("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
+    verifying("verify-long", || verify(1, "--duration 390s")),
+    verifying("verify-fixed", || verify(2, "--lease 500ms --duration 390s")),
+    verifying("verify-adaptive", || verify(3, "--duration 220s")),
+    verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
+    verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
+    verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
@@ -99,8 +99,12 @@ const CONSOLE: Stage = Stage::timed("console", || {
     sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js suspend.test.js"))
 })
 .needs(&[Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] }])
-.after(&[BINARIES, CONSOLE_TOOLS])
-.cores(3);
+.after(&[BINARIES, CONSOLE_TOOLS]);
+
+/// A run uses 1 core on average, but it is held to 250 ms.
+const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
+    with_binaries(name, run).cores(3)
+}
 
 fn verify(seed: u64, flags: &str) -> Result<()> {
     let seed = seed + soak::seed().unwrap_or(0);

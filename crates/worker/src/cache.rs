@@ -97,7 +97,7 @@ impl Cache {
 
     /// May `subject` do `action` on `resource`?
     ///
-    /// If the lease has only just lapsed, this blocks until the renewal: see [`Wait`](crate::Wait).
+    /// If the lease has only just lapsed, this blocks until the renewal: see [`Wait`].
     #[inline]
     pub fn check(
         &self,
