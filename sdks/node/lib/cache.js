@@ -4,12 +4,10 @@
 const { setTimeout: sleep } = require("node:timers/promises");
 const errors = require("./errors.js");
 const native = require("./inforce.node");
+const { roundTrip } = require("./round-trip.js");
 
 // A wait of the caller's choice polls from JavaScript, so that a signal can end it.
 const POLL_INTERVAL_MS = 2;
-
-// How soon a check notices the end of its round trip, if Node's pool is busy with other work.
-const ROUND_TRIP_POLL_MS = 10;
 
 // The ways of waiting, numbered as in inforce.h.
 const [GRACE, NO_WAIT, NON_BLOCKING, POLLING] = [0, 2 ** 32 - 1, 2 ** 32 - 2, 2 ** 32 - 3];
@@ -57,7 +55,7 @@ class Cache {
     const deadline = performance.now() + (waitMs ?? 0);
     let packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING);
     while (packed.reason === "unconfirmed") {
-      await roundTrip(this.#handle, packed.began);
+      await roundTrip(() => native.awaitRoundTrip(this.#handle, packed.began));
       signal?.throwIfAborted();
       packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING, packed.began);
     }
@@ -70,20 +68,6 @@ class Cache {
     }
     return unpackAll(packed);
   }
-}
-
-/** @type {Promise<void> | undefined} The one job of Node's pool that waits for all checks. */
-let waiting;
-/** @type {Promise<void> | undefined} When those checks look again. */
-let nextLook;
-
-/** @param {object} handle @param {number[]} began @returns {Promise<void>} */
-function roundTrip(handle, began) {
-  const job = (waiting ??= native.awaitRoundTrip(handle, began).finally(() => (waiting = undefined)));
-  return (nextLook ??= new Promise((resolve) => {
-    const timer = setTimeout(resolve, ROUND_TRIP_POLL_MS);
-    job.then(() => resolve(clearTimeout(timer)));
-  }).finally(() => (nextLook = undefined)));
 }
 
 function encode(waitMs) {
