@@ -110,6 +110,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Links](links.md) | Every link uses mutual TLS, with P-256 and X25519. | stands |
 | [Enrolment](enrolment.md) | A server makes its own key, and trades a short-lived token for a certificate. | stands |
 | [Admission control on links](admission-control.md) | Handshakes, links and leases are rationed, so that one server cannot hurt the rest. | stands |
+| [A server's other users](local-users.md) | Only users who may read the region can ask its agent, and no stranger can supply it. | stands |
 | [One budget for each caller](budgets.md) | Whatever a client makes the HTTP server hold is charged to that caller. | stands |
 
 ## SDKs, packages and operation
@@ -117,6 +118,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | page | decision | status |
 | --- | --- | --- |
 | [Bindings](bindings.md) | Five languages check through one Rust reader, and write with their own HTTP clients. | stands |
+| [Results that are safe in an `if`](sdk-results.md) | A result that could be true for a denial is made right, or an error. | stands |
+| [SDKs without a clock](sdks-without-a-clock.md) | One thread waits for the round trips of a whole event loop. | stands |
 | [The fake](the-fake.md) | The fake for unit tests is the real ledger and the real reader, in one process. | stands |
 | [Packages](packages.md) | The program is one static binary, and the tests install nothing. | stands |
 | [Operating](operating.md) | Tests run the deployment files and the runbook against the real program. | stands |

@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 231 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 232 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -239,6 +239,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [An application could not close its handle, or exit, while its decision log's disk hung](closing_a_handle_hangs_on_its_log.md) | mended |
 | [A node or an agent could end without logging why](member_ends_without_a_word.md) | mended |
 | [A log that was stopped during its repair could keep its files locked](stopped_repair_keeps_its_files.md) | mended |
+| [Five things did not match the software that inforce relies on](mismatches_with_other_software.md) | mended |
 
 ## Time and recovery
 
@@ -308,6 +309,7 @@ A promise about time or recovery was broken.
 Some fixes changed or replaced an existing test. These pages list the changes, with the verdict of a second reader where there has been one.
 They name a test as it was called then, so a replaced one is no longer in the tree.
 
+- [The rules for a server's other users, and the SDKs' results](changed-tests/local-users.md)
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The fixes to very large requests](changed-tests/large.md)
