@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Change, Grant, Name, Timestamp, Ulid, WriteReply};
+use crate::{Because, Change, Grant, Name, StoreName, Timestamp, Ulid, WriteReply};
+
+/// The most misses that a receipt spells out.
+const MAX_MISSES: usize = 100;
 
 /// The reply of `POST /v1/changes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,7 +61,7 @@ impl ChangesReply {
 }
 
 impl Change {
-    /// Whether it could be a removal or a lock-out at the time `now`, whatever the state.
+    /// Whether it could spoil a verdict at the time `now`, whatever the state.
     pub fn may_restrict(&self, now: Timestamp) -> bool {
         match self {
             Self::Grant { expires_at, .. } => expires_at.is_some_and(|end| end <= now),
@@ -67,10 +70,9 @@ impl Change {
             | Self::SetParent { .. }
             | Self::CreateStore { .. }
             | Self::DeleteStore { .. }
-            | Self::WriteModel { .. }
             | Self::RetireModel { .. }
-            | Self::BindGroups { .. } => false,
-            // A tuple may be a block, and a role may lose an action.
+            | Self::BindGroups { relation: Some(_), .. } => false,
+            // A tuple may be a block, a model may lift one, and a role may lose an action.
             _ => true,
         }
     }
@@ -90,8 +92,8 @@ pub struct Receipt {
     /// `revoke_all` that has suspended its subject to keep it so.
     /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
-    /// Each removal of a tuple that gave access, because the tuple was a block. Without a `check`,
-    /// it may have done so, and the change is `unchecked` too. Likewise a model that ignores blocks.
+    /// Each change that lifted a block or ended a lock-out, and each model or unbinding that may
+    /// have. With neither `check` nor `because`, the receipt could not tell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub now_allowed: Vec<Finding>,
     /// Each `suspend`, `resume` or `revoke_all` of a typed name, which covers a second subject.
@@ -100,12 +102,17 @@ pub struct Receipt {
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_reached: Option<u32>,
-    /// Each `suspend` that locks no person out, such as that of a renamed user's old name.
+    /// Each `suspend` or `revoke_all` that reaches no person, and each removal from a renamed user's
+    /// old name.
     pub reached_nobody: Vec<u32>,
+    /// The first 100 changes that seem to have been meant as others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed: Vec<Miss>,
     /// Every change that was not followed to its end, for whatever reason. It may belong in the
     /// lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
-    /// The removals and lock-outs that are in `unchecked` or in `reached_nobody`.
+    /// The removals and lock-outs that are unchecked, reached nobody or missed, and the changes that
+    /// may have let somebody in as a side effect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified: Vec<u32>,
 }
@@ -117,6 +124,15 @@ pub struct Covered {
     pub change: u32,
     /// That subject.
     pub subject: Name,
+}
+
+/// A change that has a misspelt name, the wrong `op`, or the wrong store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Miss {
+    /// The change's index.
+    pub change: u32,
+    /// The change that would have had an effect.
+    pub meant: Change,
 }
 
 /// A change that did not have the effect that it suggests.
@@ -131,12 +147,15 @@ pub struct Finding {
     /// The path, as `/v1/explain` gives it. One receipt has room for about 1,000 paths.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub because: Option<Because>,
+    /// The store of `check`, if the change is a plain `revoke`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreName>,
 }
 
 impl Finding {
     /// A finding without its path.
     pub fn bare(change: u32) -> Self {
-        Self { change, check: None, because: None }
+        Self { change, check: None, because: None, store: None }
     }
 }
 
@@ -144,15 +163,36 @@ impl Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteVerdict {
-    /// Each was followed to its end, and left no access. So it is if the request has none.
+    /// The access that they name is gone, and nobody got in as a side effect.
     Verified,
     /// One of them left access that it was meant to take: see `still_allowed`.
     AccessRemains,
-    /// One of them was not followed to its end, or reached nobody, or there is no receipt.
+    /// A change missed, may have let somebody in, or was not followed to its end: see `unverified`.
+    /// Or there is no receipt.
     Unverified,
 }
 
 impl Receipt {
+    /// Notes that a change seems to have been `meant` as another, while there is room.
+    pub fn note_miss(&mut self, change: u32, meant: Change) {
+        if self.missed.len() < MAX_MISSES {
+            self.missed.push(Miss { change, meant });
+        }
+    }
+
+    /// Whether nothing spoils the verdict but that it let somebody in, as its sender may have meant.
+    pub fn only_lets_in(&self, changes: &[Change]) -> bool {
+        let lets_in = |change: &u32| {
+            let is_to_store = matches!(
+                changes.get(*change as usize),
+                Some(Change::WriteModel { .. } | Change::BindGroups { .. })
+            );
+            self.now_allowed.binary_search_by_key(change, |it| it.change).is_ok()
+                && (is_to_store || self.unchecked.binary_search(change).is_err())
+        };
+        self.still_allowed.is_empty() && self.unverified.iter().all(lets_in)
+    }
+
     /// The one answer that a script needs.
     pub fn verdict(&self) -> WriteVerdict {
         if !self.still_allowed.is_empty() {

@@ -119,9 +119,7 @@ impl Ledger {
         let user = as_user(&access.subject).ok_or(Obstacle::Misspelled)?;
         let question = Tuple::parse(&user, &access.action, &access.resource);
         let question = question.or(Err(Obstacle::Misspelled))?;
-        let own = if self.stores.answers_to_name(store) { &store.name } else { &store.id };
-        let own = || own.parse().expect("names are validated before the log");
-        let name = access.store.clone().unwrap_or_else(own);
+        let name = access.store.clone().unwrap_or_else(|| self.stores.name_for(store));
         let change = self.tuple_for(&name, &user, access)?;
         let changes = Vec::from_iter(change.iter().map(Op::from));
         if !self.would_allow(

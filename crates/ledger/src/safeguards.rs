@@ -59,14 +59,14 @@ impl Ledger {
             wanted(Safeguard::UnknownSubject)?;
             Some((Hazard::UnknownSubject, first_unknown(view, changes, exists)?))
         };
-        let lifts = || {
+        let lifting = || {
             wanted(Safeguard::LiftsLockout)?;
             let mut steps = usize::MAX;
             let unblocking =
                 || Some((Hazard::LiftsBlock, self.first_unblocking(changes, &mut steps)?));
-            first_lift(view, changes).or_else(unblocking)
+            lifts(view, changes).first().copied().or_else(unblocking)
         };
-        unknown().or_else(lifts)
+        unknown().or_else(lifting)
     }
 
     /// The first `leave`, or the unbinding, that deletes a bound tuple through which a block may reach its user.
@@ -152,7 +152,7 @@ fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) 
 
 /// Whether a name holds nothing but a deactivation, as after the identity provider has renamed its
 /// user. Locking that name out would miss the person.
-fn is_vacated(view: View<'_>, subject: Id) -> bool {
+pub(crate) fn is_vacated(view: View<'_>, subject: Id) -> bool {
     let deactivated = view.id(Space::Subject, DEACTIVATED);
     let mut groups = view.edges(Relation::Groups, subject);
     groups.next().is_some_and(|it| Some(it.to) == deactivated)
@@ -162,9 +162,9 @@ fn is_vacated(view: View<'_>, subject: Id) -> bool {
             .all(|&it| view.edges(it, subject).next().is_none())
 }
 
-/// The first change whose subject is locked out when its turn comes, and is free after the request.
+/// Each change whose subject is locked out when its turn comes, and is free after the request.
 /// A `resume`, and a `leave` of [`DEACTIVATED`], say what they do, so what they free is no side effect.
-fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
+pub(crate) fn lifts(view: View<'_>, ops: &[Op<'_>]) -> Vec<(Hazard, usize)> {
     let resumes = |op: &Op<'_>| match *op {
         Op::Resume { subject } => covered(subject).any(|name| name == DEACTIVATED),
         _ => false,
@@ -174,22 +174,22 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
         Op::RevokeAll { .. } => true,
         _ => resumes(op),
     };
-    let first = ops.iter().position(may_lift)?;
     // By itself `revoke_all` keeps up every lock-out, so it is not refused for having many groups.
-    ops.iter().find(|op| matches!(op, Op::Leave { .. } | Op::Resume { .. }))?;
+    let may_open = ops.iter().any(|op| matches!(op, Op::Leave { .. } | Op::Resume { .. }));
+    let Some(first) = ops.iter().position(may_lift).filter(|_| may_open) else { return Vec::new() };
     let steps = STEPS + STEPS_PER_CHANGE * ops.len();
     if offboards_from_too_many(view, ops, steps) {
-        return Some((Hazard::MayLiftLockout, first));
+        return vec![(Hazard::MayLiftLockout, first)];
     }
     let draft = Draft::of(view, ops);
     // This one name stands for everyone whom the provider has ever deactivated.
     let deactivated = draft.deactivated;
     if suspensions::is_suspended(view, deactivated) && draft.suspended_since(deactivated).is_none()
     {
-        return ops.iter().rposition(resumes).map(|change| (Hazard::LiftsLockout, change));
+        return Vec::from_iter(ops.iter().rposition(resumes).map(|it| (Hazard::LiftsLockout, it)));
     }
     let Some(ancestry) = Ancestry::of(&draft, steps) else {
-        return Some((Hazard::MayLiftLockout, first));
+        return vec![(Hazard::MayLiftLockout, first)];
     };
     let before = ancestry.locked_since(|membership| membership.before);
     let after = ancestry.locked_since(|membership| membership.after);
@@ -197,7 +197,8 @@ fn first_lift(view: View<'_>, ops: &[Op<'_>]) -> Option<(Hazard, usize)> {
         let place = ancestry.places[&subject] as usize;
         before[place].is_some_and(|since| since < time) && after[place].is_none()
     };
-    draft.leavers.iter().find(is_freed).map(|&(_, time)| (Hazard::LiftsLockout, time as usize - 1))
+    let freed = draft.leavers.iter().filter(is_freed);
+    freed.map(|&(_, time)| (Hazard::LiftsLockout, time as usize - 1)).collect()
 }
 
 /// Whether an [`Ancestry`] would give up on the offboarded subjects' own groups. A [`Draft`] reads all

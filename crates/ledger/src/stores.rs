@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
-use inforce_api::{FactKind, StoreInfo, Ulid, time};
+use inforce_api::{FactKind, StoreInfo, StoreName, Ulid, time};
 use inforce_index::relate::{Unanswerable, plan};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{Plan, SubjectName, Tuple};
@@ -33,6 +33,7 @@ pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
 pub use self::cursor::TupleCursor;
 pub use self::judge::type_check;
 pub(crate) use self::known_labels::KnownLabels;
+pub(crate) use self::lists::walk;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
 pub use self::pages::Selection;
 use self::passes::Passes;
@@ -182,6 +183,12 @@ impl Stores {
         self.find(&store.name).is_some_and(|it| store.owns_name && it.id == store.id)
     }
 
+    /// What a request can call `store`: its name if that stands for it, or else its id.
+    pub(crate) fn name_for(&self, store: &Store) -> StoreName {
+        let name = if self.answers_to_name(store) { &store.name } else { &store.id };
+        name.parse().expect("names are validated before the log")
+    }
+
     /// What the audit trail says of the store with this id: what it is called, by which models it
     /// answers, and which of its tuples may have conditions.
     pub(crate) fn facts(&self, id: &str) -> BTreeSet<Fact<String>> {
@@ -269,7 +276,7 @@ impl Label {
 }
 
 impl Home {
-    fn of(tuple: Tuple<'_>, label: Id) -> Self {
+    pub(crate) fn of(tuple: Tuple<'_>, label: Id) -> Self {
         let (relation, ends) = Relation::home_of(tuple);
         Self { relation, label, ends: ends.map(|end| end.subject()) }
     }
@@ -346,7 +353,7 @@ impl Request<'_> {
 }
 
 /// Where the tuples of a label are at home. It is named as [`Tuple::label`] does.
-fn home_of(label: &str) -> Relation {
+pub(crate) fn home_of(label: &str) -> Relation {
     let kind = label.split_once('@').map_or(label, |(_, kind)| kind);
     HOMES[usize::from(kind.contains(['#', ':']))]
 }

@@ -15,8 +15,8 @@ mod unanswerable;
 
 #[cfg(feature = "compiler")]
 pub use compiler::{
-    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Reader, Readers,
-    Rewrite,
+    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Populated,
+    Reader, Readers, Rewrite,
 };
 pub use condition::{Condition, Kind, Parameter, Type};
 #[cfg(feature = "json")]

@@ -59,6 +59,13 @@ impl Step {
         }
     }
 
+    /// Where the operands of the step at `at` begin.
+    pub fn operands(steps: &[Self], at: usize) -> impl Iterator<Item = usize> {
+        let end = move |at: usize| steps[at].end().map_or(at + 1, |end| end as usize);
+        let within = move |operand| Some(operand).filter(|&it| it < end(at));
+        std::iter::successors(within(at + 1), move |&operand| within(end(operand)))
+    }
+
     /// A code below 16, and two operands. The codes are part of the disk format.
     pub const fn encode(self) -> (u32, [u32; 2]) {
         match self {

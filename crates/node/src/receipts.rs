@@ -172,5 +172,6 @@ fn footprint(receipt: &Receipt) -> usize {
         None => 0,
     };
     let findings = still_allowed.iter().chain(still_denied).chain(&receipt.now_allowed);
-    256 + 4 * indices + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
+    let missed = serde_json::to_vec(&receipt.missed).map_or(0, |json| 4 * json.len());
+    256 + 4 * indices + missed + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
 }

@@ -13,6 +13,7 @@ mod openfga;
 mod previews;
 mod receipts;
 mod records;
+mod verdicts;
 
 use std::fmt::Debug;
 

@@ -46,6 +46,8 @@ struct Draft<'a> {
     #[serde(default)]
     refuse: BTreeSet<Safeguard>,
     #[serde(default)]
+    waive: BTreeSet<Safeguard>,
+    #[serde(default)]
     dry_run: bool,
     #[serde(borrow)]
     changes: Vec<&'a RawValue>,
@@ -65,11 +67,21 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
 
 fn read(file: &Path) -> Result<(Option<RequestId>, WriteRequest)> {
     let text = if file == "-" { text_of(io::stdin()) } else { read_text(file) }?;
-    let Draft { id, reason, preconditions, refuse, dry_run, changes } = parse(&text)?;
+    let Draft { id, reason, preconditions, refuse, waive, dry_run, changes } = parse(&text)?;
     ensure!(changes.len() <= MAX_CHANGES, "a request holds at most {MAX_CHANGES} changes");
     let change = |json: &&RawValue| json_file::change(json.get(), || line_of(json.get(), &text));
     let changes = changes.iter().map(change).collect::<Result<Vec<_>>>()?;
-    Ok((id, WriteRequest { reason, preconditions, refuse, dry_run, ..WriteRequest::new(changes) }))
+    Ok((
+        id,
+        WriteRequest {
+            reason,
+            preconditions,
+            refuse,
+            waive,
+            dry_run,
+            ..WriteRequest::new(changes)
+        },
+    ))
 }
 
 fn parse(text: &str) -> Result<Draft<'_>> {

@@ -58,7 +58,7 @@ pub(crate) enum Command {
         #[arg(long)]
         store: Option<StoreName>,
         #[command(flatten)]
-        write: Previewable,
+        write: Guarded,
     },
     /// Take away every grant and membership of a subject
     #[command(after_help = "Example:\n  inforce revoke-all ana --reason left --cluster demo")]
@@ -162,7 +162,7 @@ pub(crate) struct Guarded {
     /// Lock out a name even if nothing mentions it yet.
     #[arg(long)]
     allow_unknown: bool,
-    /// Go ahead even if somebody who is locked out gets back in as a side effect.
+    /// Go ahead, and exit with 0, even if somebody who is locked out or blocked gets in.
     #[arg(long)]
     lift_lockout: bool,
     #[command(flatten)]
@@ -189,7 +189,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
         }
         Command::Revoke { grant, store: Some(store), write } => {
             let Names { subject: user, action: relation, resource: object } = grant;
-            (Change::DeleteTuple { store, user, relation, object, strict: false }, write.into())
+            (Change::DeleteTuple { store, user, relation, object, strict: false }, write)
         }
         Command::Grant {
             grant: Names { subject, action, resource }, expires, mut write, ..
@@ -198,7 +198,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             (Change::Grant { subject, action, resource, expires_at }, write.into())
         }
         Command::Revoke { grant: Names { subject, action, resource }, write, .. } => {
-            (Change::Revoke { subject, action, resource }, write.into())
+            (Change::Revoke { subject, action, resource }, write)
         }
         Command::RevokeAll(Subject { subject, write }) => (Change::RevokeAll { subject }, write),
         Command::Suspend(Subject { subject, write }) => (Change::Suspend { subject }, write),
@@ -276,8 +276,11 @@ impl Previewable {
                 warn(format_args!("warning: {warning}"));
             }
         }
+        let is_meant = request.waive.contains(&Safeguard::LiftsLockout)
+            && reply.receipt.is_some_and(|it| it.only_lets_in(&request.changes));
         Ok(match reply.verdict {
             WriteVerdict::Verified => ExitCode::SUCCESS,
+            WriteVerdict::Unverified if is_meant => ExitCode::SUCCESS,
             WriteVerdict::AccessRemains | WriteVerdict::Unverified => NOT_VERIFIED.into(),
         })
     }

@@ -13,8 +13,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::{self, Client};
 use inforce_api::{
-    Change, ChangesReply, ProblemKind, Reason, Safeguard, StoreName, StoresQuery, WriteRequest,
-    WriteVerdict,
+    Change, ChangesReply, ProblemKind, Reason, StoreName, StoresQuery, WriteRequest, WriteVerdict,
 };
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
@@ -148,12 +147,8 @@ impl Run<'_> {
     /// Returns the batch's end, once it is in force.
     async fn send(&self, batch: Batch) -> Result<(u64, ChangesReply)> {
         let id = format!("import-{}-{}", self.bookmark.borrow().run, batch.end).parse()?;
-        let request = WriteRequest {
-            id,
-            reason: self.reason.clone(),
-            refuse: self.is_judged.then_some(Safeguard::LiftsLockout).into_iter().collect(),
-            ..WriteRequest::new(batch.changes)
-        };
+        let request =
+            WriteRequest { id, reason: self.reason.clone(), ..WriteRequest::new(batch.changes) };
         let first_sent = self.bookmark.borrow_mut().begin(batch.end);
         let reply =
             self.client.first_sent_at(system_time(first_sent)).write_with_receipt(&request).await?;

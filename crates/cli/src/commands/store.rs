@@ -87,7 +87,7 @@ pub(crate) enum ModelCommand {
         /// The model, in OpenFGA's JSON.
         file: PathBuf,
         #[command(flatten)]
-        write: Previewable,
+        write: Guarded,
     },
     /// Print a model as JSON
     #[command(after_help = "Example:\n  inforce model show hospital --cluster demo")]
@@ -153,7 +153,8 @@ pub(crate) async fn model(command: ModelCommand, output: Output) -> Result<ExitC
         ModelCommand::Add { store, file, write } => {
             let parsed = connection::read(&file).context(BadInput)?.parse();
             let definition = parsed.context("cannot read the model").context(BadInput)?;
-            send(Change::WriteModel { store, definition, id: None }, write, output).await
+            let change = Change::WriteModel { store, definition, id: None };
+            write.send(WriteRequest::new(vec![change]), output).await
         }
         ModelCommand::Retire { store, model, write } => {
             send(Change::RetireModel { store, model }, write, output).await

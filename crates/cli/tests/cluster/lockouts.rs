@@ -99,3 +99,14 @@ async fn one_unknown_name_does_not_hold_up_a_file_of_lockouts() {
     cluster.inforce("apply -").feed(&json!(changes).to_string()).await.ended(3, "reached nobody");
     assert_eq!(cluster.worker(0).check(&reader("ana")).await, Deny);
 }
+
+#[tokio::test]
+async fn a_revocation_that_misses_says_what_was_meant_in_a_dry_run_and_a_retry_too() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("pat").grant()]).await;
+    for flags in ["--dry-run", "--id once", "--id once"] {
+        let ran = cluster.inforce(&format!("revoke patt read ward/4 {flags}")).run().await;
+        ran.ended(3, "did you mean `revoke pat read ward/4`?");
+    }
+    cluster.run_all(&["revoke pat read ward/4"; 2]).await;
+}

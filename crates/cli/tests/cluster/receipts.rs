@@ -35,7 +35,10 @@ async fn the_command_line_says_when_the_person_keeps_the_chart() {
 
     run("revoke anna read ward/4")
         .await
-        .ended(0, "warning: revoke anna read ward/4: removed nothing");
+        .ended(3, "warning: revoke anna read ward/4: removed nothing");
+    run("revoke zoe read ward/4")
+        .await
+        .ended(0, "warning: revoke zoe read ward/4: removed nothing");
 
     run("revoke ana read ward/4 --dry-run").await.ended(3, "nothing was applied");
     assert!(cluster.export().await.contains(&"ana,read,ward/4".to_owned()));

@@ -39,7 +39,8 @@ impl Cluster {
 
     async fn write_model(&self, blocks: bool) -> String {
         fs::write(self.dir().join("model.json"), model(blocks).to_string()).unwrap();
-        let reply = self.inforce("model write h model.json --json").run().await.json();
+        let flags = if blocks { "--json" } else { "--json --lift-lockout" };
+        let reply = self.inforce(&format!("model write h model.json {flags}")).run().await.json();
         reply["created"].as_str().unwrap().to_owned()
     }
 

@@ -18,6 +18,7 @@ export const fellShort = (reply) =>
     reply.still_allowed,
     reply.still_denied,
     reply.now_allowed,
+    reply.missed,
     reply.reached_nobody,
     reply.unchecked,
   ].some((it) => it?.length > 0);
@@ -35,7 +36,7 @@ export function receipt(reply, changes) {
   };
   const finding = (verb, otherwise) => (it) =>
     it.check && it.because?.model
-      ? underModel(changes[it.change].store, it, verb)
+      ? underModel(it.store ?? changes[it.change].store, it, verb)
       : otherwise(it, subject(it.change));
   const lifted = reply.now_allowed ?? [];
   const lift = (it) => lifts(it, subject(it.change), tense);
@@ -47,8 +48,9 @@ export function receipt(reply, changes) {
     warn(isLockOut ? "Still locked out" : "Still denied", denied, finding(" still lacks ", barred)),
     warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
       subject(index),
-      " is no person with a grant or a group, and has no member. Look for a misspelling, or a new name.",
+      " is no person with a grant, a group or a tuple. Look for a misspelling, or a new name.",
     ]),
+    warn("Did you mean another change?", reply.missed ?? [], meant),
     unchecked.length > 0 &&
       notice(
         "warn",
@@ -94,7 +96,17 @@ function underModel(store, { check, because: { lacks, tuples: proof } }, verb) {
   return [said(check, verb), ". No tuple gives them ", joined(missing, ", "), "."];
 }
 
-function lifts({ check }, subject, tense) {
+function meant({ meant: { op, store, ...change } }) {
+  const fields = ["subject", "user", "action", "relation", "resource", "object", "group", "parent"];
+  const names = fields.filter((it) => it in change).map((it) => name(change[it]));
+  return [h("code", op), " ", joined(names, " "), store ? [" in the store ", name(store)] : ""];
+}
+
+function lifts({ check, because }, subject, tense) {
+  if (because?.suspended) {
+    const verb = tense(" is no longer locked out by ", " would no longer be locked out by ");
+    return [subject, verb, subjectLink(because.suspended), "."];
+  }
   const what = check
     ? said(check, tense(" now has ", " would have "))
     : ["A tuple that can deny ", subject, tense(" is gone", " would go")];

@@ -122,6 +122,38 @@ impl<'a> Overlay<'a> {
         links.into_iter().flatten().map(|edge| edge.to)
     }
 
+    /// The labels of the tuples in one set, without reading those tuples.
+    pub(super) fn labels(&self, relation: Relation, from: Id) -> impl Iterator<Item = Id> {
+        let first = move |label| Some(self.first_from(Edge::link(relation, from, Id(label)))?.to);
+        std::iter::successors(first(0), move |label| first(label.0 + 1))
+    }
+
+    /// The tuples of one label in one set.
+    pub(super) fn tuples(
+        &self,
+        relation: Relation,
+        from: Id,
+        label: Id,
+    ) -> impl Iterator<Item = Edge> {
+        self.edges_while(Edge::link(relation, from, label), move |it| it.to == label)
+    }
+
+    /// Those of every label that `is_wanted`.
+    pub(super) fn tuples_if(
+        &self,
+        relation: Relation,
+        from: Id,
+        is_wanted: impl Fn(&Id) -> bool,
+    ) -> impl Iterator<Item = Edge> {
+        let labels = self.labels(relation, from).filter(is_wanted);
+        labels.flat_map(move |label| self.tuples(relation, from, label))
+    }
+
+    /// Whether the baseline has pinned the index that holds `relation`.
+    pub(super) fn can_read(&self, relation: Relation) -> bool {
+        is_in_index(relation) || self.reverse.is_some()
+    }
+
     /// The edges of one set from `first` on, for as long as they are `wanted`: the old, then the new.
     pub(super) fn edges_while(
         &self,
@@ -169,6 +201,11 @@ impl<'a> Overlay<'a> {
     /// Whether a list may have ended early, so that what was concluded from it does not count.
     pub(super) fn is_exhausted(&self) -> bool {
         self.steps.get() == 0
+    }
+
+    /// Whether a quick receipt has run out of steps that a full one would have had.
+    pub(super) fn was_hurried(&self) -> bool {
+        self.is_exhausted() && self.max_steps < usize::MAX
     }
 
     /// The id that has this name, if anything does.

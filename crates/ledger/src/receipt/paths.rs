@@ -256,7 +256,7 @@ impl<'a> Paths<'a> {
                 (None, Because::Suspended { suspended: name, groups })
             }
         };
-        Some(Finding { change, check, because: Some(because) })
+        Some(Finding { check, because: Some(because), ..Finding::bare(change) })
     }
 
     /// A reason under a model, while the receipt has room for its names.

@@ -1,12 +1,15 @@
-//! Counts the people whom a request's suspensions lock out.
+//! Counts the people whom a request's suspensions lock out, and finds the changes that reach nobody.
 
 use foldhash::HashSet;
 use inforce_api::{Receipt, TypedId};
-use inforce_index::{Edge, Id, Relation, Space};
+use inforce_index::{Id, Relation, Space};
 
 use super::STEPS;
 use super::claims::{Claim, Intent, select};
 use super::overlay::Overlay;
+use crate::Op;
+use crate::safeguards::is_vacated;
+use crate::suspensions::covered;
 
 /// What each change adds to the search's steps.
 const STEPS_PER_CHANGE: usize = 8;
@@ -59,6 +62,44 @@ pub(super) fn count_people(
     receipt.reached_nobody.dedup();
 }
 
+/// The subject whom a change takes something from.
+pub(super) fn loser<'a>(op: &Op<'a>) -> Option<&'a str> {
+    match *op {
+        Op::Suspend { subject } | Op::RevokeAll { subject } | Op::Leave { subject, .. } => {
+            Some(subject)
+        }
+        Op::Revoke { grant } => Some(grant.subject),
+        Op::DeleteTuple { tuple, .. } => Some(tuple.user),
+        _ => None,
+    }
+}
+
+/// Reports each `revoke_all` of a name that held nothing, and each other removal that found nothing
+/// under a renamed user's old name. The `known` names are people whatever they hold.
+pub(super) fn find_nobodies(
+    before: &Overlay<'_>,
+    known: &HashSet<String>,
+    ops: &[Op<'_>],
+    receipt: &mut Receipt,
+) {
+    let view = before.before;
+    // A tombstone shows that the name was somebody's.
+    let is_held =
+        |id| view.edges(Relation::Objects, id).next().is_some() || before.holds_anything(id);
+    let misses = |&change: &u32| {
+        let op = &ops[change as usize];
+        let Some(name) = loser(op) else { return false };
+        let mut ids = covered(name).filter_map(|it| view.id(Space::Subject, &it));
+        match op {
+            Op::Suspend { .. } => false,
+            _ if covered(name).any(|it| known.contains(&*it)) => false,
+            Op::RevokeAll { .. } => !ids.any(is_held),
+            _ => ids.any(|it| is_vacated(view, it)),
+        }
+    };
+    receipt.reached_nobody.extend(receipt.unchanged.iter().copied().filter(misses));
+}
+
 impl Census<'_> {
     /// Counts those under `top` who have no members, and says whether no team is among them.
     fn count_under(&mut self, top: Id) -> bool {
@@ -90,9 +131,8 @@ fn is_team(state: &Overlay<'_>, subject: Id) -> bool {
         state.stores.is_bound(label) && state.edges(Relation::Members, subject).next().is_some()
     };
     let has_own_tuples = |relation| {
-        let first_of = |label| state.first_from(Edge::link(relation, subject, Id(label)));
-        let mut labels = std::iter::successors(first_of(0), |tuple| first_of(tuple.to.0 + 1));
-        labels.any(|it| !follows_directory(it.to) && !state.stores.labels[&it.to.0].is_dead)
+        let mut labels = state.labels(relation, subject);
+        labels.any(|it| !follows_directory(it) && !state.stores.labels[&it.0].is_dead)
     };
     let is_no_user = |name: String| TypedId::of_subject(&name).is_some_and(|it| it.kind != "user");
     !state.stores.by_id.is_empty()

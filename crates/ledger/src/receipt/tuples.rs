@@ -4,8 +4,10 @@
 //! object. A relation that subtracts the tuple is expected to move the other way. A removal or a
 //! block is then followed, through usersets and links, to every other object on which it counts.
 
+mod grants;
 mod inquiry;
 mod members;
+mod ways;
 
 use std::rc::Rc;
 
@@ -13,7 +15,7 @@ use foldhash::HashMap;
 use inforce_api::{Finding, Grant, Receipt, TypedId};
 use inforce_index::relate::{self, Scope, Source};
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Label, Object, Plan, Readers, Tuple, User};
+use inforce_model::{Object, Readers, Tuple, User};
 
 use super::Unchecked;
 use super::claims::{Claim, Intent};
@@ -24,10 +26,14 @@ use crate::stores::proof::{Prover, spelling};
 use crate::stores::{Binding, Model};
 use crate::{Op, TupleKey};
 
-/// The seeks that all the checks may take: about 700 tuples that a `but not` reads. It does not
-/// grow with the request, since a check costs several times what its tuple did, and a burst's reply
-/// waits for its receipt.
-const STEPS: usize = 50_000;
+/// The seeks for the checks of a request's removals and blocks: about 12,000 checks that meet a
+/// `but not`, and some tens of milliseconds.
+const STEPS: usize = 2_000_000;
+
+/// Those for its other tuples, and for a burst that could not be checked anyway. A check costs
+/// several times what its tuple did, and the reply waits for the receipt.
+const FEW_STEPS: usize = 50_000;
+const BURST: usize = 10_000;
 
 /// The JSON of the models that one receipt may compile or search.
 const MODEL_BYTES: usize = 2 << 20;
@@ -57,11 +63,19 @@ pub(super) fn follow_tuples(
     claims: &mut [Claim],
     receipt: &mut Receipt,
 ) {
-    before.allow_steps(STEPS);
-    state.allow_steps(STEPS);
-    let paths = Paths::new(state);
-    let readers = HashMap::default();
-    let mut judge = Judge { state, before, paths, readers, model_bytes_left: MODEL_BYTES, receipt };
+    let restricts = |it: &&Claim| it.restricts && matches!(it.intent, Intent::Tuple { .. });
+    let is_burst = claims.iter().filter(restricts).nth(BURST).is_some();
+    let mut judge = Judge::new([before, state], if is_burst { FEW_STEPS } else { STEPS }, receipt);
+    settle(&mut judge, ops, claims.iter_mut().filter(|it| it.restricts));
+    let mut judge = Judge::new([before, state], FEW_STEPS, receipt);
+    settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
+    if !state.stores.by_id.is_empty() {
+        Judge::new([before, state], STEPS, receipt).grants(ops);
+    }
+}
+
+fn settle<'c>(judge: &mut Judge<'_>, ops: &[Op<'_>], claims: impl Iterator<Item = &'c mut Claim>) {
+    let Judge { state, before, .. } = *judge;
     for claim in claims {
         let op = &ops[claim.change as usize];
         let judged = match (claim.intent, op.tuple()) {
@@ -92,15 +106,16 @@ fn awaits_copy(state: &Overlay<'_>, intent: Intent, op: &Op<'_>) -> bool {
     store.and_then(|it| state.stores.bindings.get(it)).is_some_and(Binding::is_copying)
 }
 
-/// Whether the model `json` would ignore some tuples of these `labels` that the `newest` subtracts.
-pub(super) fn lifts_blocks(newest: &Model, json: &str, labels: &[u32]) -> bool {
-    let Ok(plan) = Plan::compile(json) else { return false };
-    let keeps = |old: &Label| plan.label(&old.name).is_some_and(|new| plan.labels[new].can_deny);
-    let mut old = newest.plan().labels.iter().zip(newest.label_ids());
-    old.any(|(label, id)| label.can_deny && labels.binary_search(id).is_ok() && !keeps(label))
-}
+impl<'a> Judge<'a> {
+    /// Starts a search that may take so many `steps` in each state.
+    fn new([before, state]: [&'a Overlay<'a>; 2], steps: usize, receipt: &'a mut Receipt) -> Self {
+        before.allow_steps(steps);
+        state.allow_steps(steps);
+        let paths = Paths::new(state);
+        let readers = HashMap::default();
+        Self { state, before, paths, readers, model_bytes_left: MODEL_BYTES, receipt }
+    }
 
-impl Judge<'_> {
     fn no_such_tuple(&mut self, change: u32, key: TupleKey<'_>) -> Result<(), Unchecked> {
         let store = self.state.stores.find(key.store).ok_or(Unchecked)?;
         let Some(model) = store.model(None) else { return Ok(()) };
@@ -209,7 +224,7 @@ impl Judge<'_> {
         }
         let check = Grant::new(&user.to_string(), relation, &object.to_string()).ok();
         let because = self.paths.if_room(|| prover.because(state, model.id(), question, allowed));
-        Finding { change, check: check.filter(|_| because.is_some()), because }
+        Finding { check: check.filter(|_| because.is_some()), because, ..Finding::bare(change) }
     }
 }
 

@@ -6,7 +6,7 @@
 
 mod candidates;
 mod graph;
-mod walk;
+pub(crate) mod walk;
 
 use std::collections::BTreeSet;
 

@@ -32,7 +32,7 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
         let mut kept = withdrawn(before, &after, change, now);
         kept.retain(|check| after.allows(check));
         if !kept.is_empty() {
-            let Finding { change, check, because } = allowed.next().unwrap().clone();
+            let Finding { change, check, because, .. } = allowed.next().unwrap().clone();
             assert!(change == index && kept.contains(check.as_ref().unwrap()), "{changes:?}");
             assert_reason(&after, &check.unwrap(), because.unwrap());
         } else if let Some(subject) = admitted(change, now).or(kept_out[index as usize])
@@ -44,7 +44,7 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
         }
     }
     assert_eq!((allowed.next(), denied.next()), (None, None), "{changes:?}");
-    assert_people(&after, changes, receipt);
+    assert_people(before, &after, changes, receipt);
 }
 
 /// Only a role that loses an action is unchecked, since the world is too small for any bound.
@@ -55,7 +55,10 @@ fn assert_unchecked(before: &Model, after: &Model, changes: &[Change], receipt: 
         other => panic!("{other:?} is unchecked"),
     });
     assert_eq!(BTreeSet::from_iter(unchecked), narrowed, "{changes:?}");
-    let unverified = BTreeSet::from_iter(receipt.unchecked.iter().chain(&receipt.reached_nobody));
+    let mut unverified =
+        BTreeSet::from_iter(receipt.unchecked.iter().chain(&receipt.reached_nobody));
+    unverified.extend(receipt.missed.iter().map(|it| &it.change));
+    unverified.extend(receipt.now_allowed.iter().map(|it| &it.change));
     assert!(receipt.unverified.iter().eq(unverified), "{changes:?}");
 }
 
@@ -109,12 +112,17 @@ fn admitted(change: &Change, now: i64) -> Option<&Name> {
     }
 }
 
-fn assert_people(after: &Model, changes: &[Change], receipt: &Receipt) {
+fn assert_people(before: &Model, after: &Model, changes: &[Change], receipt: &Receipt) {
     let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
     known.extend(after.groups.iter().flat_map(|(member, group)| [member, group]));
     let mut suspended = None;
     let mut nobody = Vec::new();
     for (index, change) in (0..).zip(changes) {
+        if let Change::RevokeAll { subject } = change {
+            let held = before.grants.keys().any(|it| it.subject == *subject)
+                || before.groups.iter().any(|it| it.0 == *subject && *it.1 != *DEACTIVATED);
+            nobody.extend((!held && receipt.unchanged.contains(&index)).then_some(index));
+        }
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
         nobody.extend(

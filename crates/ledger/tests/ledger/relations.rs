@@ -1,6 +1,7 @@
 //! Stores, models and tuples: against a naive evaluator on random models, and case by case.
 
 mod access;
+mod alarms;
 mod bindings;
 mod cases;
 mod conditions;

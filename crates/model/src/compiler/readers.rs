@@ -10,8 +10,11 @@ use crate::Step;
 pub struct Readers {
     /// The relations.
     pub relations: BTreeSet<Reader>,
-    /// Whether the tuples are links, which decide the access of others than their own user.
-    pub are_links: bool,
+    /// If the tuples are links, the definitions that they are followed to. They then decide the
+    /// access of others than their own user.
+    pub link_targets: BTreeSet<usize>,
+    /// Whether they give more than their own relation: another one, or a place in a userset.
+    pub give_more: bool,
 }
 
 /// One of those relations.
@@ -33,8 +36,12 @@ impl Plan {
         let mut unvisited = Vec::new();
         let mut computed_by = vec![Vec::new(); self.definitions.len()];
         let mut is_followed = vec![false; self.definitions.len()];
+        let mut is_userset = is_followed.clone();
         for (place, definition) in self.definitions.iter().enumerate() {
             for (step, negated) in signed(&definition.steps) {
+                if let Step::Userset { target, .. } | Step::Groups { target, .. } = step {
+                    is_userset[target as usize] = true;
+                }
                 let References { label: read, target } = references(step);
                 match (read, target) {
                     (None, Some(target)) => computed_by[target].push((place, negated)),
@@ -45,7 +52,7 @@ impl Plan {
                     continue;
                 }
                 if via.is_none() && matches!(step, Step::From { .. }) {
-                    readers.are_links = true;
+                    readers.link_targets.extend(target);
                 } else if via.is_none() || via == target {
                     unvisited.push((place, negated));
                 }
@@ -58,7 +65,32 @@ impl Plan {
                 unvisited.extend(computed.map(|&(by, negated)| (by, subtracts != negated)));
             }
         }
+        let given = readers.relations.iter().filter(|it| !it.subtracts);
+        readers.give_more = given.enumerate().any(|(nth, it)| nth > 0 || is_userset[it.definition]);
         readers
+    }
+
+    /// The places of these definitions and of all that depend on them, on any object. Sorted.
+    pub fn dependents(&self, of: impl Iterator<Item = usize>) -> Vec<u32> {
+        let mut read_by = self.read_by();
+        let mut found = BTreeSet::new();
+        let mut unvisited = Vec::from_iter(of);
+        while let Some(place) = unvisited.pop() {
+            found.insert(place as u32);
+            unvisited.append(&mut read_by[place]);
+        }
+        Vec::from_iter(found)
+    }
+
+    /// For each definition, those that refer to it.
+    pub(super) fn read_by(&self) -> Vec<Vec<usize>> {
+        let mut read_by = vec![Vec::new(); self.definitions.len()];
+        for (place, definition) in self.definitions.iter().enumerate() {
+            let targets = definition.steps.iter().filter_map(|&it| references(it).target);
+            targets.for_each(|target| read_by[target].push(place));
+        }
+        read_by.iter_mut().for_each(Vec::dedup);
+        read_by
     }
 }
 

@@ -24,6 +24,7 @@ impl Scene<'_> {
         }
         self.lifted_blocks(changes, receipt)?;
         self.people_reached(changes, receipt)?;
+        self.verdict(changes, receipt)?;
         self.coverage.note_if(!receipt.unchecked.is_empty(), Seen::Unchecked);
         self.coverage
             .note_if(receipt.verdict() == WriteVerdict::Unverified, Seen::RemovalUnverified);
@@ -59,9 +60,10 @@ impl Scene<'_> {
         let is_allowed = |check| after.world.truth(check, Context::Full) == Truth::Yes;
         self.all_hold(Seen::StillAllowed, &receipt.still_allowed, changes, is_allowed)?;
         self.all_hold(Seen::StillDenied, &receipt.still_denied, changes, |it| !is_allowed(it))?;
-        self.all_hold(Seen::NowAllowed, &receipt.now_allowed, changes, |it| {
-            is_allowed(it) && !was_allowed(it)
-        })
+        // The others are about the state before, and the verdict's statement judges them.
+        let lifted =
+            Vec::from_iter(receipt.now_allowed.iter().filter(|it| it.check.is_some()).cloned());
+        self.all_hold(Seen::NowAllowed, &lifted, changes, |it| is_allowed(it) && !was_allowed(it))
     }
 
     fn all_hold(
@@ -171,7 +173,11 @@ impl Scene<'_> {
                     it.subject.entity == grant.subject.entity
                         && spellings(grant.resource).into_iter().any(reaches)
                 }
-                Check::Tuple(..) => false,
+                Check::Tuple(_, Tuple { user, relation, object }) => {
+                    user == User::One(grant.subject.entity)
+                        && relation.to_string() == grant.action.to_string()
+                        && object == grant.resource.entity
+                }
             }),
             Change::Leave(link) => self.left_by_leaving(link).or_else(|| {
                 let links = world.memberships.iter().filter(|&&it| it != link);

@@ -1,12 +1,18 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
-use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Receipt, WriteVerdict};
+use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Miss, Receipt, WriteVerdict};
 
 use crate::output::{count, harmless};
 use crate::wording::{self, chains, held_grant};
 
 /// The warnings of one kind that are spelled out. `--json` has them all.
 const SHOWN: usize = 10;
+
+const LIFTS: [&str; 3] = [
+    "this lifted a block, and so gave access",
+    "this let in a subject that was locked out",
+    "this may have lifted a block",
+];
 
 /// The line that says what changed, unless "in force" says it all.
 pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String> {
@@ -47,6 +53,10 @@ pub(crate) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
     let mut warnings = Warnings { changes, lines: Vec::new() };
     let bare = |&index: &u32| Finding::bare(index);
     warnings.add("removed nothing", receipt.unchanged.iter().filter(removes).map(bare));
+    for Miss { change, meant } in receipt.missed.iter().take(SHOWN) {
+        let change = changes.get(*change as usize).map(wording::change).unwrap_or_default();
+        warnings.lines.push(format!("{change}: did you mean `{}`?", wording::change(meant)));
+    }
     warnings.add("the access remains another way", receipt.still_allowed.iter().cloned());
     // Only a finding under a model names its check.
     let denied = |under_model| {
@@ -54,12 +64,15 @@ pub(crate) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> 
     };
     warnings.add("the subject stays locked out", denied(false).cloned());
     warnings.add("the access is still denied", denied(true).cloned());
-    let lifted =
-        |is_found| receipt.now_allowed.iter().filter(move |it| it.check.is_some() == is_found);
-    warnings.add("this lifted a block, and so gave access", lifted(true).cloned());
-    warnings.add("this may have lifted a block", lifted(false).cloned());
-    let nobody =
-        "reached nobody: that name is no person with a grant or a group, and has no member";
+    let lifted = |finding: &Finding| match finding {
+        Finding { check: Some(_), .. } => LIFTS[0],
+        Finding { because: Some(Because::Suspended { .. }), .. } => LIFTS[1],
+        _ => LIFTS[2],
+    };
+    for what in LIFTS {
+        warnings.add(what, receipt.now_allowed.iter().filter(|it| lifted(it) == what).cloned());
+    }
+    let nobody = "reached nobody: no person with a grant, a group or a tuple has that name";
     warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
     let unchecked = |restricts| {
         let is_wanted =
@@ -98,8 +111,9 @@ impl Warnings<'_> {
     }
 }
 
-fn path(Finding { check, because, .. }: &Finding) -> String {
+fn path(Finding { check, because, store, .. }: &Finding) -> String {
     match (check, because) {
+        (None, Some(Because::Excluded { by, .. })) => format!(", or an `and`, of {}", harmless(by)),
         (Some(check), Some(because @ Because::Granted { grant, .. })) => {
             format!(", by the grant {}{}", held_grant(grant), chains(check, because))
         }
@@ -108,7 +122,12 @@ fn path(Finding { check, because, .. }: &Finding) -> String {
         }
         (Some(check @ Grant { subject, action, resource }), Some(because)) => {
             let [user, relation, object] = [subject, action, resource].map(|it| harmless(it));
-            format!(": {user} {relation} {object}{}", chains(check, because))
+            let store = store.as_ref().map(|it| format!(", in the store {}", harmless(it)));
+            format!(
+                "{}: {user} {relation} {object}{}",
+                store.unwrap_or_default(),
+                chains(check, because)
+            )
         }
         _ => String::new(),
     }

@@ -9,11 +9,24 @@ use inforce_index::{Edge, Id, Relation};
 use inforce_model::{Reader, Readers, Tuple, User};
 
 use super::members::members;
+use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
 use crate::stores::Model;
 use crate::stores::proof::spelling;
+
+/// The tuples that an inquiry follows before it looks for its user's [`Ways`]. That search may take
+/// this many reads for each, and if it fails, both budgets grow by this factor.
+const FOLLOWED_AT_FIRST: usize = 16;
+const READS_PER_FOLLOWED: usize = 32;
+const GROWTH: usize = 8;
+
+/// The relations that lead from a tuple's user to its object.
+const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
+
+/// The reads for telling whether a removal that could not be checked can have lifted a block.
+const BLOCK_STEPS: usize = 1_000;
 
 /// What is asked about a tuple that a change wrote, or asked to remove.
 #[derive(Clone, Copy)]
@@ -24,6 +37,8 @@ struct Inquiry<'a> {
     fate: Fate,
     /// No model says whether a relation that is only ever subtracted is a block, or a permission too.
     is_only_subtracted: bool,
+    /// Whether the tuple is nothing but a block, so that deleting it is meant to let its user in.
+    is_mere_block: bool,
     /// Whether to follow the tuple to other objects.
     goes_on: bool,
     /// The tuple's user, or else somebody in that userset.
@@ -97,28 +112,100 @@ impl Judge<'_> {
             // A check that is pinned to an older model may read the tuple.
             return unchecked_if(fate != Fate::Absent && store.models.len() > 1);
         };
+        let is_only_subtracted = marks.can_deny && !marks.can_grant;
         let inquiry = Inquiry {
             change,
             scope,
             model,
             fate,
-            is_only_subtracted: marks.can_deny && !marks.can_grant,
+            is_only_subtracted,
+            is_mere_block: is_only_subtracted
+                && !readers.give_more
+                && readers.link_targets.is_empty(),
             goes_on,
             user: spelled.user,
             is_member: false,
         };
-        let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|progress| {
+        let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
             if progress.blocks_many {
                 self.follow_members(inquiry, &readers, tuple, spelled)?;
             }
-            // A link decides the access of everybody who has any on the object that it names.
-            unchecked_if(readers.are_links && (!is_written || marks.is_block()))?;
+            for &target in readers.link_targets.iter().filter(|_| !is_written || marks.is_block()) {
+                progress.is_doubtful |= self.follow_link(inquiry, target, tuple, spelled)?;
+            }
             Ok(progress)
         });
-        if followed.is_err() && fate == Fate::Removed && marks.can_deny {
+        if followed.is_err() && fate == Fate::Removed && self.may_carry_block(tuple) {
             self.receipt.now_allowed.push(Finding::bare(change));
         }
         unchecked_if(followed?.is_doubtful)
+    }
+
+    /// Whether `tuple` could deny, on its own object or on one that usersets and links led to.
+    fn may_carry_block(&self, tuple: Edge) -> bool {
+        let stores = self.state.stores;
+        let before = Overlay::new(self.state.before, Some(self.state.reverse()), stores);
+        before.allow_steps(BLOCK_STEPS);
+        self.state.glance(16 * BLOCK_STEPS);
+        let own = &stores.labels[&tuple.to.0];
+        let can_deny = |label: &Id| {
+            let marks = &stores.labels[&label.0];
+            marks.can_deny && marks.store == own.store
+        };
+        let mut seen = HashSet::default();
+        let mut unvisited = Vec::from_iter(own.can_deny.then(|| from_user(tuple)));
+        while let Some(Edge { to: label, action: object, .. }) = unvisited.pop() {
+            if stores.labels[&label.0].denies_at_home {
+                return true;
+            }
+            if seen.insert(object) {
+                unvisited.extend(
+                    NAMING.into_iter().flat_map(|it| before.tuples_if(it, object, can_deny)),
+                );
+            }
+        }
+        before.is_exhausted()
+    }
+
+    /// A link counts for each person who has `target` on its user. Returns whether that left doubt.
+    fn follow_link(
+        &mut self,
+        inquiry: Inquiry<'_>,
+        target: usize,
+        tuple: Edge,
+        spelled: Tuple<'_>,
+    ) -> Result<bool, Unchecked> {
+        let Inquiry { scope, model, fate, .. } = inquiry;
+        let readers = self.readers(model, tuple.to, Some(target))?.ok_or(Unchecked)?;
+        let marks = &self.state.stores.labels[&tuple.to.0];
+        let blocks = !marks.can_grant || readers.relations.iter().any(|it| it.subtracts);
+        if fate == Fate::Written && !blocks {
+            return Ok(false);
+        }
+        let linked = if fate == Fate::Written { self.state } else { self.before };
+        // A request that moves the object means its new place to give access.
+        let links = self.state.tuples(Relation::Links, tuple.action, tuple.to).map(Edge::at_home);
+        let new_links = links.filter(|&it| it != tuple && !self.before.contains(it));
+        let new_links = Vec::from_iter(new_links.map(|it| spelling(self.state, it)));
+        let mut is_doubtful = false;
+        for member in members(linked, model, target, tuple.from)? {
+            let user = User::parse(&member).map_err(|_| Unchecked)?;
+            let is_in = |state, link: Tuple<'_>| {
+                let relation = relation_of(model, target);
+                Ok(check(state, scope, Tuple { user, relation, object: link.user.object })?.allowed)
+            };
+            let was_in = is_in(linked, spelled)?;
+            let mut loses = was_in && fate != Fate::Written;
+            for link in &new_links {
+                loses = loses && !is_in(self.state, link.tuple())?;
+            }
+            // As with a userset, a tombstone may have blocked somebody who was not in.
+            if loses || (marks.can_deny && (was_in || fate == Fate::Removed)) {
+                let inquiry = Inquiry { user, is_member: !loses, goes_on: true, ..inquiry };
+                is_doubtful |= self.follow(inquiry, &readers, tuple, spelled)?.is_doubtful;
+            }
+        }
+        Ok(is_doubtful)
     }
 
     /// A block counts for each person in its userset. Nothing lists those of a wildcard.
@@ -130,7 +217,9 @@ impl Judge<'_> {
         spelled: Tuple<'_>,
     ) -> Result<(), Unchecked> {
         let relation = spelled.user.relation.ok_or(Unchecked)?;
-        for member in members(self.state, inquiry.scope.store, from_user(tuple).from)? {
+        let userset = format!("{}#{relation}", spelled.user.object.kind);
+        let userset = inquiry.model.plan().definition(&userset).ok_or(Unchecked)?;
+        for member in members(self.state, inquiry.model, userset, from_user(tuple).from)? {
             let user = User::parse(&member).map_err(|_| Unchecked)?;
             // Whoever is in the userset only by a tombstone fails this check, yet was blocked.
             let membership = Tuple { user, relation, object: spelled.user.object };
@@ -160,12 +249,47 @@ impl Judge<'_> {
         if !inquiry.is_member {
             self.report_denial(inquiry, gains, spelled.relation);
         }
-        while let Some(moved) = progress.onward.pop_front().filter(|_| inquiry.goes_on) {
-            for tuple in self.tuples_that_name(inquiry, moved.object) {
-                self.go_through(inquiry, &mut progress, moved, tuple)?;
-            }
+        if inquiry.goes_on {
+            self.follow_onward(inquiry, readers, &mut progress)?;
         }
         Ok(progress)
+    }
+
+    /// Follows the relations that have moved to other objects: all of them while they are few, and
+    /// after that only those on the user's ways.
+    fn follow_onward(
+        &mut self,
+        inquiry: Inquiry<'_>,
+        readers: &Readers,
+        progress: &mut Progress,
+    ) -> Result<(), Unchecked> {
+        let mut ways = None::<Ways>;
+        let mut followed = 0;
+        let mut most = FOLLOWED_AT_FIRST;
+        while let Some(&moved) = progress.onward.front() {
+            unchecked_if(self.state.is_exhausted())?;
+            let tuples = match &ways {
+                Some(ways) => ways.from(moved.object),
+                None => self.tuples_that_name(inquiry, moved.object, most + 1),
+            };
+            if ways.is_none() && followed + tuples.len() > most {
+                let states = [self.before, self.state];
+                ways = Ways::of(
+                    states,
+                    inquiry.model,
+                    inquiry.user,
+                    readers,
+                    READS_PER_FOLLOWED * most,
+                );
+                most *= GROWTH;
+                continue;
+            }
+            progress.onward.pop_front();
+            followed += tuples.len();
+            self.state.glance(tuples.len());
+            tuples.into_iter().try_for_each(|it| self.go_through(inquiry, progress, moved, it))?;
+        }
+        Ok(())
     }
 
     /// Reports one of the relations that the user was meant to gain, if it is denied unexpectedly.
@@ -181,17 +305,18 @@ impl Judge<'_> {
     }
 
     /// The tuples of the store whose user is `object`, or one of its usersets. For a removal, they
-    /// include those that the same request removes.
-    fn tuples_that_name(&self, inquiry: Inquiry<'_>, object: Id) -> BTreeSet<Edge> {
+    /// include those that the same request removes. They are all, unless they are `most` or more.
+    fn tuples_that_name(&self, inquiry: Inquiry<'_>, object: Id, most: usize) -> BTreeSet<Edge> {
+        let is_in_store = |it: &Id| self.state.stores.labels[&it.0].store == inquiry.scope.store;
         let states =
             [self.state].into_iter().chain((inquiry.fate != Fate::Written).then_some(self.before));
         let tuples = states.flat_map(|state| {
-            let shares = state.edges(Relation::Shares, object).filter_map(Edge::reversed);
-            state.edges(Relation::Objects, object).chain(shares)
+            NAMING
+                .into_iter()
+                .flat_map(move |it| state.tuples_if(it, object, is_in_store))
+                .take(most)
         });
-        tuples
-            .filter(|it| self.state.stores.labels[&it.to.0].store == inquiry.scope.store)
-            .collect()
+        tuples.map(Edge::at_home).collect()
     }
 
     /// Follows a relation that has `moved` to the object of a `tuple` that names its own.
@@ -260,6 +385,7 @@ impl Judge<'_> {
                 if fate == Fate::Removed && !check(self.before, scope, question)?.allowed =>
             {
                 self.report(change, model, checked, |it| &mut it.now_allowed);
+                self.receipt.unverified.extend((!inquiry.is_mere_block).then_some(change));
             }
             (true, _) => return Ok(Some(checked)),
         }

@@ -1,37 +1,42 @@
-//! Who may be in a userset, so that a block on it can be judged person by person.
+//! Who may be in a userset, so that a block on it, or a link, can be judged person by person.
 
 use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use inforce_index::{Edge, Id, Relation};
+use inforce_model::User;
 
 use super::{Unchecked, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
-use crate::stores::Mirror;
 use crate::stores::proof::spelling;
+use crate::stores::{Mirror, Model, walk};
 
-/// Every user from whom tuples of `store` lead up to `object`, by any relation. That includes all
-/// who are in any of its usersets. It fails at a wildcard.
+/// Every user from whom tuples lead up to `object`, by the labels that `definition` depends on.
+/// That includes all who have that relation on it. It fails at a wildcard.
 pub(super) fn members(
     state: &Overlay<'_>,
-    store: &str,
+    model: &Model,
+    definition: usize,
     object: Id,
 ) -> Result<BTreeSet<String>, Unchecked> {
+    state.glance(model.json().len());
+    unchecked_if(state.is_exhausted())?;
+    let labels = walk::labels_below(model.plan(), definition as u32);
+    let labels = HashSet::from_iter(labels.map(|it| Id(model.labels[it as usize])));
     let mut members = BTreeSet::new();
     let mut seen = HashSet::from_iter([object]);
     let mut unvisited = vec![object];
     while let Some(object) = unvisited.pop() {
-        let users = state.edges(Relation::Users, object).filter_map(Edge::reversed);
-        for tuple in users.chain(state.edges(Relation::Usersets, object)) {
+        let tuples = |relation| state.tuples_if(relation, object, |it| labels.contains(it));
+        for tuple in tuples(Relation::Users).chain(tuples(Relation::Usersets)).map(Edge::at_home) {
             let marks = &state.stores.labels[&tuple.to.0];
-            if marks.store != store {
-                continue;
-            }
             let spelling = spelling(state, tuple);
             let user = spelling.tuple().user;
             unchecked_if(user.is_wildcard())?;
-            members.extend(user.relation.is_none().then(|| user.to_string()));
+            // No check can name a member of the directory who has, say, a space in their name.
+            let name = user.relation.is_none().then(|| user.to_string());
+            members.extend(name.filter(|it| User::parse(it) == Ok(user)));
             // Every label that a model follows as a link has a mirror.
             let leads_on = user.relation.is_some() || marks.mirror != Mirror::None;
             unvisited.extend(Some(from_user(tuple).from).filter(|&it| leads_on && seen.insert(it)));

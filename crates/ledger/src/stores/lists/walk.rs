@@ -49,43 +49,75 @@ pub(super) fn objects(
 ) -> Result<Vec<Id>, ListError> {
     let ids = [user, Object { id: WILDCARD, ..user }].map(|it| graph.id(it));
     first_to_fit(narrow_routes(graph.plan), |route, budget| {
-        let mut frontier = Frontier::new(budget);
-        let leaves = leaves_below(graph.plan, root, route);
-        let mut dependents = HashMap::<_, Vec<_>>::default();
-        frontier.add((kind, ids[0]))?;
-        for (definition, leaf) in
-            leaves.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.0)))
-        {
-            let (label, from) = match leaf {
-                Step::Direct { label, kind: admitted } if admitted == kind => (label, ids[0]),
-                Step::Wildcard { label, kind: admitted } if admitted == kind => (label, ids[1]),
-                _ => {
-                    if let Some((label, target)) = onward(leaf) {
-                        dependents.entry(target).or_default().push((label, definition));
-                    }
-                    continue;
+        let leaves = leaves_below(graph.plan, &[root], route);
+        upwards(&leaves, ids, kind, &[root], budget, |label, user| graph.objects(label, user))
+    })
+}
+
+/// The same for any of `roots`, which are sorted, in one attempt. `ids` are those of the user and of
+/// its wildcard. `objects_of` lists the objects of a label's tuples that have some user.
+pub(crate) fn objects_within<I: Iterator<Item = Id>>(
+    plan: &Plan,
+    ids: [Id; 2],
+    kind: u32,
+    roots: &[u32],
+    budget: usize,
+    objects_of: impl Fn(u32, Id) -> I,
+) -> Option<Vec<Id>> {
+    upwards(&leaves_below(plan, roots, Route::Narrow(0)), ids, kind, roots, budget, objects_of)
+}
+
+/// The places of the labels that `root` depends on.
+pub(crate) fn labels_below(plan: &Plan, root: u32) -> impl Iterator<Item = u32> + use<> {
+    let leaves = leaves_below(plan, &[root], Route::Every).into_values().flatten();
+    leaves.filter_map(|(leaf, _)| match leaf {
+        Step::Direct { label, .. } | Step::Wildcard { label, .. } => Some(label),
+        _ => onward(leaf)?.0,
+    })
+}
+
+fn upwards<I: Iterator<Item = Id>>(
+    leaves: &HashMap<u32, Vec<(Step, Sign)>>,
+    ids: [Id; 2],
+    kind: u32,
+    roots: &[u32],
+    budget: usize,
+    objects_of: impl Fn(u32, Id) -> I,
+) -> Option<Vec<Id>> {
+    let mut frontier = Frontier::new(budget);
+    let mut dependents = HashMap::<_, Vec<_>>::default();
+    frontier.add((kind, ids[0]))?;
+    for (definition, leaf) in
+        leaves.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.0)))
+    {
+        let (label, from) = match leaf {
+            Step::Direct { label, kind: admitted } if admitted == kind => (label, ids[0]),
+            Step::Wildcard { label, kind: admitted } if admitted == kind => (label, ids[1]),
+            _ => {
+                if let Some((label, target)) = onward(leaf) {
+                    dependents.entry(target).or_default().push((label, definition));
                 }
-            };
-            graph.objects(label, from).try_for_each(|it| frontier.add((definition, it)))?;
-        }
-        while let Some((target, id)) = frontier.waiting.pop() {
-            for &(label, definition) in dependents.get(&target).into_iter().flatten() {
-                frontier.spend()?;
-                match label {
-                    Some(label) => {
-                        graph
-                            .objects(label, id)
-                            .try_for_each(|it| frontier.add((definition, it)))?;
-                    }
-                    None => frontier.add((definition, id))?,
+                continue;
+            }
+        };
+        objects_of(label, from).try_for_each(|it| frontier.add((definition, it)))?;
+    }
+    while let Some((target, id)) = frontier.waiting.pop() {
+        for &(label, definition) in dependents.get(&target).into_iter().flatten() {
+            frontier.spend()?;
+            match label {
+                Some(label) => {
+                    objects_of(label, id).try_for_each(|it| frontier.add((definition, it)))?;
                 }
+                None => frontier.add((definition, id))?,
             }
         }
-        let mut found =
-            Vec::from_iter(frontier.seen.iter().filter(|it| it.0 == root).map(|it| it.1));
-        found.sort_unstable();
-        Some(found)
-    })
+    }
+    let found = frontier.seen.iter().filter(|it| roots.binary_search(&it.0).is_ok());
+    let mut found = Vec::from_iter(found.map(|it| it.1));
+    found.sort_unstable();
+    found.dedup();
+    Some(found)
 }
 
 /// Every user of the definition `kind` whom some tuple names, and who may have `root` on `object`.
@@ -101,7 +133,7 @@ pub(super) fn users(
     first_to_fit(routes, |route, budget| {
         let mut frontier = Frontier::new(budget);
         let mut found = BTreeMap::new();
-        let leaves = leaves_below(graph.plan, root, route);
+        let leaves = leaves_below(graph.plan, &[root], route);
         frontier.add((root, object, Sign::Positive))?;
         while let Some((definition, id, outer)) = frontier.waiting.pop() {
             if definition == kind {
@@ -156,15 +188,15 @@ fn narrow_routes(plan: &Plan) -> impl Iterator<Item = Route> + Clone + use<> {
     let choices = plan.definitions.iter().flat_map(|definition| {
         let steps = &definition.steps;
         let intersections = (0..steps.len()).filter(|&at| matches!(steps[at], Step::All { .. }));
-        intersections.map(|at| operands(steps, at).count())
+        intersections.map(|at| Step::operands(steps, at).count())
     });
     (0..choices.max().unwrap_or(1).min(MAX_CHOICES)).map(Route::Narrow)
 }
 
-/// The leaves on `route` of each definition that `root` depends on.
-fn leaves_below(plan: &Plan, root: u32, route: Route) -> HashMap<u32, Vec<(Step, Sign)>> {
+/// The leaves on `route` of each definition that `roots` depend on.
+fn leaves_below(plan: &Plan, roots: &[u32], route: Route) -> HashMap<u32, Vec<(Step, Sign)>> {
     let mut all = HashMap::default();
-    let mut waiting = vec![root];
+    let mut waiting = roots.to_vec();
     while let Some(definition) = waiting.pop() {
         all.entry(definition).or_insert_with(|| {
             let leaves = leaves(&plan.definitions[definition as usize].steps, route);
@@ -179,7 +211,7 @@ fn leaves(steps: &[Step], route: Route) -> Vec<(Step, Sign)> {
     let mut leaves = Vec::new();
     let mut waiting = vec![(0, Sign::Positive)];
     while let Some((at, sign)) = waiting.pop() {
-        let operands = operands(steps, at);
+        let operands = Step::operands(steps, at);
         match (steps[at], route) {
             (Step::But { .. }, Route::Every) => {
                 waiting.extend(operands.zip([sign, sign.times(Sign::Negative)]));
@@ -193,13 +225,6 @@ fn leaves(steps: &[Step], route: Route) -> Vec<(Step, Sign)> {
         }
     }
     leaves
-}
-
-/// Where the operands of the step at `at` begin.
-fn operands(steps: &[Step], at: usize) -> impl Iterator<Item = usize> {
-    let end = move |at: usize| steps[at].end().map_or(at + 1, |end| end as usize);
-    let within = move |operand| Some(operand).filter(|&it| it < end(at));
-    std::iter::successors(within(at + 1), move |&operand| within(end(operand)))
 }
 
 /// The label that a leaf follows, if any, and the definition that it goes on to.

@@ -310,7 +310,8 @@ fn the_receipt_of_a_model_that_ignores_a_block_says_so() {
         node.send(json!([model("user,user+low,user:*")])).unwrap();
         node.write([r#"user:ana blocked doc:1+low+{"x":0}"#, "user:* reader doc:1"]).unwrap();
         let receipt = node.receipt(json!([model(kinds)]));
-        assert_eq!(receipt.now_allowed == [Finding::bare(0)], lifts, "{kinds}");
+        assert_eq!(receipt.now_allowed.len(), usize::from(lifts), "{kinds}");
+        assert_eq!(receipt.unverified == [0], lifts, "{kinds}");
         assert_eq!(receipt.unchecked, [0]);
         assert_eq!(node.check("user:ana reader doc:1"), Ok(lifts));
     }

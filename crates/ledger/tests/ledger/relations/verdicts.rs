@@ -57,7 +57,8 @@ fn a_lifted_block_names_a_member_or_is_unchecked() {
         let mut node = hospital(&[nested[0], nested[1], blocks[0], "user:ana treats patient:1"]);
         let receipt = delete(&mut node, removed);
         assert_eq!(checks(&receipt.now_allowed), ["user:ana reader patient:1"], "{removed}");
-        assert_eq!(receipt.verdict(), Verified, "{removed}");
+        let is_meant = removed == blocks[0];
+        assert_eq!(receipt.verdict(), if is_meant { Verified } else { Unverified }, "{removed}");
     }
     let mut node = hospital(&[blocks[1], "user:ana treats patient:1"]);
     let receipt = delete(&mut node, blocks[1]);
@@ -91,7 +92,8 @@ fn a_removal_or_a_block_is_followed_to_other_objects() {
         assert_eq!(checks(&receipt.still_allowed), ["user:ana reader chart:1"], "{change}");
         assert_eq!(hospital(&tuples[..3]).receipt(json!([change])).verdict(), Verified, "{change}");
     }
-    assert_eq!(delete(&mut hospital(&tuples), tuples[2]).verdict(), Unverified);
+    assert_eq!(delete(&mut hospital(&tuples), tuples[2]).verdict(), AccessRemains);
+    assert_eq!(delete(&mut hospital(&tuples[..3]), tuples[2]).verdict(), Verified);
 }
 
 #[test]
@@ -102,6 +104,7 @@ fn revoke_all_reports_what_a_wildcard_leaves() {
     let receipt = node.receipt(of_subject("revoke_all", "ana"));
     assert_eq!(checks(&receipt.still_allowed), ["user:ana reader patient:2"]);
     node.send(of_subject("suspend", "ana")).unwrap();
+    node.write(["user:ana treats patient:1"]).unwrap();
     assert_eq!(node.receipt(of_subject("revoke_all", "ana")).verdict(), Verified);
 }
 

@@ -1,0 +1,252 @@
+//! Tells a removal that was merely repeated from one that missed.
+//!
+//! Neither removes anything. But after a miss, the fact that was meant still stands between the
+//! same two names: as another kind of fact, in another store, or under nearly the same spelling.
+
+use inforce_api::{Change, Name, Receipt};
+use inforce_index::{Edge, Id, Relation, Space};
+use inforce_model::{User, spellings};
+
+use super::overlay::Overlay;
+use super::{STEPS, STEPS_PER_CHANGE};
+use crate::Op;
+use crate::stores::proof::spelling;
+
+/// The names that are compared with one unknown name. Each costs as much as this many edges, so a
+/// request compares 25,000 in all. Beyond either bound, only a difference of case is noticed.
+const COMPARED: usize = 2_048;
+const STEPS_PER_COMPARISON: usize = 8;
+
+/// A name in its space.
+type End = (Space, Id);
+
+/// The fact that a change removes, whatever its kind.
+#[derive(Clone, Copy)]
+struct Target<'a> {
+    /// The subject, the member, the child or the user.
+    below: &'a str,
+    /// The action or the relation.
+    verb: Option<&'a str>,
+    above: &'a str,
+}
+
+impl<'a> Target<'a> {
+    fn of(op: &Op<'a>) -> Option<Self> {
+        match *op {
+            Op::Revoke { grant } => {
+                Some(Self { below: grant.subject, verb: Some(grant.action), above: grant.resource })
+            }
+            Op::Leave { subject: below, group: above }
+            | Op::UnsetParent { resource: below, parent: above } => {
+                Some(Self { below, verb: None, above })
+            }
+            Op::DeleteTuple { tuple, .. } => {
+                Some(Self { below: tuple.user, verb: Some(tuple.relation), above: tuple.object })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Reports each removal that changed nothing, while a fact like the one that it names stands.
+pub(super) fn find_misses(
+    [before, state]: [&Overlay<'_>; 2],
+    ops: &[Op<'_>],
+    receipt: &mut Receipt,
+) {
+    state.allow_steps(STEPS + STEPS_PER_CHANGE * receipt.unchanged.len());
+    before.allow_steps(STEPS);
+    let search = Search { state, before };
+    for change in receipt.unchanged.clone() {
+        let Some(target) = Target::of(&ops[change as usize]) else { continue };
+        if let Some(meant) = search.meant_by(target) {
+            receipt.note_miss(change, meant);
+            receipt.unverified.push(change);
+        } else if state.is_exhausted() || before.was_hurried() {
+            receipt.unchecked.push(change);
+            receipt.unverified.push(change);
+        }
+    }
+}
+
+struct Search<'a> {
+    state: &'a Overlay<'a>,
+    /// Its budget is that for comparing names.
+    before: &'a Overlay<'a>,
+}
+
+impl Search<'_> {
+    /// The change that would remove a fact like `target`.
+    fn meant_by(&self, Target { below, verb, above }: Target<'_>) -> Option<Change> {
+        let mut lower = self.called(below);
+        let mut upper = self.called(above);
+        if lower.is_empty() {
+            lower = self.called_alike(below, &upper, arriving);
+        } else if upper.is_empty() {
+            upper = self.called_alike(above, &lower, leaving);
+        }
+        let pairs = lower.iter().flat_map(|&below| upper.iter().map(move |&above| (below, above)));
+        // The names may be swapped, as they are in the link that stands for a parent.
+        let pairs = pairs.flat_map(|(below, above)| [(below, above), (above, below)]);
+        let facts = pairs.flat_map(|(below, above)| self.facts_between(below, above));
+        let mut old = facts.filter(|&it| self.state.before.contains(it) && self.state.contains(it));
+        old.find_map(|fact| self.removal_of(fact, verb))
+    }
+
+    /// What had `name` under either spelling, as it is or in lower case.
+    fn called(&self, name: &str) -> Vec<End> {
+        let folded = name.trim().to_lowercase();
+        let names = [name].into_iter().chain((folded != name).then_some(&*folded));
+        let userset = User::parse(name).ok().filter(|it| it.relation.is_some());
+        let object = userset.map(|it| it.object.subject().to_owned().into());
+        let in_each_space = |name: &str| {
+            [Space::Subject, Space::Resource].map(|it| Some((it, self.state.before.id(it, name)?)))
+        };
+        let names = names.flat_map(spellings).chain(object);
+        names.flat_map(|it| in_each_space(&it)).flatten().collect()
+    }
+
+    /// The neighbours of `ends` whose names are nearly `name`.
+    fn called_alike(
+        &self,
+        name: &str,
+        ends: &[End],
+        relations: fn(Space) -> &'static [(Relation, Space)],
+    ) -> Vec<End> {
+        let state = self.before;
+        let neighbours = ends.iter().flat_map(|&(space, id)| {
+            let readable = relations(space).iter().filter(|it| state.can_read(it.0));
+            readable.flat_map(move |&(relation, space)| {
+                let far_end =
+                    move |it: Edge| if relation.holds_tuples() { it.action } else { it.to };
+                state.edges(relation, id).map(move |edge| (space, far_end(edge)))
+            })
+        });
+        let object = User::parse(name).ok().map(|it| it.object.subject());
+        let is_alike = |&(space, id): &End| {
+            let other = state.name(space, id);
+            [name].into_iter().chain(object.as_deref()).any(|it| are_alike(it, &other))
+        };
+        let is_paid = |_: &End| (1..STEPS_PER_COMPARISON).all(|_| state.step());
+        neighbours.take(COMPARED).take_while(is_paid).filter(is_alike).collect()
+    }
+
+    /// The facts that there could be from one name to another, at their homes.
+    fn facts_between(&self, (lower, below): End, (upper, above): End) -> Vec<Edge> {
+        let state = self.state;
+        let tuples = |relation, from, to| {
+            state.labels(relation, from).map(move |label| Edge::tuple(relation, from, label, to))
+        };
+        match (lower, upper) {
+            (Space::Subject, Space::Resource) => {
+                state.edges_while(Edge::grant(below, Id(0), above), |it| it.to == above).collect()
+            }
+            (Space::Subject, _) => tuples(Relation::Objects, below, above)
+                .chain(tuples(Relation::Usersets, above, below))
+                .filter(|it| !state.contains(it.tombstone()))
+                .chain([Edge::link(Relation::Groups, below, above)])
+                .collect(),
+            (_, Space::Resource) => vec![Edge::link(Relation::Parents, below, above)],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The change that removes `fact`, unless its action or relation is not like `verb`.
+    fn removal_of(&self, fact: Edge, verb: Option<&str>) -> Option<Change> {
+        let state = self.state;
+        let name = |space, id| Name::new(state.name(space, id)).ok();
+        let is_meant = |own: &Name| verb.is_none_or(|it| are_alike(it, own));
+        Some(match fact.relation {
+            Relation::Grants => Change::Revoke {
+                action: name(Space::Action, fact.action).filter(is_meant)?,
+                subject: name(Space::Subject, fact.from)?,
+                resource: name(Space::Resource, fact.to)?,
+            },
+            Relation::Groups => Change::Leave {
+                subject: name(Space::Subject, fact.from)?,
+                group: name(Space::Subject, fact.to)?,
+            },
+            Relation::Parents => Change::UnsetParent {
+                resource: name(Space::Resource, fact.from)?,
+                parent: name(Space::Resource, fact.to)?,
+            },
+            // Its membership is the fact to remove.
+            _ if state.stores.is_bound(fact.to) => return None,
+            _ => {
+                let store = state.stores.by_id.get(&state.stores.labels[&fact.to.0].store)?;
+                let spelling = spelling(state, fact);
+                let tuple = spelling.tuple();
+                Change::DeleteTuple {
+                    relation: Name::new(tuple.relation).ok().filter(is_meant)?,
+                    store: state.stores.name_for(store),
+                    user: Name::new(tuple.user.to_string()).ok()?,
+                    object: Name::new(tuple.object.to_string()).ok()?,
+                    strict: false,
+                }
+            }
+        })
+    }
+}
+
+/// The relations that lead up from a name in `space`, and the space that each leads to.
+fn leaving(space: Space) -> &'static [(Relation, Space)] {
+    use Relation::{Grants, Groups, Objects, Parents, Shares};
+    use Space::{Resource, Subject};
+    match space {
+        Subject => &[(Groups, Subject), (Grants, Resource), (Objects, Subject), (Shares, Subject)],
+        _ => &[(Parents, Resource)],
+    }
+}
+
+/// Likewise, those that lead down.
+fn arriving(space: Space) -> &'static [(Relation, Space)] {
+    use Relation::{Children, Holders, Members, Users, Usersets};
+    use Space::{Resource, Subject};
+    match space {
+        Subject => &[(Members, Subject), (Users, Subject), (Usersets, Subject)],
+        _ => &[(Holders, Subject), (Children, Resource)],
+    }
+}
+
+/// Whether two names differ only in case, in spaces at their ends, and by one slip of the hand: a
+/// character dropped, added, replaced, or swapped with the next. Another digit or initial is no
+/// slip, since `ward/4` and `ward/5`, or `ward/a` and `ward/b`, are plainly two names.
+fn are_alike(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|it| Vec::from_iter(it.trim().to_lowercase().chars()));
+    let same_start = one.iter().zip(&other).take_while(|(a, b)| a == b).count();
+    let starts_word = one[..same_start].last().is_none_or(|it| !it.is_alphabetic());
+    let rests = [&one[same_start..], &other[same_start..]];
+    let ends = rests[0].iter().rev().zip(rests[1].iter().rev());
+    let same_end = ends.take_while(|(a, b)| a == b).count();
+    let differing = rests.map(|it| &it[..it.len() - same_end]);
+    !differing.concat().iter().any(|it| it.is_numeric())
+        && match differing {
+            [[], []] => true,
+            [[_], [_]] => !starts_word,
+            [[], [_]] | [[_], []] => true,
+            [[a, b], [c, d]] => a == d && b == c,
+            _ => false,
+        }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::are_alike;
+
+    #[test]
+    fn a_slip_is_alike_and_a_sibling_is_not() {
+        for slip in ["Ana.Ruiz", " ana.ruiz", "ana_ruiz", "anna.ruiz", "ana.riuz", "ana.rui"] {
+            assert!(are_alike(slip, "ana.ruiz") && are_alike("ana.ruiz", slip), "{slip}");
+        }
+        for [one, other] in [
+            ["ward/4", "ward/5"],
+            ["ward/4", "ward/41"],
+            ["ward/4a", "ward/4b"],
+            ["ward/a", "ward/b"],
+            ["read", "lead"],
+            ["read", "reader"],
+        ] {
+            assert!(!are_alike(one, other), "{one} {other}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The receipt of a change to a store itself: a new model, or a binding.
+
+use foldhash::HashSet;
+use inforce_api::{Because, Finding, Receipt};
+use inforce_model::{Plan, Populated};
+
+use super::Baseline;
+use crate::Op;
+use crate::stores::{Store, Stores};
+
+/// The store whose blocks `changes` could lift all at once, by a new model or by unbinding.
+pub(super) fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'_>]) -> Option<&'a Store> {
+    match *changes {
+        [Op::WriteModel { store, .. } | Op::BindGroups { store, relation: None }] => {
+            stores.find(store)
+        }
+        _ => None,
+    }
+}
+
+impl Baseline {
+    /// No search could list the checks that a model or a binding changes, so they are `unchecked`.
+    /// They spoil the verdict only if they may let in somebody who was kept out.
+    pub(super) fn of_restructuring(&self, op: &Op<'_>) -> Receipt {
+        if let Op::BindGroups { store, relation } = *op
+            && self.stores.bound_relation(store) == relation
+        {
+            return Receipt { unchanged: vec![0], ..Receipt::default() };
+        }
+        let is_evident = match op {
+            Op::CreateStore { .. } | Op::DeleteStore { .. } | Op::RetireModel { .. } => true,
+            Op::WriteModel { .. } => self.labels_in_use.is_empty(),
+            _ => false,
+        };
+        let lifted = self.lifted_by(op);
+        Receipt {
+            changed: 1,
+            unchecked: Vec::from_iter((!is_evident).then_some(0)),
+            unverified: Vec::from_iter(lifted.is_some().then_some(0)),
+            now_allowed: Vec::from_iter(lifted),
+            ..Receipt::default()
+        }
+    }
+
+    /// A relation that may lose a restriction.
+    fn lifted_by(&self, op: &Op<'_>) -> Option<Finding> {
+        let store = remodelled(&self.stores, std::slice::from_ref(op))?;
+        let model = store.model(None).filter(|_| !self.labels_in_use.is_empty())?;
+        let labels = || self.labels_in_use.iter().map(|id| &self.stores.labels[id]);
+        let conditional = labels().filter(|it| it.has_conditions).map(|it| it.name.as_str());
+        let conditional = HashSet::from_iter(conditional);
+        let mut in_use = HashSet::from_iter(labels().map(|it| it.name.as_str()));
+        let old = Populated::new(model.plan(), |it| in_use.contains(it));
+        let plan = if let Op::WriteModel { definition, .. } = op {
+            &Plan::compile(definition).ok()?
+        } else {
+            for id in self.stores.bindings.get(&store.id)?.labels {
+                in_use.remove(self.stores.labels[&id].name.as_str());
+            }
+            model.plan()
+        };
+        let new = Populated::new(plan, |it| in_use.contains(it));
+        let by = old.first_lifted(&new, |it| conditional.contains(it))?.to_owned();
+        let because =
+            Because::Excluded { model: model.id(), by, tuples: Vec::new(), tombstones: Vec::new() };
+        Some(Finding { because: Some(because), ..Finding::bare(0) })
+    }
+}

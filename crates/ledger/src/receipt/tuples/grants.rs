@@ -1,0 +1,103 @@
+//! Plain grants and revocations whose three names a store answers, as when `--store` is forgotten.
+
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use inforce_api::{Change, Finding, Name};
+use inforce_index::Space;
+use inforce_index::relate::plan::{self, ModelNumber};
+use inforce_index::relate::{self, Scope, Stop, Unanswerable};
+use inforce_model::{Object, Tuple, User, spellings};
+
+use super::{Judge, Unchecked, check, unchecked_if};
+use crate::stores::{Home, Store};
+use crate::{Op, Triple};
+
+/// Among more stores than this, only names that look like a tuple's are worth the search.
+const FEW_STORES: usize = 16;
+
+impl<'a> Judge<'a> {
+    /// Reports each revocation whose check a store still allows, and each grant that spells a tuple.
+    pub(super) fn grants(&mut self, ops: &[Op<'_>]) {
+        let state = self.state;
+        let mut answering = HashMap::<_, Rc<[&Store]>>::default();
+        for (change, op) in (0..).zip(ops) {
+            let (Op::Grant { grant, .. } | Op::Revoke { grant }) = *op else { continue };
+            let revokes = matches!(op, Op::Revoke { .. });
+            let Some((kind, _)) = grant.resource.split_once([':', '/']) else { continue };
+            let is_typed = grant.resource[kind.len()..].starts_with(':');
+            let is_object = || {
+                state.stores.by_id.len() <= FEW_STORES
+                    || state.known(Space::Subject, grant.resource).is_some()
+            };
+            if !(is_typed || (revokes && is_object())) {
+                continue;
+            }
+            let stores = answering.entry((kind, grant.action));
+            let stores = stores.or_insert_with(|| self.stores_with(kind, grant.action)).clone();
+            if !revokes {
+                stores.iter().any(|store| self.is_meant_for(store, change, grant).is_some());
+                continue;
+            }
+            let checked = stores.iter().try_for_each(|it| self.expect_denial_in(it, change, grant));
+            if checked.is_err() || state.is_exhausted() {
+                self.receipt.unchecked.push(change);
+                self.receipt.unverified.push(change);
+            }
+        }
+    }
+
+    /// The stores whose newest model has this relation.
+    fn stores_with(&self, kind: &str, relation: &str) -> Rc<[&'a Store]> {
+        let state = self.state;
+        let has_it = |store: &&Store| {
+            store.model(None).is_some_and(|model| {
+                let model = ModelNumber::of(model.nth);
+                matches!(plan::definition(&state.before, model, kind, Some(relation)), Ok(Some(_)))
+            })
+        };
+        state.stores.by_id.values().take_while(|_| state.step()).filter(has_it).collect()
+    }
+
+    fn expect_denial_in(
+        &mut self,
+        store: &Store,
+        change: u32,
+        grant: Triple<'_>,
+    ) -> Result<(), Unchecked> {
+        unchecked_if(!self.state.step())?;
+        let user = spellings(grant.subject).find(|it| User::parse(it).is_ok());
+        let object = spellings(grant.resource).find(|it| Object::parse(it).is_some());
+        let Some((user, object)) = user.zip(object) else { return Ok(()) };
+        let Ok(question) = Tuple::parse(&user, grant.action, &object) else { return Ok(()) };
+        let scope = Scope::new(&store.id);
+        if let Ok(false) | Err(Stop::Unanswerable(Unanswerable::UnknownUser)) =
+            relate::check(self.state, scope, question, &mut ())
+        {
+            return Ok(());
+        }
+        let model = store.model(None).expect("it has the relation");
+        let finding = self.finding(change, model, check(self.state, scope, question)?);
+        let store = finding.check.is_some().then(|| self.state.stores.name_for(store));
+        self.receipt.still_allowed.push(Finding { store, ..finding });
+        Ok(())
+    }
+
+    /// Reports a grant that spells a tuple which `store` could have, and lacks. If that would be a
+    /// block, then a lock-out has missed.
+    fn is_meant_for(&mut self, store: &Store, change: u32, grant: Triple<'_>) -> Option<()> {
+        let state = self.state;
+        let Triple { subject, action, resource } = state.step().then_some(grant)?;
+        let tuple = Tuple::parse(subject, action, resource).ok()?;
+        let label = store.label(state.before, &tuple.label())?;
+        let edge = Home::of(tuple, label).edge(|it| state.known(Space::Subject, it));
+        if edge.is_some_and(|it| state.contains(it)) {
+            return None;
+        }
+        let names = [Name::new(subject).ok()?, Name::new(action).ok()?, Name::new(resource).ok()?];
+        self.receipt
+            .note_miss(change, Change::write_tuple(state.stores.name_for(store), names, None));
+        self.receipt.unverified.extend(state.stores.labels[&label.0].is_block().then_some(change));
+        Some(())
+    }
+}

@@ -1,0 +1,191 @@
+//! The verdict, held to brute force both ways: each harm spoils it, and whatever spoils it has a cause.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use inforce_api::{Because, Receipt, WriteVerdict};
+use serde_json::json;
+
+use super::Scene;
+use crate::coverage::Seen;
+use crate::model::Rule;
+use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
+use crate::step::{Change, NewTuple, Request};
+use crate::world::{Check, Context, Truth, Venue, World};
+
+impl Scene<'_> {
+    pub(super) fn verdict(&mut self, changes: &[Change], receipt: &Receipt) -> Result<()> {
+        let is_verified = receipt.verdict() == WriteVerdict::Verified;
+        if let Some(check) = self.gained_unasked(changes) {
+            ensure!(!is_verified, "it is verified, and {check} is now allowed");
+            let is_model = matches!(changes, [Change::WriteModel(..)]);
+            self.coverage.note(if is_model { Seen::ModelLetIn } else { Seen::RemovalLetIn });
+        }
+        for (change, nth) in changes.iter().zip(0..) {
+            if self.offboards_nobody(change) && receipt.unchanged.contains(&nth) {
+                ensure!(!is_verified, "it is verified, and `{change}` names nobody");
+                self.coverage.note(Seen::OffboardedNobody);
+            }
+            if receipt.unverified.contains(&nth) {
+                let has_cause = self.has_cause(changes, nth, receipt);
+                ensure!(has_cause, "`{change}` raises a false alarm");
+            }
+        }
+        self.misses(receipt).context("in `missed`")
+    }
+
+    /// A person's check that is now allowed, although none of `changes` says that it gives access.
+    /// A model may add ways in, but not past an exclusion.
+    fn gained_unasked(&self, changes: &[Change]) -> Option<Check> {
+        let before = &self.before.world;
+        let gives = |change: &Change| match *change {
+            Change::Leave(link) => link.above == Entity::Deactivated.plain(),
+            // Nothing in a model says that a `reader` whom `auditor` subtracts is more than a block.
+            Change::DeleteTuple(store, tuple) => {
+                matches!(tuple.relation, Relation::Blocked | Relation::Reader)
+                    && before.stores[&store].can_deny(tuple)
+            }
+            Change::BindGroups { is_bound, .. } => is_bound,
+            Change::Revoke(_)
+            | Change::UnsetParent(_)
+            | Change::Suspend(_)
+            | Change::RevokeAll(_)
+            | Change::WriteModel(..)
+            | Change::RetireModel(_) => false,
+            _ => true,
+        };
+        let was_excluded = |check: Check| match (changes, check) {
+            ([Change::WriteModel(..)], Check::Tuple(venue, question)) => {
+                before.model(venue).is_some_and(|it| {
+                    let lenient = it.without_exclusions();
+                    before.stores[&venue.store].truth(&lenient, question, Context::Full)
+                        == Truth::Yes
+                })
+            }
+            _ => true,
+        };
+        let mut gained = self.gained().filter(|_| !changes.iter().any(gives));
+        gained.find(|&it| {
+            it.subject().entity.kind() == Type::User && !it.is_pinned() && was_excluded(it)
+        })
+    }
+
+    fn offboards_nobody(&self, change: &Change) -> bool {
+        matches!(*change, Change::RevokeAll(name) if self.is_nobody(name))
+    }
+
+    /// Whether `name` held nothing but a deactivation, and was none of the provider's users.
+    fn is_nobody(&self, name: Name) -> bool {
+        let world = &self.before.world;
+        let memberships =
+            world.memberships.iter().filter(|it| it.above != Entity::Deactivated.plain());
+        let users = world.stores.values().flat_map(|it| it.tuples.keys()).map(|it| it.user);
+        let mut holders =
+            (world.grants.keys().map(|it| it.subject)).chain(memberships.map(|it| it.below)).chain(
+                users.filter(|it| !matches!(it, User::Members(_))).filter_map(|it| it.subject()),
+            );
+        let is_user = name.entity.kind() == Type::User && world.provisioned.contains(&name.entity);
+        !is_user && !holders.any(|it| name.covers(it))
+    }
+
+    /// Whether something true of this world justifies that the `nth` change is `unverified`.
+    fn has_cause(&self, changes: &[Change], nth: u32, receipt: &Receipt) -> bool {
+        let change = &changes[nth as usize];
+        let names_nobody = || match *change {
+            // The statement on the people reached judges that.
+            Change::Suspend(_) => true,
+            _ => change.mentions().subjects.first().is_some_and(|it| self.is_nobody(it.plain())),
+        };
+        // A finding that names its check has been held to the truth already, as each miss will be.
+        let lifted = receipt.now_allowed.iter().find(|it| it.change == nth);
+        lifted.is_some_and(|it| match it.because {
+            _ if it.check.is_some() => true,
+            Some(Because::Excluded { .. }) => self.may_drop_restriction(change),
+            _ => self.frees(changes, nth),
+        }) || receipt.missed.iter().any(|it| it.change == nth)
+            || (receipt.reached_nobody.contains(&nth) && names_nobody())
+            || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
+    }
+
+    /// Whether the `nth` change's subject was locked out when its turn came, and is free now.
+    fn frees(&self, changes: &[Change], nth: u32) -> bool {
+        let mut world = self.before.world.clone();
+        let suspensions =
+            changes[..nth as usize].iter().filter(|it| matches!(it, Change::Suspend(_)));
+        suspensions.for_each(|it| _ = world.change(it, &[]));
+        let subject = changes[nth as usize].mentions().subjects.first().copied();
+        let mut names = subject.into_iter().flat_map(|it| [it.plain(), it.typed()]);
+        names.any(|it| world.is_locked_out(it) && !self.after.world.is_locked_out(it))
+    }
+
+    /// Whether a store's rules or its binding have changed, while it has a block or an intersection.
+    fn may_drop_restriction(&self, change: &Change) -> bool {
+        let (Change::WriteModel(name, _) | Change::BindGroups { store: name, .. }) = change else {
+            return false;
+        };
+        let [old, new] = [self.before, self.after].map(|it| &it.world.stores[name]);
+        let mut rules = old.models.last().into_iter().flat_map(|it| it.definitions.values());
+        (old.models.last() != new.models.last() || old.is_bound != new.is_bound)
+            && (old.tuples.keys().any(|&it| old.can_deny(it))
+                || rules.any(|it| matches!(it.rule, Rule::And(_))))
+    }
+
+    /// Whether one of the reasons applies for which the manual lets a change stay `unchecked`.
+    fn cannot_be_checked(&self, change: &Change) -> bool {
+        let world = &self.after.world;
+        let in_any_store = || world.stores.keys().any(|&it| self.is_opaque(it, None));
+        let has_typed_name = |own: Link, links: &BTreeSet<Link>| {
+            links.iter().chain([&own]).any(|it| it.below.is_typed || it.above.is_typed)
+        };
+        match *change {
+            Change::DefineRole { .. } | Change::Suspend(_) => true,
+            Change::UnsetParent(link) => has_typed_name(link, &world.parents),
+            Change::Leave(link) => has_typed_name(link, &world.memberships) || in_any_store(),
+            Change::Revoke(_) | Change::RevokeAll(_) => in_any_store(),
+            Change::DeleteTuple(store, tuple)
+            | Change::WriteTuple(NewTuple { store, tuple, .. }) => {
+                self.is_opaque(store, Some(tuple))
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a store, with the change's `own` tuple, has a condition, a wildcard or a tuple that
+    /// its model does not admit. Or somebody keeps a relation that may be nothing but a block.
+    fn is_opaque(&self, name: StoreName, own: Option<Tuple>) -> bool {
+        let venue = Venue::newest(name);
+        let Some(model) = self.after.world.model(venue) else { return false };
+        let [old, new] = [self.before, self.after].map(|it| &it.world.stores[&name]);
+        let tuples = || old.tuples.iter().chain(&new.tuples);
+        let is_odd = |it: Tuple| it.user == User::Everybody || !model.admits(it, false);
+        let touched = tuples().filter(|it| old.tuples.get(it.0) != new.tuples.get(it.0));
+        let mut touched = touched.map(|it| *it.0).chain(own);
+        let keeps_any = |tuple: Tuple| {
+            let mut allowed = self.after.allowed.iter().filter(|it| !it.is_trivial());
+            allowed.any(|it| {
+                matches!(*it, Check::Tuple(at, kept)
+                if at == venue && (kept.user == tuple.user || tuple.relation == Relation::Unit))
+            })
+        };
+        tuples().any(|it| it.1.condition.is_some() || is_odd(*it.0))
+            || own.is_some_and(is_odd)
+            || touched.any(|it| new.can_deny(it) && keeps_any(it))
+    }
+
+    /// Each removal that is said to have been meant would remove a fact.
+    fn misses(&mut self, receipt: &Receipt) -> Result<()> {
+        let empty = World::default();
+        for miss in &receipt.missed {
+            let changes = Vec::from_iter(self.after.world.facts_beyond(&empty));
+            let removals = self.product.encode(&Request { changes, is_guarded: false }).changes;
+            let is_write = matches!(miss.meant, inforce_api::Change::WriteTuple { .. });
+            if !(is_write
+                || (removals.contains(&miss.meant) && receipt.unchanged.contains(&miss.change)))
+            {
+                bail!("{} is untrue", json!(miss));
+            }
+            self.coverage.note(Seen::Missed);
+        }
+        Ok(())
+    }
+}
