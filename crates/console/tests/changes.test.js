@@ -40,6 +40,23 @@ test("a revocation that leaves the access says so, before and after", async ({ p
   expect(cluster.answers("rex", "read", "lab/1")).toEqual(thrice("deny"));
 });
 
+test("a removal that ends a lock-out has to be insisted on", async ({ page, cluster }) => {
+  const join = { op: "join", subject: "pat", group: "agency" };
+  await cluster.write([grant("pat", "read", "lab/9"), join, { op: "suspend", subject: "agency" }]);
+  await visit(page, "subject", { name: "pat" });
+  await press(page, "Remove pat from agency");
+  await expect(preview(page)).toContainText("would be let back in");
+  await enter(page, { Reason: "Hired" });
+  await press(page.getByRole("dialog"), "Remove");
+  await expect(page.getByRole("dialog")).toContainText(/Not applied.*would be let back in/);
+  await expectAccessible(page);
+  expect(cluster.answers("pat", "read", "lab/9")).toEqual(thrice("deny"));
+  await press(page, "Go ahead anyway");
+  await expect(headline(page)).toContainText(FELL_SHORT);
+  await expect(page.getByRole("dialog")).toContainText("pat is no longer locked out by agency");
+  expect(cluster.answers("pat", "read", "lab/9")).toEqual(thrice("allow"));
+});
+
 test("a change that somebody else has made already changes nothing", async ({ page, cluster }) => {
   const held = grant("sam", "read", "lab/2");
   await cluster.write([held]);

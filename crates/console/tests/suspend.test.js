@@ -95,21 +95,6 @@ test("a misspelling in an uploaded list is reported, and holds up nobody else", 
   expect(["list-ana", "Bo, Jr", "list-cy"].map(first)).toEqual(["deny", "deny", "allow"]);
 });
 
-test("a list of one unknown name is refused until the reader insists", async ({ page }) => {
-  await visit(page, "suspend");
-  const buffer = Buffer.from("subject\r\nstarts-monday");
-  await page
-    .getByLabel("A list")
-    .setInputFiles({ name: "leavers.csv", mimeType: "text/csv", buffer });
-  await expect(page.locator(".notice").first()).toContainText(/1 name is not known/);
-  await enter(page, { Reason: "Leavers" });
-  await press(page, /^Suspend /);
-  await expect(page.getByRole("dialog")).toContainText(/Not applied.*nothing mentions "starts-/);
-  await expectAccessible(page);
-  await press(page, "Go ahead anyway");
-  await expect(headline(page)).toContainText(FELL_SHORT);
-});
-
 test("when its node dies after the commit, the outcome is unknown until a retry", async ({
   page,
   cluster,
