@@ -9,15 +9,29 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use inforce_index::machine::{HostClock, HostWatch, MachineClock, fresh_nonce};
+use inforce_index::machine::{HostAnchor, HostClock, HostWatch, MachineClock, fresh_nonce};
 use inforce_index::{Gate, boottime};
 use inforce_protocol::cache::Replica;
-use inforce_protocol::{ClockTrust, Moment, Round};
+use inforce_protocol::{ClockTrust, Incarnation, Moment, Round};
 use tokio::sync::watch;
+
+use crate::state::new_incarnation;
 
 /// A round begins this often even if nobody asks, if the cache is awake anyway. It costs no message,
 /// and lets a cache that reaches only its feeder answer by the renewals that the feeder relays.
 const LONGEST_ROUND: Duration = Duration::from_millis(20);
+
+/// Two readings that lie further apart than this are taken again, or a thread that lost its core
+/// between them would take that for a pause of the machine.
+const TOGETHER: Duration = Duration::from_millis(1);
+
+/// Shows `watch` both clocks.
+pub(crate) fn read_host(host: &dyn HostClock, watch: &mut HostWatch) -> Option<HostAnchor> {
+    let read = || (boottime(), host.read());
+    let first = Some(read()).filter(|(then, _)| boottime().since(*then) < TOGETHER);
+    let (now, reading) = first.unwrap_or_else(read);
+    watch.observe(now, reading)
+}
 
 /// One incarnation's rounds.
 pub(crate) struct Rounds {
@@ -34,7 +48,11 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     /// Listens for checks until the region is closed. A steady clock needs no rounds.
-    pub(crate) fn start(clock: &MachineClock, gate: &Gate) -> io::Result<Option<Self>> {
+    pub(crate) fn start(
+        clock: &MachineClock,
+        watch: HostWatch,
+        gate: &Gate,
+    ) -> io::Result<Option<Self>> {
         if clock.trust() == ClockTrust::Steady {
             return Ok(None);
         }
@@ -42,7 +60,7 @@ impl Rounds {
         let bell = gate.bell();
         let listen = move || bell.listen(|round| _ = tell.send_replace(round));
         thread::Builder::new().name("inforce-bell".into()).spawn(listen)?;
-        let host = clock.host().map(|host| (host, HostWatch::default()));
+        let host = clock.host().map(|host| (host, watch));
         Ok(Some(Self { awaited, served: 0, timed: None, current: 0, began_at: Moment::ZERO, host }))
     }
 
@@ -63,11 +81,19 @@ impl Rounds {
     }
 
     /// Call it after each event, and before the replica's effects are carried out.
-    pub(crate) fn advance(&mut self, gate: &Gate, replica: &mut Replica) {
+    /// If the replica had to be renamed, this returns the incarnation that it was.
+    pub(crate) fn advance(&mut self, gate: &Gate, replica: &mut Replica) -> Option<Incarnation> {
+        let renamed = self.host.as_mut().and_then(|(host, watch)| {
+            gate.set_host_anchor(read_host(&**host, watch));
+            let now = boottime();
+            watch.take_break(now).then(|| replica.rename(now, new_incarnation()))
+        });
+        self.begin_if_due(gate, replica);
+        renamed
+    }
+
+    fn begin_if_due(&mut self, gate: &Gate, replica: &mut Replica) {
         let now = boottime();
-        if let Some((host, watch)) = &mut self.host {
-            gate.set_host_anchor(watch.observe(now, host.read()));
-        }
         let is_awaited = *self.awaited.borrow_and_update() > self.served;
         if is_awaited && replica.can_begin_round(now) || now >= self.began_at + LONGEST_ROUND {
             self.current += 1;

@@ -4,11 +4,17 @@ use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
+use inforce_index::machine::fresh_nonce;
 use inforce_index::{WriteError, Writer};
 use inforce_protocol::{Head, Incarnation};
 
 /// The heaviest calls, of 1,000 checks each, take a fraction of this.
 const TIME_FOR_A_CALL: Duration = Duration::from_secs(1);
+
+/// A name that the machine does not choose again, even if it is put back to a snapshot.
+pub(crate) fn new_incarnation() -> Incarnation {
+    Incarnation((u128::from(fresh_nonce()) << 64 | u128::from(fresh_nonce())).to_le_bytes())
+}
 
 /// A new region that holds a snapshot, with no deadline and no path for workers yet.
 pub(crate) struct State {
@@ -27,7 +33,7 @@ impl State {
         head: Head,
         snapshot: impl Read,
     ) -> Result<Self, WriteError> {
-        let incarnation = Incarnation(rand::random());
+        let incarnation = new_incarnation();
         let mut writer = match Writer::create(path, head.history.origin(), incarnation) {
             Err(WriteError::NoRoom { .. }) => return Err(inforce_index::no_room_for(snapshot)),
             created => created?,

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use inforce_index::machine::HostWatch;
 use inforce_index::{Reader, WriteError, boottime};
 use inforce_protocol::Moment;
 use inforce_protocol::cache::Reload;
@@ -17,6 +18,7 @@ use crate::driver::Driver;
 use crate::handover::Handover;
 use crate::lapses::Lapses;
 use crate::region_dir::RegionDir;
+use crate::rounds::read_host;
 use crate::state::State;
 use crate::{CacheError, Config, Layout, Progress, lease_links, load};
 
@@ -105,6 +107,9 @@ impl Supervisor {
         handover: &mut Handover,
         lapses: &mut Lapses,
     ) -> Result<Option<Reload>, CacheError> {
+        // C11: from before the incarnation is named, since a snapshot may be taken while it loads.
+        handover.host_watch = HostWatch::default();
+        self.config.clock.host().and_then(|host| read_host(&*host, &mut handover.host_watch));
         let loading = self.stop.run_until_cancelled(self.load(checkpoints, handover));
         let Some(mut state) = loading.await.transpose()? else { return Ok(None) };
         state.writer.set_clock(&self.config.clock);

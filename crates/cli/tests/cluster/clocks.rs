@@ -1,8 +1,15 @@
-//! Servers that trust no clock, so that every check waits for a round trip to the nodes.
+//! Servers that do not trust their own clock, and go by round trips or by their host's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use inforce_api::CheckRequest;
+use inforce_cache::{Layout, MachineClock, RunningCache};
+use inforce_index::machine::{HostClock, HostReading};
+use inforce_link::{Credentials, Dialer};
 use inforce_local::ServerConfig;
 use inforce_protocol::ClockSetting;
+use inforce_worker::{Began, Cache, Demand, Question, Wait};
 use reqwest::Method;
 use serde_json::json;
 
@@ -124,4 +131,50 @@ async fn status_doctor_and_the_metrics_say_which_clock_applies_and_how_to_get_a_
     let metrics = async || cluster.http(0, Method::GET, "/metrics").send().await?.text().await;
     let counted = "inforce_caches_by_clock{trusted=\"none\"} 1";
     eventually("the node counts it", async || metrics().await.unwrap().contains(counted)).await;
+}
+
+/// A host whose clock runs with the guest's, except that the test can add pauses.
+#[derive(Debug, Default)]
+struct Host {
+    paused_ns: AtomicU64,
+}
+
+impl HostClock for Host {
+    fn read(&self) -> Option<HostReading> {
+        let unix_ns = (1 << 60) + inforce_index::boottime().0 + self.paused_ns.load(SeqCst);
+        Some(HostReading { unix_ns, marker: 0 })
+    }
+}
+
+#[tokio::test]
+async fn after_each_pause_a_cache_on_its_hosts_clock_gets_back_to_local_checks() {
+    let cluster = Cluster::start(0).await;
+    let server = cluster.plan_server(&ServerConfig::default()).unwrap();
+    let host = Arc::new(Host::default());
+    let cache = Arc::new(Cache::detached());
+    let handle = Arc::clone(&cache);
+    let config = inforce_cache::Config {
+        dialer: Dialer::new(Credentials::load(&server.tls).unwrap(), Vec::new()),
+        nodes: cluster.node_addresses(),
+        lease: cluster.config().server.lease,
+        clock: MachineClock::Host(host.clone()),
+        layout: Layout::Private(Box::new(move |region| handle.attach(region))),
+        data: None,
+        share: None,
+    };
+    let _running = RunningCache::start(config).unwrap();
+    let local_answer = |subject: &str| {
+        let question = [Question::new(subject, "read", "ward/4")];
+        let demand = Demand { at_least: None, wait: Wait::NonBlocking };
+        let mut allowed = [false];
+        cache.attempt(&question, &mut allowed, demand, &mut Began::default()).map(|_| allowed[0])
+    };
+    for subject in ["ana", "bo", "cy"] {
+        eventually("checks are local", async || local_answer(subject) == Ok(false)).await;
+        cluster.write([reader(subject).grant()]).await;
+        assert!(cache.check(subject, "read", "ward/4").unwrap().allowed);
+        let listed = async || cluster.client.status().await.unwrap().caches;
+        eventually("its earlier names have left", async || listed().await.len() == 1).await;
+        host.paused_ns.fetch_add(5_000_000_000, SeqCst);
+    }
 }

@@ -3,8 +3,10 @@
 //! The host's clock leads the guest's by some amount, and each pause adds its length to that lead.
 //! The cache reads both before it sends any request, and publishes the lowest lead under which a
 //! lease that may still be running was asked for. A check subtracts that lead from the host's time,
-//! and so learns what the guest's clock would show if it had not stopped since. Once the host's
-//! clock has gone back, or may be another host's, nothing is published until those leases are over.
+//! and so learns what the guest's clock would show if it had not stopped since.
+//!
+//! A longer pause, a clock that goes back and a new marker are each a *break*. The machine may have
+//! been moved or reverted, so nothing is published until the cache has given up its leases.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +17,9 @@ use super::HostReading;
 
 /// A reading matters for as long as a lease that was asked for after it may run.
 const REMEMBERED: Duration = MAX_LEASE.saturating_add(Duration::from_secs(1));
+
+/// Each break costs a handshake with every node.
+const REST_AFTER_A_BREAK: Duration = Duration::from_secs(3);
 
 /// Readings that are this close together are kept as one, with the lower lead.
 const GRAIN: Duration = Duration::from_millis(100);
@@ -49,8 +54,11 @@ impl HostAnchor {
 pub struct HostWatch {
     /// Oldest first. Each lasts until the next begins.
     spells: VecDeque<Spell>,
-    last: Option<HostReading>,
-    distrusted_until: Moment,
+    /// The last reading that succeeded, and its lead.
+    last: Option<(HostReading, u64)>,
+    has_broken: bool,
+    /// The cache acts on no further break before this, so that an erratic clock costs it little.
+    rests_until: Moment,
 }
 
 #[derive(Clone, Debug)]
@@ -62,16 +70,13 @@ struct Spell {
 impl HostWatch {
     /// Notes what the `host` answered just after `now`, and returns what to publish.
     pub fn observe(&mut self, now: Moment, host: Option<HostReading>) -> Option<HostAnchor> {
-        let last = std::mem::replace(&mut self.last, host);
-        let continues = |host: &HostReading| {
-            last.is_none_or(|last| last.unix_ns <= host.unix_ns && last.marker == host.marker)
-        };
-        let Some(host) = host.filter(continues) else {
-            self.spells.clear();
-            self.distrusted_until = now + REMEMBERED;
-            return None;
-        };
+        let host = host?;
         let lead_ns = host.unix_ns.saturating_sub(now.0);
+        if let Some((last, last_lead_ns)) = self.last.replace((host, lead_ns)) {
+            let lost = Duration::from_nanos(lead_ns.saturating_sub(last_lead_ns));
+            self.has_broken |=
+                lost > MOST_LOST || host.unix_ns < last.unix_ns || host.marker != last.marker;
+        }
         match self.spells.back_mut().filter(|spell| now < spell.since + GRAIN) {
             Some(spell) => spell.lowest_lead_ns = spell.lowest_lead_ns.min(lead_ns),
             None => self.spells.push_back(Spell { since: now, lowest_lead_ns: lead_ns }),
@@ -81,6 +86,18 @@ impl HostWatch {
         }
         let lead_ns = self.spells.iter().map(|spell| spell.lowest_lead_ns).min()?;
         let anchor = HostAnchor { lead_ns, latest_ns: host.unix_ns, marker: host.marker };
-        (now >= self.distrusted_until).then_some(anchor)
+        (!self.has_broken).then_some(anchor)
+    }
+
+    /// Whether there has been a break. If so, the cache must drop its leases and take a new name
+    /// before it calls [`observe`](Self::observe) again.
+    pub fn take_break(&mut self, now: Moment) -> bool {
+        let is_due = self.has_broken && now >= self.rests_until;
+        if let Some((_, lowest_lead_ns)) = self.last.filter(|_| is_due) {
+            self.spells = [Spell { since: now, lowest_lead_ns }].into();
+            self.has_broken = false;
+            self.rests_until = now + REST_AFTER_A_BREAK;
+        }
+        is_due
     }
 }

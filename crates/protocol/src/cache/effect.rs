@@ -47,4 +47,7 @@ pub enum Reload {
     /// Its state comes from another cluster, or from before a restore (H1).
     #[error("the nodes have a different history from this cache's")]
     Foreign,
+    /// Its machine was put back to a snapshot from before this incarnation left (C5).
+    #[error("the nodes have heard this cache leave, so its machine must have been reverted")]
+    Reverted,
 }

@@ -68,6 +68,11 @@ impl LeaseHolder {
         }
     }
 
+    /// Forgets every lease, and every link.
+    pub(super) fn drop_leases(&mut self) {
+        self.nodes.values_mut().for_each(|leases| *leases = Leases::default());
+    }
+
     /// Requests carry `round` from now on.
     pub(super) fn begin_round(&mut self, round: Round, is_awaited: bool) {
         assert!(round.number > self.last_request.round.number, "C10: a round begins once");

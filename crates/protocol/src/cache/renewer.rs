@@ -311,7 +311,7 @@ impl Renewer {
         }
     }
 
-    fn follow(&self, feeder: Option<NodeName>, cache: &mut CacheParts<'_>) {
+    pub(super) fn follow(&self, feeder: Option<NodeName>, cache: &mut CacheParts<'_>) {
         let incarnation = cache.incarnation;
         let applied = cache.head.history.mark();
         let relayed = self.is_relayed();

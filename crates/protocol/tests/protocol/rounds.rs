@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Replica};
+use inforce_protocol::cache::{Effect, Reload, Replica};
 use inforce_protocol::{
-    ClockTrust, HOST_SKEW, LeaseLength, LeaseReply, MAX_LEASE, Membership, Position, Range,
-    Renewal, Round, ToGrantor,
+    ClockTrust, HOST_SKEW, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Membership, Position,
+    Range, Renewal, Report, Round, ToFeeder, ToGrantor,
 };
 
 use crate::expiries::ROUNDING_MS;
@@ -181,6 +181,38 @@ fn the_replies_that_confirm_a_round_set_the_clock_for_expiries_and_older_ones_do
     let [(nth, shown)] = Vec::from_iter(clocks)[..] else { panic!("{:?}", stage.effects) };
     assert_eq!(shown, AFTER_THE_PAUSE);
     assert!(stage.effects[nth..].contains(&Effect::SetConfirmed(1)));
+}
+
+#[test]
+fn a_cache_that_was_reverted_to_before_it_left_starts_again() {
+    let mut stage = leased();
+    stage.nodes.iter_mut().for_each(|it| it.report(stage.now, Report::Left(Incarnation([0; 16]))));
+    stage.wait(ROUND);
+    stage.renew();
+    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Reverted)));
+}
+
+#[test]
+fn a_renamed_cache_keeps_no_lease_and_is_waited_for_whatever_it_reported_before_a_revert() {
+    let mut stage = Stage::new();
+    let late_replies = stage.grant();
+    stage.deliver(late_replies.clone());
+    let undone = Report::Applied(Incarnation([0; 16]), stage.log[2].history.mark());
+    stage.nodes.iter_mut().for_each(|it| it.report(stage.now, undone));
+
+    let name = Incarnation([1; 16]);
+    stage.tell_cache(|cache, now| assert_eq!(cache.rename(now, name), Incarnation([0; 16])));
+    let Some(Effect::Follow(_, ToFeeder::Follow { incarnation, .. })) = stage.effects.last() else {
+        panic!("{:?}", stage.effects)
+    };
+    assert_eq!(*incarnation, name);
+    stage.deliver(late_replies);
+    assert_eq!(stage.check(), None);
+
+    stage.tell_cache(|cache, now| (0..3).for_each(|it| cache.connected(now, node(it))));
+    stage.renew();
+    stage.commit();
+    assert_eq!((stage.in_force(), stage.check()), (Position(1), Some(Position(1))));
 }
 
 /// How long a write waits for a guest that goes by its host's clock, renews often and falls silent.

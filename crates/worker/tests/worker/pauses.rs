@@ -209,25 +209,39 @@ fn a_pause_that_is_too_short_to_matter_otherwise_still_counts_towards_the_deadli
 }
 
 #[test]
-fn after_a_pause_or_a_move_checks_take_round_trips_until_the_older_leases_are_over() {
+fn after_a_break_checks_take_round_trips_until_the_cache_has_dropped_its_leases() {
     let paused = after(Duration::from_secs(3_600));
     let gone_back = HostReading { unix_ns: NOON.unix_ns - 1, ..NOON };
     for host in [paused, gone_back, HostReading { marker: 9, ..NOON }] {
         let (path, _directory) = temp_path();
         let mut guest = HostedGuest::at(&path);
-        // The guest's readings lie in the past, so that the last of them is now.
-        guest.booted = boottime() - 2 * MAX_LEASE;
-        guest.watch = HostWatch::default();
-        guest.agent_looks(Duration::ZERO, NOON);
-        let later =
-            |span: Duration| HostReading { unix_ns: host.unix_ns + span.as_nanos() as u64, ..host };
-        for span in [Duration::ZERO, MAX_LEASE / 4, MAX_LEASE] {
-            guest.agent_looks(span, later(span));
-            assert_eq!(guest.check(Some(later(span))), UNCONFIRMED, "{host:?} after {span:?}");
+        assert!(!guest.watch.take_break(guest.booted));
+        for _ in 0..2 {
+            guest.agent_looks(Duration::ZERO, host);
+            assert_eq!(guest.check(Some(host)), UNCONFIRMED, "{host:?}");
         }
-        guest.agent_looks(2 * MAX_LEASE, later(2 * MAX_LEASE));
-        assert_eq!(guest.check(Some(later(2 * MAX_LEASE))), Ok(true), "{host:?}");
+        assert!(guest.watch.take_break(guest.booted));
+        guest.agent_looks(Duration::ZERO, host);
+        assert_eq!(guest.check(Some(host)), Ok(true), "{host:?}");
+
+        let moved_again = HostReading { marker: 11, ..host };
+        guest.agent_looks(Duration::ZERO, moved_again);
+        assert!(!guest.watch.take_break(guest.booted), "an erratic clock would cost handshakes");
+        assert_eq!(guest.check(Some(moved_again)), UNCONFIRMED);
+        assert!(guest.watch.take_break(guest.booted + 2 * MAX_LEASE));
     }
+}
+
+#[test]
+fn pauses_that_are_each_too_short_for_a_break_add_up() {
+    let (path, _directory) = temp_path();
+    let mut guest = HostedGuest::at(&path);
+    for nth in 0..100_000 {
+        guest.agent_looks(nth * MS / 100, after(nth * 5 * MS));
+    }
+    guest.agent_looks(1_100 * MS, after(500_000 * MS));
+    assert!(!guest.watch.take_break(guest.booted));
+    assert_eq!(guest.check(Some(after(500_000 * MS))), UNCONFIRMED);
 }
 
 /// If this machine has a host's clock, that is not the agent's, which is as good as none.

@@ -271,7 +271,7 @@ impl<I: Index> Process<I> {
             }
             Effect::Reload(why) => {
                 env.tally.count(match why {
-                    Reload::Compacted => Count::ReloadsAfterCompaction,
+                    Reload::Compacted | Reload::Reverted => Count::ReloadsAfterCompaction,
                     Reload::Foreign => Count::ReloadsAfterRestore,
                 });
                 return Ok(Some(Ending::Reload));
