@@ -31,6 +31,8 @@ The model has no clocks, so it assumes that the founding wait is long enough. It
 | What does another `--node` list forget? | Which histories are rivals, and only if every address has changed. | Everything, at any change, as before. Lists change most often just after a restore. |
 | What spares the first `init` its wait? | A note that `up` leaves for the one `init` under the authority that it has just made. | A flag, which would be `--skip-founding-wait` again. A note from `cert init`, which can be copied. |
 
+At first a rehearsal served administrators, since it has their tokens. A client that still listed its node was then told that a suspension was in force, while every server allowed. So a rehearsal answers only root, and enrols no server.
+
 ## What stayed
 
 - **The two halves of an origin.** A worker holds no records, and tells a neighbour of another cluster by them (K4).

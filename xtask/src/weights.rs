@@ -30,6 +30,9 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster upgrades::", 3),
     ("cli/cluster backups::", 2),
     ("cli/cluster roster::", 2),
+    ("cli/cluster disks::histories::", 1),
+    ("cli/cluster foundings::", 1),
+    ("cli/cluster archives::", 1),
     ("cli/cluster ", 1),
     ("log/cluster ", 1),
 ];

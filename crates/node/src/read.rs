@@ -7,7 +7,7 @@ use inforce_ledger::Pin;
 use inforce_log::{Log, ProposeError};
 use inforce_protocol::Position;
 use inforce_rights::Administrators;
-use inforce_state::State;
+use inforce_state::{FoundingKind, State};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -35,6 +35,11 @@ pub(crate) struct StateReader {
 }
 
 impl StateReader {
+    /// H6.
+    pub(crate) fn is_rehearsal(&self) -> bool {
+        self.rights.get().founding_kind == FoundingKind::Rehearsal
+    }
+
     /// The administrators as this node has applied them so far.
     pub(crate) fn administrators(&self) -> Arc<Administrators> {
         self.rights.get().administrators

@@ -40,6 +40,9 @@ impl Registrar {
         let leases = &self.writer.leases;
         // N4: until the first lease, the node may not even know how many clocks are a majority.
         check_clock(leases.is_granting().then_some(&leases.peers.wall_clock))?;
+        if self.reader.is_rehearsal() {
+            return Err(unavailable("this node holds a rehearsal"));
+        }
         self.throttle(server)?;
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;

@@ -18,4 +18,5 @@ These tests changed with [founding records](../../founding-records.md). No secon
 | `a_server_stays_with_a_restored_cluster…` | It waits for the old nodes to retire, and not for lines in the agent's log. | Those lines are gone. |
 | `a_new_cluster_acknowledges_nothing_until…` | Split into one test for a restore and one for `init`. | Side by side, one founding could now retire the other. |
 | `backups`, `holds`: a restore without the flag | It must reach the nodes, and be refused because they have logs. | It is a rehearsal, and no longer bad usage. |
+| `each_role_gets_only_its_own_purposes` | Each role may also open a link for records. | Anybody may carry one. |
 | `certificates`, `holds`, `sharing`, `bench hostile` | They read a node's records first, and name the history that they follow. | The links have changed. |

@@ -79,6 +79,40 @@ async fn a_rehearsal_can_be_inspected_and_neither_takes_nor_stops_a_server_that_
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Deny);
 }
 
+/// Its backup has everybody's tokens, and clients may list its node as servers do.
+#[tokio::test]
+async fn a_rehearsal_acknowledges_no_administrators_lock_out_and_enrols_no_server() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 2;
+        config.servers = 1;
+    })
+    .await;
+    let [real, spare, _] = cluster.nodes() else { unreachable!() };
+    cluster.write([reader("ana").grant()]).await;
+    for line in [
+        "admin appoint maria --read --change",
+        "admin issue-token maria --out maria.token",
+        "cert tokens web --out tokens",
+        "backup monday",
+    ] {
+        cluster.inforce(line).run().await.succeeded();
+    }
+    spare.start().unwrap();
+    restore(&cluster, 1..2, "monday").run().await.succeeded();
+    cluster.client.only(1).release().await.unwrap();
+
+    let suspend = "suspend ana --token-file maria.token --timeout 5s --url";
+    cluster.inforce(&format!("{suspend} {}", spare.url)).run().await.ended(75, "a rehearsal");
+    cluster.inforce(&format!("{suspend} {},{}", spare.url, real.url)).run().await.succeeded();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Deny);
+
+    let enrol = "cert enrol --tls web --enrol-token-file tokens/web.token --node";
+    let refused = cluster.inforce(&format!("{enrol} {}", spare.address)).run().await;
+    refused.ended(1, "a rehearsal");
+    cluster.inforce(&format!("{enrol} {}", real.address)).run().await.succeeded();
+}
+
 /// The server misses the restore, and then reaches only one new node, which has no majority.
 #[tokio::test]
 async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_nothing() {

@@ -77,8 +77,10 @@ impl Caller {
 
     async fn authenticate(request: &Parts, api: &Api) -> Result<Self, Problem> {
         let token = inforce_http::bearer(&request.headers)?;
+        let is_root = api.access.root.matches(token);
+        api.admit_to_rehearsal(is_root)?;
         let actor = match (Presented::parse(token), &api.access.provider) {
-            _ if api.access.root.matches(token) => Actor::root(),
+            _ if is_root => Actor::root(),
             (Some(token), _) => api.identify(&token)?,
             (None, Some(provider)) => provider.identify(token).await?,
             (None, None) => return Err(Refusal::BadToken.into()),
@@ -92,6 +94,8 @@ impl Caller {
         // A stranger's budget has no room for a body, so it is settled now who pays.
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
             api.screen(&self).await?;
+            // A node that was starting has loaded its state by now.
+            api.admit_to_rehearsal(self.0.credential == Credential::Root)?;
             charge.transfer(api.payer_for(&self))?;
         }
         Ok(self)
@@ -112,6 +116,14 @@ impl FromRequestParts<Arc<Api>> for Operator {
 }
 
 impl Api {
+    /// H6: a client that still lists a rehearsal's node must go on to a real one.
+    fn admit_to_rehearsal(&self, is_root: bool) -> Result<(), Problem> {
+        if !is_root && self.node.reader.is_rehearsal() {
+            return Err(unavailable("this node holds a rehearsal, which serves only root"));
+        }
+        Ok(())
+    }
+
     /// Who pays for a request, by what this node knows without waiting. It gives nobody a right.
     pub(super) fn payer(&self, headers: &HeaderMap) -> Payer {
         let Ok(token) = inforce_http::bearer(headers) else { return Payer::Stranger };
