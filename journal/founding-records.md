@@ -33,6 +33,8 @@ The model has no clocks, so it assumes that the founding wait is long enough. It
 
 At first a rehearsal served administrators, since it has their tokens. A client that still listed its node was then told that a suspension was in force, while every server allowed. So a rehearsal answers only root, and enrols no server.
 
+The first `init` also waited at first, since its kind never reached the copy of the state that the wait reads. Nearly every test passed, 10 s more slowly, so one now holds it.
+
 ## What stayed
 
 - **The two halves of an origin.** A worker holds no records, and tells a neighbour of another cluster by them (K4).

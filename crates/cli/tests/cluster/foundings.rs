@@ -31,6 +31,17 @@ async fn keeps_answering(cluster: &Cluster, answer: Answer) {
     }
 }
 
+/// H4. Any other cluster that has taken no request waits again at each start.
+#[tokio::test]
+async fn the_first_init_under_a_new_authority_goes_without_the_wait_and_uses_up_its_note() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    assert!(!cluster.operator_tls().join(inforce_local::NEW_AUTHORITY_FILE).exists());
+    cluster.nodes()[0].kill();
+    cluster.nodes()[0].start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.client.write_once(0, &WriteRequest::new(Vec::new())).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_rehearsal_can_be_inspected_and_neither_takes_nor_stops_a_server_that_lists_its_node() {
     let cluster = Cluster::start_with(|config| {
