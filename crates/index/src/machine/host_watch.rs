@@ -5,8 +5,9 @@
 //! lease that may still be running was asked for. A check subtracts that lead from the host's time,
 //! and so learns what the guest's clock would show if it had not stopped since.
 //!
-//! A longer pause, a clock that goes back and a new marker are each a *break*. The machine may have
-//! been moved or reverted, so nothing is published until the cache has given up its leases.
+//! A longer pause, a clock that goes back or cannot be read, and a new marker are each a *break*. The
+//! machine may have been moved or reverted, so nothing is published until the cache has given up its
+//! leases.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,7 +55,7 @@ impl HostAnchor {
 pub struct HostWatch {
     /// Oldest first. Each lasts until the next begins.
     spells: VecDeque<Spell>,
-    /// The last reading that succeeded, and its lead.
+    /// The last reading and its lead, unless it failed.
     last: Option<(HostReading, u64)>,
     has_broken: bool,
     /// The cache acts on no further break before this, so that an erratic clock costs it little.
@@ -70,7 +71,11 @@ struct Spell {
 impl HostWatch {
     /// Notes what the `host` answered just after `now`, and returns what to publish.
     pub fn observe(&mut self, now: Moment, host: Option<HostReading>) -> Option<HostAnchor> {
-        let host = host?;
+        let Some(host) = host else {
+            self.last = None;
+            self.has_broken = true;
+            return None;
+        };
         let lead_ns = host.unix_ns.saturating_sub(now.0);
         if let Some((last, last_lead_ns)) = self.last.replace((host, lead_ns)) {
             let lost = Duration::from_nanos(lead_ns.saturating_sub(last_lead_ns));
@@ -92,7 +97,7 @@ impl HostWatch {
     /// Whether there has been a break. If so, the cache must drop its leases and take a new name
     /// before it calls [`observe`](Self::observe) again.
     pub fn take_break(&mut self, now: Moment) -> bool {
-        let is_due = self.has_broken && now >= self.rests_until;
+        let is_due = self.has_broken && self.last.is_some() && now >= self.rests_until;
         if let Some((_, lowest_lead_ns)) = self.last.filter(|_| is_due) {
             self.spells = [Spell { since: now, lowest_lead_ns }].into();
             self.has_broken = false;

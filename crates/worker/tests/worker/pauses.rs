@@ -233,6 +233,15 @@ fn after_a_break_checks_take_round_trips_until_the_cache_has_dropped_its_leases(
 }
 
 #[test]
+fn a_pause_may_have_come_while_the_hosts_clock_could_not_be_read() {
+    let mut watch = HostWatch::default();
+    assert_eq!(watch.observe(Moment::ZERO, None), None);
+    assert!(!watch.take_break(Moment::ZERO), "new leases would be no better yet");
+    assert_eq!(watch.observe(Moment::ZERO, Some(NOON)), None);
+    assert!(watch.take_break(Moment::ZERO));
+}
+
+#[test]
 fn pauses_that_are_each_too_short_for_a_break_add_up() {
     let (path, _directory) = temp_path();
     let mut guest = HostedGuest::at(&path);
