@@ -62,7 +62,18 @@ pub(crate) async fn many(
     let request = api.bodies.json(body).await?;
     // The worker that falls back records the check. No header may hide a request altogether.
     let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { CHECK };
-    api.decide(event, &request).await.map(Json)
+    let mut reply = api.decide(event, &request).await?;
+    if event == FALLBACK
+        && let Some(record) = &api.progress.borrow().record
+        && record.history == reply.token.origin
+    {
+        reply.replaces = record.replaces.iter().map(ToString::to_string).collect();
+    }
+    Ok(Json(reply))
+}
+
+fn reply_at(token: Token, decisions: Vec<Verdict>, unanswerable: Option<String>) -> ChecksReply {
+    ChecksReply { decisions, position: token.position, token, unanswerable, replaces: Vec::new() }
 }
 
 impl Api {
@@ -82,7 +93,7 @@ impl Api {
         }
         let Answered { token, .. } = asked.map_err(problem)?;
         let decisions = allowed.into_iter().map(Verdict::of).collect();
-        Ok(ChecksReply { decisions, position: token.position, token, unanswerable: None })
+        Ok(reply_at(token, decisions, None))
     }
 
     /// A worker needs an error with its position, to tell whether it is stale.
@@ -97,8 +108,7 @@ impl Api {
         let Reply { token, unanswerable: Some(why) } = reply else {
             return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
         };
-        let unanswerable = Some(why.spelled());
-        Ok(ChecksReply { decisions: Vec::new(), position: token.position, token, unanswerable })
+        Ok(reply_at(token, Vec::new(), Some(why.spelled())))
     }
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.

@@ -39,7 +39,7 @@ pub(crate) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
     ))
 )]
 pub(crate) async fn scrape(State(api): Shared) -> Scrape {
-    let progress = *api.progress.borrow();
+    let progress = api.progress.borrow().clone();
     let refusal = api.refusal();
     let mut scrape = Scrape::new("inforce_agent");
     scrape.gauge("current", "1 if workers' checks are answered", refusal.is_none().into());

@@ -167,4 +167,7 @@ pub struct ChecksReply {
     /// Only for a worker that falls back: why a check has no answer there. `decisions` is then empty.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unanswerable: Option<String>,
+    /// Only for a worker that falls back: the histories that the token's has replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
 }

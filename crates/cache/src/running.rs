@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use inforce_protocol::{ClockTrust, NodeName, Position};
+use inforce_protocol::{ClockTrust, FoundingRecord, NodeName, Position};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -31,8 +31,10 @@ pub enum CacheError {
 }
 
 /// A cache's progress, for metrics. Only a check can tell whether the cache answers.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Progress {
+    /// The founding record of the history that it has loaded last.
+    pub record: Option<FoundingRecord>,
     /// The position that workers can see.
     pub position: Position,
     /// The node that the log comes from.

@@ -9,7 +9,7 @@ use std::{fs, io, process};
 
 use arc_swap::ArcSwapOption;
 use inforce_index::Question;
-use inforce_protocol::Token;
+use inforce_protocol::{FoundingRecord, Origin, Token};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use ureq::config::Config;
@@ -64,7 +64,9 @@ impl Cache {
             let uri = endpoint(url)?;
             let config = config.clone();
             let bearer = bearer.clone();
-            Ok(Box::new(Agent { uri, config, bearer, pool: ArcSwapOption::empty() }) as _)
+            let pool = ArcSwapOption::empty();
+            let record = ArcSwapOption::empty();
+            Ok(Box::new(Agent { uri, config, bearer, pool, record }) as _)
         });
         Ok(self.with_neighbours(agents.collect::<Result<_, _>>()?))
     }
@@ -130,6 +132,8 @@ struct Agent {
     config: Config,
     bearer: Option<HeaderValue>,
     pool: ArcSwapOption<Pool>,
+    /// That of the history from which it answered last.
+    record: ArcSwapOption<FoundingRecord>,
 }
 
 /// The open connections to one agent.
@@ -144,6 +148,8 @@ struct Answers {
     decisions: Vec<Verdict>,
     token: Token,
     unanswerable: Option<String>,
+    #[serde(default)]
+    replaces: Vec<String>,
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -168,6 +174,11 @@ impl Neighbour for Agent {
         allowed.iter_mut().zip(reply.decisions).for_each(|(slot, it)| *slot = it == Verdict::Allow);
         let known = |code: String| Unanswerable::of_code(&code).ok_or(NoReply::Failed(code));
         Ok(Reply { token: reply.token, unanswerable: reply.unanswerable.map(known).transpose()? })
+    }
+
+    fn says_replaces(&self, history: Origin, earlier: Origin) -> bool {
+        let record = self.record.load();
+        record.as_ref().is_some_and(|it| it.history == history && it.replaces.contains(&earlier))
     }
 }
 
@@ -205,6 +216,8 @@ impl Agent {
         if reply.decisions.len() != questions.len() && reply.unanswerable.is_none() {
             return Err("the reply does not match the questions".into());
         }
+        let replaces = reply.replaces.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
+        self.record.store(Some(Arc::new(FoundingRecord { history: reply.token.origin, replaces })));
         Ok(reply)
     }
 

@@ -7,6 +7,7 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
 
+use crate::backups::{CONFIRMED, restore};
 use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, Worker, eventually, http, inforce, lease_if_fixed, reader, reply};
 
@@ -33,6 +34,31 @@ async fn a_neighbour_answers_for_a_frozen_or_dead_agent_and_a_refusal_names_both
     assert!(refusal["detail"].as_str().unwrap().contains("timeout"), "{refusal}");
     neighbour.thaw();
     assert_eq!(worker.check_waiting(&ana).await, Allow);
+}
+
+#[tokio::test]
+async fn a_neighbour_leads_the_workers_of_a_dead_agent_through_a_restore() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 1;
+        config.servers = 2;
+    })
+    .await;
+    let ana = reader("ana");
+    let own = cluster.server(0);
+    let mut worker = Worker::with_fallback(&own.cache, cluster.server(1).url.as_ref().unwrap());
+    cluster.write([ana.clone().grant()]).await;
+    assert_eq!(worker.check(&ana).await, Allow);
+    cluster.inforce("backup monday").run().await.succeeded();
+
+    own.kill();
+    cluster.nodes()[0].kill();
+    cluster.nodes()[1].start().unwrap();
+    restore(&cluster, 1..2, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.write([ana.clone().revoke()]).await;
+    let release = format!("release --url {}", cluster.nodes()[1].url);
+    cluster.inforce(&release).run().await.succeeded();
+    assert_eq!(worker.check_waiting(&ana).await, Deny);
 }
 
 #[tokio::test]

@@ -50,6 +50,10 @@ impl Neighbour for Fake {
         allowed.fill(granted);
         Ok(Token { origin: Origin(origin), position: Position(position) }.into())
     }
+
+    fn says_replaces(&self, history: Origin, earlier: Origin) -> bool {
+        history.0 > earlier.0
+    }
 }
 
 fn beside(cache: Cache, neighbours: &[&Fake]) -> Cache {
@@ -199,6 +203,46 @@ fn a_neighbour_leads_on_to_a_new_origin_and_never_back() {
     let _restored = agent(&path, 2, 3, true);
     let behind = Refusal::Behind { position: Position(3), needed: Position(4) };
     assert_eq!(cache.status(), Err(behind), "K2");
+}
+
+#[test]
+fn a_neighbour_in_a_replaced_history_is_not_believed_although_the_handle_was_never_there() {
+    let (path, _directory) = temp_path();
+    let restored = agent(&path, 2, 4, false);
+    let old = Fake::at(1, 9, true);
+    let [used, unused] = [(); 2].map(|()| beside(Cache::open(&path), &[&old]));
+    assert_eq!(ask(&used, NO_WAIT), Ok((false, 4, Via::Cache)));
+    restored.gate().set_deadline(Moment::ZERO);
+    assert_eq!(ask(&used, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K2");
+    assert_eq!(ask(&unused, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K2");
+}
+
+#[test]
+fn a_handle_with_no_cache_does_not_follow_a_neighbour_into_a_replaced_history() {
+    let neighbour = Fake::at(2, 4, false);
+    let cache = beside(Cache::detached(), &[&neighbour]);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 4, Via::Neighbour)));
+    neighbour.set(1, 9, true);
+    assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K2");
+    neighbour.set(2, 4, false);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 4, Via::Neighbour)));
+}
+
+#[test]
+fn no_neighbour_answers_from_a_history_that_the_own_cache_has_left() {
+    let (path, _directory) = temp_path();
+    let writer = agent(&path, 1, 9, true);
+    let neighbour = Fake::at(1, 9, true);
+    let before = beside(Cache::open(&path), &[&neighbour]);
+    writer.gate().close();
+    writer.gate().mark_diverged();
+    drop(writer);
+    for cache in [before, beside(Cache::open(&path), &[&neighbour])] {
+        neighbour.set(1, 9, true);
+        assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "H1");
+        neighbour.set(2, 4, false);
+        assert_eq!(ask(&cache, NO_WAIT), Ok((false, 4, Via::Neighbour)));
+    }
 }
 
 #[test]
