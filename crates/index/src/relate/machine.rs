@@ -87,6 +87,8 @@ pub(super) struct Machine<'a, 'c, S: Source, R> {
     groups: Groups,
     /// By definition.
     sieves: ArrayVec<(Id, Option<Sieve>), MAX_SIEVES>,
+    /// The last definition that turned out to have none.
+    sieveless: Option<Id>,
     records: Records<'a, S>,
 }
 
@@ -110,6 +112,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             followed: 0,
             groups: Groups::new(),
             sieves: ArrayVec::new(),
+            sieveless: None,
             records: Records::new(source),
         }
     }
@@ -147,13 +150,17 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         self.work - paid_for + paid_for / WIDTH_DISCOUNT + self.groups.reads / 8
     }
 
+    #[inline(always)]
     fn spend(&mut self, work: usize) -> Result<(), Stop> {
         self.work += work;
-        let most = || MAX_WORK.min(BASE_WORK + WORK_PER_TUPLE * self.followed);
-        if self.work > BASE_WORK && (R::IS_NARROW || self.work > most()) {
-            return Err(Unanswerable::TooComplex.into());
-        }
-        Ok(())
+        let is_over = self.work > BASE_WORK && !self.has_paid();
+        if is_over { Err(Unanswerable::TooComplex.into()) } else { Ok(()) }
+    }
+
+    /// Whether the usersets and links so far pay for the work so far.
+    #[cold]
+    fn has_paid(&self) -> bool {
+        !R::IS_NARROW && self.work <= MAX_WORK.min(BASE_WORK + WORK_PER_TUPLE * self.followed)
     }
 
     fn is_worth_following(&self, lead: Lead) -> bool {
@@ -375,11 +382,15 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     /// shorter sets the cost.
     fn next_of(&mut self, lead: Lead, first: Edge) -> Result<Option<Edge>, Damaged> {
         let mut next = self.records.tuple_from(first)?;
-        if !lead.is_to_groups || next.is_none() {
-            return self.sifted(lead, next);
+        let may_sift = self.followed >= FOLLOWED_BEFORE_SIEVES
+            && !R::IS_NARROW
+            && self.sieveless != Some(lead.target);
+        if next.is_none() || !(lead.is_to_groups || may_sift) {
+            return Ok(next);
         }
-        let Some(mut groups) = self.groups.of(self.source, self.user, lead.target)? else {
-            return self.sifted(lead, next);
+        let groups = lead.is_to_groups.then(|| self.groups.of(self.source, self.user, lead.target));
+        let Some(mut groups) = groups.transpose()?.flatten() else {
+            return if may_sift { self.sift(lead.target, first) } else { Ok(next) };
         };
         while let Some(tuple) = next {
             self.work += 1;
@@ -393,20 +404,16 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         Ok(next)
     }
 
-    /// `next`, or in a wide check the first tuple from there on that the lead's sieve lets through.
-    #[inline(always)]
-    fn sifted(&mut self, lead: Lead, next: Option<Edge>) -> Result<Option<Edge>, Damaged> {
-        let is_wide = self.followed >= FOLLOWED_BEFORE_SIEVES && !R::IS_NARROW;
-        if is_wide && next.is_some() { self.sift(lead.target, next) } else { Ok(next) }
-    }
-
-    #[inline(never)]
-    fn sift(&mut self, target: Id, mut next: Option<Edge>) -> Result<Option<Edge>, Damaged> {
+    /// The first tuple from `first` on that the sieve of `target`, if it has one, lets through.
+    #[cold]
+    fn sift(&mut self, target: Id, first: Edge) -> Result<Option<Edge>, Damaged> {
+        let mut next = self.records.tuple_from(first)?;
         let Self { sieves, records, user, work, .. } = self;
         if !sieves.is_full() && sieves.iter().all(|it| it.0 != target) {
             sieves.push((target, Sieve::of(records, target, user.kind)?));
         }
         let Some((_, Some(sieve))) = sieves.iter().find(|it| it.0 == target) else {
+            self.sieveless = Some(target);
             return Ok(next);
         };
         // Past the limit, following the next tuple ends the check.
