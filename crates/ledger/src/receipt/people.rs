@@ -89,12 +89,12 @@ pub(super) fn find_nobodies(
     let misses = |&change: &u32| {
         let op = &ops[change as usize];
         let Some(name) = loser(op) else { return false };
-        let mut ids = covered(name).filter_map(|it| view.id(Space::Subject, &it));
+        let ids = || covered(name).filter_map(|it| view.id(Space::Subject, &it));
         match op {
             Op::Suspend { .. } => false,
             _ if covered(name).any(|it| known.contains(&*it)) => false,
-            Op::RevokeAll { .. } => !ids.any(is_held),
-            _ => ids.any(|it| is_vacated(view, it)),
+            Op::RevokeAll { .. } => !ids().any(is_held),
+            _ => ids().any(|it| is_vacated(view, it)) && ids().all(|it| !is_held(it)),
         }
     };
     receipt.reached_nobody.extend(receipt.unchanged.iter().copied().filter(misses));
