@@ -18,8 +18,8 @@ use crate::stores::proof::spelling;
 
 /// The tuples that an inquiry follows before it looks for its user's [`Ways`]. That search may take
 /// this many reads for each, and if it fails, both budgets grow by this factor.
-const FOLLOWED_AT_FIRST: usize = 16;
-const READS_PER_FOLLOWED: usize = 32;
+const FOLLOWED_AT_FIRST: usize = 2;
+const READS_PER_FOLLOWED: usize = 128;
 const GROWTH: usize = 8;
 
 /// The relations that lead from a tuple's user to its object.
@@ -65,6 +65,8 @@ struct Progress {
     seen: HashSet<Moved>,
     /// A relation subtracts the tuple, whose user stands for many people.
     blocks_many: bool,
+    /// It has kept to its user's ways, which are not those of a userset's members.
+    is_narrowed: bool,
     is_doubtful: bool,
 }
 
@@ -127,7 +129,10 @@ impl Judge<'_> {
             is_member: false,
         };
         let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
-            if progress.blocks_many {
+            let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
+            let may_block =
+                || fate != Fate::Tombstone && (is_written || self.may_carry_block(tuple));
+            if progress.blocks_many || (is_many && progress.is_narrowed && may_block()) {
                 self.follow_members(inquiry, &readers, tuple, spelled)?;
             }
             for &target in readers.link_targets.iter().filter(|_| !is_written || marks.is_block()) {
@@ -281,6 +286,7 @@ impl Judge<'_> {
                     readers,
                     READS_PER_FOLLOWED * most,
                 );
+                progress.is_narrowed = ways.is_some();
                 most *= GROWTH;
                 continue;
             }

@@ -301,3 +301,17 @@ fn a_link_is_judged_for_each_person_whom_it_reaches() {
         assert_eq!(expect(&mut node, line, verdict).unchecked, [0; 0]);
     }
 }
+
+#[test]
+fn a_team_that_leaves_a_widely_used_group_is_judged_for_each_member() {
+    let tuples = [
+        "group:night#member member group:nurses",
+        "group:nurses#member blocked chart:x",
+        "user:ana member group:night",
+        "user:ana treats chart:x",
+    ];
+    let mut node = hospital(&tuples, &[]);
+    node.write((0..100).map(|n| format!("group:nurses#member treats chart:{n}"))).unwrap();
+    let receipt = expect(&mut node, &format!("s delete_tuple {}", tuples[0]), Unverified);
+    assert_eq!(&*receipt.now_allowed[0].check.as_ref().unwrap().subject, "user:ana");
+}
