@@ -24,6 +24,15 @@ fn every_tool_agrees_with_brute_force() {
     }
 }
 
+/// In the first, a rename moves a typed name's membership. In the second, only one spelling of a
+/// deleted user's name holds anything.
+#[test]
+fn histories_that_once_disagreed_agree() {
+    for seed in [1_200, 6_119] {
+        inforce_oracle::run(seed..seed + 1, 1).unwrap_or_else(|it| panic!("{it}"));
+    }
+}
+
 fn seeds() -> Range<u64> {
     let Ok(seeds) = env::var("SEEDS") else { return 0..HISTORIES };
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 7..8");

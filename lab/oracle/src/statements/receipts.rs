@@ -365,7 +365,8 @@ impl Scene<'_> {
         let is_reached = |it: &Name| {
             !world.has_members(*it) && world.groups_of(*it).iter().any(|&it| name.covers(it))
         };
-        let others = [name, name.entity.plain()].into_iter().filter(|it| !SUBJECTS.contains(it));
+        // A rename can move a membership to a typed name that no change spells.
+        let others = world.memberships.iter().map(|it| it.below).chain([name, name.entity.plain()]);
         let reached = BTreeSet::from_iter(SUBJECTS.into_iter().chain(others).filter(is_reached));
         let losers = reached.iter().filter(|&&name| {
             name.entity.kind() == Type::User
