@@ -78,6 +78,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | --- | --- | --- |
 | [Relations](relations.md) | OpenFGA's models and tuples live in the same index as grants. | partly replaced by [linear checks](linear-checks.md) and [tombstones](tombstones.md) |
 | [Linear checks](linear-checks.md) | A check under a model evaluates each relation on each object once. | stands |
+| [Wide checks](wide-checks.md) | A check skips the usersets that cannot lead to its user, and each other one pays for its own work. | stands |
 | [Tombstones](tombstones.md) | An offboarding leaves a tombstone for each tuple that could deny. | stands |
 | [Bound relations](bound-relations.md) | Only the directory changes a relation that is bound to it. | stands |
 | [Conditions](conditions.md) | Workers evaluate a tested subset of CEL, within a budget. | stands |
@@ -94,6 +95,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Retry budgets](retry-budgets.md) | A client limits its writes in flight and its retries, so that it does not add to an overload. | stands |
 | [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
 | [Verdicts](verdicts.md) | A change counts as unchecked until a search has proved its effect. | stands |
+| [True verdicts](true-verdicts.md) | `verified` means that a removal hit, left nothing and let nobody in. | stands |
 | [Safeguards](safeguards.md) | A request can ask to be refused if it would lift a lock-out, or names nobody. | stands |
 | [Administrators](administrators.md) | A lock-out ends an administrator's rights, and the tokens that they issued. | stands |
 | [Breaking the glass](break-glass.md) | The right to emergency access is an ordinary grant, and each use expires and is reviewed. | stands |

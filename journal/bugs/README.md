@@ -325,6 +325,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Changed tests: expiry, admission and elections](changed-tests/time.md)
 - [The fixes to the commands, imports and exports](changed-tests/tools.md)
 - [The fix for clocks that are before the certificates](changed-tests/certificates.md)
+- [True verdicts, and wide checks](changed-tests/verdicts.md)
 - [Tests that were added for earlier fixes](changed-tests/added.md)
 - [Founding records](changed-tests/foundings.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
