@@ -117,12 +117,13 @@ impl Program {
         let short = package.file_name().map_or(package, Path::new).display();
         let full_name = format!("{short}/{} {test}", self.target.name);
         let (rank, cores) = weights::of(&full_name);
+        let nice = weights::priority(&full_name);
         let (export, suffix) = match leases {
             Leases::Adaptive => ("", ""),
             Leases::Fixed => (FIXED_LEASES, " (fixed)"),
         };
         let line = format!(
-            "{export}{setup}cd '{}'; timeout --foreground --verbose {HANG} '{}' --include-ignored --exact '{test}'",
+            "{export}{setup}cd '{}'; {nice}timeout --foreground --verbose {HANG} '{}' --include-ignored --exact '{test}'",
             package.display(),
             self.executable.display()
         );

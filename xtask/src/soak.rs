@@ -6,10 +6,11 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 
 use crate::builds::{self, TESTS, tests};
+use crate::needs::OPENSSL;
 use crate::rust_tests::Selection;
 use crate::shell::sh;
 use crate::stage::Stage;
-use crate::stages::{CLUSTERS_NEED, STAGES};
+use crate::stages::STAGES;
 use crate::test;
 
 /// As many as the oracle's test has by default.
@@ -80,4 +81,4 @@ const SIMULATION: Stage = Stage::timed("simulation", || {
 /// starts no servers.
 const PROPERTIES: Stage =
     tests("properties", Selection { programs: |it| !it.has_leases(), ..builds::INTEGRATION })
-        .needs(CLUSTERS_NEED);
+        .needs(&[OPENSSL]);

@@ -81,7 +81,7 @@ const GUESTS_NEED: &[Need] = &[
     Need::DebianFiles("linux-image-cloud-amd64"),
 ];
 
-pub(crate) const CLUSTERS_NEED: &[Need] =
+const CLUSTERS_NEED: &[Need] =
     &[OPENSSL, CURL, Need::Debian { package: "xz-utils", programs: &["usr/bin/xz"] }];
 
 pub(crate) const CONSOLE_TOOLS: Stage = Stage::untimed("fetch the console's tools", || {

@@ -1,5 +1,8 @@
 //! The Rust tests that need more than one core, or take so long that they must start early.
 
+/// Its overload has 256 busy threads, which no weight can make room for.
+const FLOOD: &str = "harness/cluster bench::it_plays_scenarios";
+
 /// The start of a test's name as `target/logs/times.tsv` gives it, and its weight in cores.
 /// The first match counts, and tests start in this order.
 ///
@@ -19,7 +22,7 @@ const LISTED: &[(&str, usize)] = &[
     ("condition/conditions ", 1),
     ("index/inforce_index interleavings::", 1),
     ("ledger/ledger histories::", 1),
-    ("harness/cluster bench::it_plays_scenarios", 6),
+    (FLOOD, 8),
     ("harness/cluster ", 3),
     ("worker/worker stress::", 4),
     ("cli/cluster adaptive_leases::", 3),
@@ -41,4 +44,9 @@ const LISTED: &[(&str, usize)] = &[
 pub(crate) fn of(test: &str) -> (usize, usize) {
     let place = LISTED.iter().position(|(start, _)| test.starts_with(start));
     place.map_or((usize::MAX, 1), |place| (place + 1, LISTED[place].1))
+}
+
+/// What to put before a test's command, so that a flood of its threads delays no other test.
+pub(crate) fn priority(test: &str) -> &'static str {
+    if test.starts_with(FLOOD) { "nice " } else { "" }
 }

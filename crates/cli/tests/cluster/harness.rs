@@ -7,10 +7,11 @@ mod shell;
 mod transcript;
 mod worker;
 
+use std::cell::Cell;
 use std::num::NonZero;
 use std::ops::Deref;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
 use inforce_api::client::Client;
@@ -21,7 +22,7 @@ use inforce_protocol::LeaseLength;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
 pub(crate) use self::leases::{LEASE, clock, lease_flag, lease_if_fixed, leases_are_fixed};
@@ -36,13 +37,21 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 const CORES_A_CLUSTER: usize = 4;
 
-/// A cluster that is starved of CPU loses its leases, so only so many run at once.
-pub(crate) async fn turn() -> SemaphorePermit<'static> {
+/// A test's permission to run clusters.
+type Turn = Arc<OnceCell<SemaphorePermit<'static>>>;
+
+/// A cluster that is starved of CPU loses its leases, so only so many tests of this process run at
+/// once. A test's clusters share one turn, or on a small machine they would wait for each other.
+pub(crate) async fn turn() -> Turn {
+    thread_local!(static OF_THIS_TEST: Cell<Weak<OnceCell<SemaphorePermit<'static>>>> = Cell::default());
     static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Semaphore::new(cores.div_ceil(CORES_A_CLUSTER))
     });
-    TURNS.acquire().await.unwrap()
+    let turn = OF_THIS_TEST.take().upgrade().unwrap_or_default();
+    OF_THIS_TEST.set(Arc::downgrade(&turn));
+    turn.get_or_init(async || TURNS.acquire().await.unwrap()).await;
+    turn
 }
 
 /// A running cluster. If the test fails, its directory is kept and the ends of its logs are printed.
@@ -51,7 +60,7 @@ pub(crate) struct Cluster {
     pub(crate) network: Arc<Network>,
     pub(crate) client: Client,
     dir: TempDir,
-    _turn: SemaphorePermit<'static>,
+    _turn: Turn,
 }
 
 impl Cluster {
