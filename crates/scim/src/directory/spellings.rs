@@ -223,27 +223,24 @@ impl Directory {
                 _ => None,
             }))
         });
-        let escapes = |name: &str| {
-            let folded = fold_subject(name);
-            folded != name
-                && ledger.is_member(&folded, DEACTIVATED)
+        let escapes = |name: &str, folded: &str| {
+            ledger.is_member(folded, DEACTIVATED)
                 && !ledger.is_member(name, DEACTIVATED)
                 && !self.has_user(name)
                 && !self.plain_groups.contains(name)
-                && ![(name, true), (&*folded, false)].iter().any(|it| by_hand.contains(it))
+                && ![(name, true), (folded, false)].iter().any(|it| by_hand.contains(it))
         };
         ledger.knows_subject(DEACTIVATED).then_some(())?;
-        let mut last = "";
-        changes.iter().position(|change| {
-            let name = match *change {
-                Op::Grant { grant, .. } => grant.subject,
-                Op::Join { subject, group } if group != DEACTIVATED => subject,
-                Op::WriteTuple { tuple, tombstone: false, .. } => {
-                    tuple.user.strip_prefix("user:").unwrap_or(last)
-                }
-                _ => last,
-            };
-            name != std::mem::replace(&mut last, name) && escapes(name)
+        let mut names = Vec::from_iter(
+            changes.iter().enumerate().filter_map(|(at, it)| Some((at, recipient(it)?))),
+        );
+        names.dedup_by_key(|&mut (_, name)| name);
+        // The lookups of a stride wait for memory together.
+        names.chunks(32).find_map(|stride| {
+            let folded = stride.iter().map(|&(at, name)| (at, name, fold_subject(name)));
+            let unfolded = Vec::from_iter(folded.filter(|(_, name, folded)| folded != name));
+            ledger.prefetch_subjects(unfolded.iter().map(|(.., folded)| &**folded));
+            unfolded.iter().find(|(_, name, folded)| escapes(name, folded)).map(|&(at, ..)| at)
         })
     }
 
@@ -267,5 +264,15 @@ impl Directory {
                 .is_some_and(|id| seen.insert((id, false)) && is_namesake(&format!("group/{id}"))),
             _ => false,
         })
+    }
+}
+
+/// The person or the group that `change` gives something to.
+fn recipient<'a>(change: &Op<'a>) -> Option<&'a str> {
+    match *change {
+        Op::Grant { grant, .. } => Some(grant.subject),
+        Op::Join { subject, group } if group != DEACTIVATED => Some(subject),
+        Op::WriteTuple { tuple, tombstone: false, .. } => tuple.user.strip_prefix("user:"),
+        _ => None,
     }
 }
