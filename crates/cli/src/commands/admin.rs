@@ -116,7 +116,7 @@ pub(crate) struct RightsFlags {
     #[arg(long)]
     operate: bool,
     /// Keep users and groups through SCIM, as an identity provider does. Give the provider itself
-    /// --outside-directory too, or it stops when somebody else deactivates a user.
+    /// --outside-directory too, or it can only remove people once somebody else deactivates a user.
     #[arg(long)]
     provision: bool,
 }
@@ -201,7 +201,7 @@ async fn appoint(
     {
         let text = format!(
             "unless it is known who {name:?} is, a deactivation that somebody else sends locks them \
-             out, and theirs then fail. Appoint the identity provider again with \
+             out of all but removals. Appoint the identity provider again with \
              --outside-directory, and a person with --user. Give all their rights again too."
         );
         match output {
