@@ -3,15 +3,17 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::thread;
 
+use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
-use inforce_api::Name;
-use inforce_index::{Delta, Id, Space, View};
+use inforce_api::{DEACTIVATED, Name};
+use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 use unicase::UniCase;
 
 use crate::Ledger;
-use crate::reads::{checked_name, prefetched};
+use crate::reads::{checked_name, name_of, prefetched};
 
 /// The one spelling that stands for `text` in any case, with its accents composed or not: Unicode's
 /// canonical caseless match. For nearly every name that is its lower case.
@@ -50,24 +52,60 @@ pub fn fold_subject(name: &str) -> Cow<'_, str> {
 #[derive(Default)]
 pub(crate) struct CaseIndex {
     entries: BTreeSet<Entry>,
+    /// A hash of each name that is deactivated, and of some that were. It spares a large write a cache
+    /// miss for each name with a capital.
+    leavers: HashSet<u32>,
     hasher: RandomState,
 }
+
+/// After a power cut, every check waits until the index has been built.
+const BUILDING_THREADS: u32 = 4;
 
 type Entry = (u32, Id);
 
 impl CaseIndex {
     pub(crate) fn of(view: View<'_>) -> Self {
         let mut index = Self::default();
-        let ids = (0..view.id_limit(Space::Subject)).map(Id);
-        index.entries = index.entries_of(view, ids).into_iter().collect();
+        let limit = view.id_limit(Space::Subject);
+        let share = limit.div_ceil(BUILDING_THREADS);
+        let deactivated = view.id(Space::Subject, DEACTIVATED);
+        let part = |nth: u32| {
+            let ids = (nth * share..limit).take(share as usize).map(Id);
+            let mut leavers = Vec::new();
+            let mut entries = index.entries_of(view, ids, |id, name| {
+                if deactivated.is_some_and(|it| view.contains(Edge::link(Relation::Groups, id, it)))
+                {
+                    leavers.push(index.hash(name));
+                }
+            });
+            entries.sort_unstable();
+            (entries, leavers)
+        };
+        let (entries, leavers): (Vec<_>, Vec<_>) = thread::scope(|scope| {
+            let parts =
+                Vec::from_iter((0..BUILDING_THREADS).map(|nth| scope.spawn(move || part(nth))));
+            parts.into_iter().map(|it| it.join().expect("folding names cannot fail")).unzip()
+        });
+        index.entries = entries.into_iter().flatten().collect();
+        index.leavers = leavers.into_iter().flatten().collect();
         index
+    }
+
+    /// Notes whom `delta`, which `view` has, has deactivated.
+    pub(crate) fn note_leavers(&mut self, view: View<'_>, delta: &Delta) {
+        let Some(deactivated) = view.id(Space::Subject, DEACTIVATED) else { return };
+        for (edge, is_added) in delta.edges() {
+            if is_added && edge.relation == Relation::Groups && edge.to == deactivated {
+                self.leavers.insert(self.hash(&name_of(view, Space::Subject, edge.from)));
+            }
+        }
     }
 
     /// The entries of the names that `delta` takes out of `view`.
     pub(crate) fn freed_by(&self, view: View<'_>, delta: &Delta) -> Vec<Entry> {
         let freed =
             subjects(delta).take_while(|_| !self.entries.is_empty()).filter(|it| it.1.is_none());
-        self.entries_of(view, freed.map(|(id, _)| id))
+        self.entries_of(view, freed.map(|(id, _)| id), |_, _| ())
     }
 
     pub(crate) fn follow(&mut self, delta: &Delta, freed: &[Entry]) {
@@ -79,10 +117,17 @@ impl CaseIndex {
         self.entries.extend(added);
     }
 
-    fn entries_of(&self, view: View<'_>, ids: impl Iterator<Item = Id>) -> Vec<Entry> {
+    fn entries_of(
+        &self,
+        view: View<'_>,
+        ids: impl Iterator<Item = Id>,
+        mut visit: impl FnMut(Id, &str),
+    ) -> Vec<Entry> {
         let mut buffer = Vec::new();
         let entry = |id| {
-            self.entry(id, str::from_utf8(view.name_in(Space::Subject, id, &mut buffer)?).ok()?)
+            let name = str::from_utf8(view.name_in(Space::Subject, id, &mut buffer)?).ok()?;
+            visit(id, name);
+            self.entry(id, name)
         };
         prefetched(view, ids, |&id| (Space::Subject, id)).filter_map(entry).collect()
     }
@@ -102,6 +147,12 @@ fn subjects(delta: &Delta) -> impl Iterator<Item = (Id, Option<&str>)> {
 }
 
 impl Ledger {
+    /// Whether `name` has joined [`DEACTIVATED`] itself. It is quick to say no.
+    pub fn is_deactivated(&self, name: &str) -> bool {
+        self.case_index.leavers.contains(&self.case_index.hash(name))
+            && self.is_member(name, DEACTIVATED)
+    }
+
     /// The other subjects that [fold](fold_subject) as `name` does, in the same order on every node.
     pub fn other_spellings<'a>(&'a self, name: &'a str) -> impl Iterator<Item = Name> + 'a {
         let view = self.index.view();

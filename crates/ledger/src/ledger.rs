@@ -368,6 +368,7 @@ impl Ledger {
                 threads.join(aside, || self.index.apply(&encoded, self.position));
             index.and(reverse)?;
             self.search_cache.follow(self.index.view(), &delta);
+            self.case_index.note_leavers(self.index.view(), &delta);
         }
         self.reverse.forward = self.stores.remains.has_sets().then(|| self.index.pin());
         let states = before.map(|before| [before, self.index.pin()]);

@@ -58,11 +58,6 @@ impl Ledger {
         self.subject(group).and_then(membership).is_some_and(|it| self.index.view().contains(it))
     }
 
-    /// Asks for the memory that reading these few subjects will need.
-    pub fn prefetch_subjects<'a>(&self, names: impl Iterator<Item = &'a str>) {
-        self.index.view().prefetch_names(names.map(|name| (Space::Subject, name)));
-    }
-
     /// Whether there is any store.
     pub fn has_stores(&self) -> bool {
         !self.stores.by_id.is_empty()

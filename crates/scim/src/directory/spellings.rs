@@ -224,24 +224,17 @@ impl Directory {
             }))
         });
         let escapes = |name: &str, folded: &str| {
-            ledger.is_member(folded, DEACTIVATED)
-                && !ledger.is_member(name, DEACTIVATED)
+            folded != name
+                && ledger.is_deactivated(folded)
+                && !ledger.is_deactivated(name)
                 && !self.has_user(name)
                 && !self.plain_groups.contains(name)
                 && ![(name, true), (folded, false)].iter().any(|it| by_hand.contains(it))
         };
         ledger.knows_subject(DEACTIVATED).then_some(())?;
-        let mut names = Vec::from_iter(
-            changes.iter().enumerate().filter_map(|(at, it)| Some((at, recipient(it)?))),
-        );
-        names.dedup_by_key(|&mut (_, name)| name);
-        // The lookups of a stride wait for memory together.
-        names.chunks(32).find_map(|stride| {
-            let folded = stride.iter().map(|&(at, name)| (at, name, fold_subject(name)));
-            let unfolded = Vec::from_iter(folded.filter(|(_, name, folded)| folded != name));
-            ledger.prefetch_subjects(unfolded.iter().map(|(.., folded)| &**folded));
-            unfolded.iter().find(|(_, name, folded)| escapes(name, folded)).map(|&(at, ..)| at)
-        })
+        changes
+            .iter()
+            .position(|it| recipient(it).is_some_and(|name| escapes(name, &fold_subject(name))))
     }
 
     /// The first change that makes a group of another spelling of a provider's user or group.

@@ -85,6 +85,9 @@ fn a_leaver_gets_nothing_under_a_new_spelling() {
         let mut node = Node::with_patients();
         let leaves = departure(node.hire(json!({"userName": "Ana"})));
         assert!(node.provision(&leaves));
+        if matches!(leaves, Operation::Delete(_)) {
+            node.restart();
+        }
         node.given([on_ward("grant", "ana"), on_ward("grant", "Ana")]);
         assert!(!node.allows("ana") && !node.allows("Ana"));
         for change in [
