@@ -100,6 +100,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Administrators](administrators.md) | A lock-out ends an administrator's rights, and the tokens that they issued. | stands |
 | [Breaking the glass](break-glass.md) | The right to emergency access is an ordinary grant, and each use expires and is reviewed. | stands |
 | [Expiry by the nodes' clocks](expiry-on-time.md) | A check waits from a grant's time on, and a node whose clock has gone back borrows a peer's. | stands |
+| [Paused and reverted nodes](paused-nodes.md) | A node drops what may have waited through a pause, and starts again unless its old links rule out a revert. | stands |
 | [SCIM](scim-on-the-model.md) | Deactivation is membership of a suspended group. | stands |
 | [The audit trail](audit-trail.md) | The trail is part of the replicated state, so no write waits for it. | stands |
 | [The decision log](decision-log.md) | Each process buffers its own record of checks, and drops lines rather than block. | stands |

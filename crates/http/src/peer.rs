@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use inforce_api::Problem;
+use tokio::sync::Notify;
 
 use crate::ConnectionId;
 
@@ -13,6 +15,10 @@ pub struct Peer {
     pub id: ConnectionId,
     /// Its addresses, unless it is to a Unix socket.
     pub tcp: Option<TcpEnds>,
+    /// When it was accepted.
+    pub accepted: Instant,
+    /// Has the connection closed once its requests so far have been answered.
+    pub close: Notify,
     /// Whether it is encrypted.
     pub is_over_tls: bool,
     /// For a server that admits clients by who they are, and judges each connection once.

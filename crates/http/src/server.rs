@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::ConnectInfo;
 use axum::response::IntoResponse;
@@ -17,7 +17,7 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -118,7 +118,14 @@ impl Server {
             Either::Right(_) => None,
         };
         let is_over_tls = tls.is_some();
-        let peer = Arc::new(Peer { id: connection.id, tcp, is_over_tls, verdict: OnceLock::new() });
+        let peer = Arc::new(Peer {
+            id: connection.id,
+            tcp,
+            is_over_tls,
+            accepted: Instant::now(),
+            close: Notify::new(),
+            verdict: OnceLock::new(),
+        });
         let stream = lobby.meter(stream);
         let Some(tls) = tls else { return self.serve_http(stream, peer, connection, lobby).await };
         let stream = tokio::select! {
@@ -160,10 +167,11 @@ impl Server {
         });
         let mut served = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         // Shut down gracefully first, so that a request already on its way is not lost.
-        for _ in 0..2 {
+        for round in 0..2 {
             tokio::select! {
                 _ = served.as_mut() => return,
                 () = connection.idle() => served.as_mut().graceful_shutdown(),
+                () = peer.close.notified(), if round == 0 => served.as_mut().graceful_shutdown(),
             }
         }
     }

@@ -8,7 +8,7 @@ mod signature;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use inforce_protocol::{CertificateId, Version};
@@ -31,6 +31,12 @@ use crate::{Certificate, Identity, LinkError, Purpose, Reloader};
 #[derive(Clone, Debug)]
 pub struct Credentials(Arc<CredentialsDir>);
 
+/// Tells whether this machine may have been put back to a snapshot (D11).
+pub trait RevertDetector: std::fmt::Debug + Send + Sync {
+    /// Looks afresh.
+    fn may_be_reverted(&self) -> bool;
+}
+
 #[derive(Debug)]
 struct CredentialsDir {
     path: PathBuf,
@@ -41,6 +47,7 @@ struct CredentialsDir {
     cluster_time: ClusterTime,
     peers: Mutex<Peers>,
     spent: Mutex<Spent>,
+    revert_detector: OnceLock<Arc<dyn RevertDetector>>,
 }
 
 impl Credentials {
@@ -66,6 +73,7 @@ impl Credentials {
             cluster_time,
             peers: Mutex::default(),
             spent: Mutex::default(),
+            revert_detector: OnceLock::new(),
         })))
     }
 
@@ -122,6 +130,16 @@ impl Credentials {
         self.0.cluster_time.set(unix_ms);
     }
 
+    /// From now on, a link is made only if `detector` finds nothing. A revert breaks the old ones.
+    pub fn detect_reverts(&self, detector: Arc<dyn RevertDetector>) {
+        self.0.revert_detector.set(detector).expect("a member has one detector");
+    }
+
+    /// Whether this member may have forgotten promises, and so must make no more (D11).
+    pub fn may_be_reverted(&self) -> bool {
+        self.0.revert_detector.get().is_some_and(|it| it.may_be_reverted())
+    }
+
     /// The other end and the version of each open link.
     pub fn open_links(&self) -> Vec<(Identity, Version)> {
         self.0.peers.lock().linked().map(|it| (it.certificate.holder.clone(), it.version)).collect()
@@ -150,6 +168,9 @@ impl Credentials {
 
     /// Notes who is at the other end of a finished handshake.
     pub(crate) fn admit(&self, tls: &CommonState) -> Result<Admission, LinkError> {
+        if self.may_be_reverted() {
+            return Err(LinkError::Io(io::Error::other("this machine may have been reverted")));
+        }
         let agreed = Purpose::agreed(tls).filter(|&(_, it)| it >= self.cluster_version());
         let (_, version) = agreed.ok_or(LinkError::WireVersion)?;
         let peer =

@@ -34,8 +34,8 @@ pub use authority::{
 pub use budget::FileBudget;
 pub use certificate::{Certificate, Generation};
 pub use credentials::{
-    BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE, Signature,
-    Signers,
+    BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE,
+    RevertDetector, Signature, Signers,
 };
 pub use error::LinkError;
 pub use frame::Frame;

@@ -252,6 +252,14 @@ impl WallClock {
         self.0.lock().hear_report(peer, report.into(), Self::local_ms(), Instant::now());
     }
 
+    /// This machine has been paused, so a peer's clock that seemed to jump ahead has only run on.
+    pub fn forget_jumps(&self) {
+        let mut readings = self.0.lock();
+        readings.undisputed = None;
+        readings.confirmed = None;
+        readings.settled = None;
+    }
+
     /// Notes the `stamp` of an entry in this node's log.
     pub(crate) fn note_logged(&self, stamp: Stamp) {
         self.0.lock().past.logged_ms = stamp.unix_ms.saturating_sub(stamp.lead_ms);

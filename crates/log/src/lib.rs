@@ -38,6 +38,7 @@ pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::check_version;
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES, VERY_LONG_BYTES};
+pub use lifecycle::forget_boot;
 pub use log::Log;
 pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
 pub use operate::REDIAL_TIME;

@@ -1,18 +1,31 @@
 //! The lifecycle of one run: open the disk, repair it, then run Raft until something stops it.
 
 use std::convert::Infallible;
-use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use tokio::runtime::Runtime;
 
 use crate::disk::{DataDir, Disk, Integrity, off_thread};
-use crate::poison::Marker;
+use crate::poison::{Marker, marker};
 use crate::repair::Outcome;
 use crate::run::Run;
 use crate::types::position;
 use crate::{Machine, Phase, Stopped, engine, repair, watchdog};
+
+/// D11: removes the files that count only until a reboot, since a machine that is put back to a
+/// snapshot takes them back too. The next start then repairs the disk as after a reboot.
+pub fn forget_boot(data: &Path, watermark: Option<&Path>) -> io::Result<()> {
+    for file in watermark.into_iter().chain([&*data.join(marker::FILE)]) {
+        match fs::remove_file(file) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
 
 impl Run {
     /// Blocks until the log has stopped and let go of its directory.

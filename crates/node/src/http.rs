@@ -2,6 +2,7 @@
 
 mod age;
 mod archive;
+mod arrivals;
 mod audit;
 mod auth;
 mod authzen;
@@ -45,13 +46,12 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::age::Arrivals;
+use self::arrivals::Arrivals;
 pub use self::auth::Access;
 use self::auth::RateLimiter;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
-use self::scim::StallDetector;
 use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
@@ -95,7 +95,6 @@ struct Api {
     metrics: Metrics,
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
-    stalls: Arc<StallDetector>,
     arrivals: Arc<Arrivals>,
 }
 
@@ -116,7 +115,8 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
         peers: node.reader.peers.clone(),
-        arrivals: Arrivals::new(node.reader.rights.clone()).into(),
+        arrivals: Arrivals::new(node.reader.rights.clone(), node.reader.peers.pauses.clone())
+            .into(),
         node,
         request_log: access.decision_log.as_deref().map(RequestLog::new),
         access,
@@ -134,12 +134,11 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         last_survey: LastSurvey::default(),
         metrics: Metrics::new(),
         token_expiry: TokenExpiry::default(),
-        stalls: Arc::default(),
     });
-    tokio::spawn(api.stalls.clone().run(api.node.reader.rights.clone()));
     tokio::spawn(api.arrivals.clone().run());
     let finish = middleware::map_response_with_state(api.clone(), finish_reply);
-    let mut router = inforce_http::finish(routes());
+    let tickets = middleware::from_fn_with_state(api.clone(), arrivals::issue_ticket);
+    let mut router = inforce_http::finish(routes()).layer(tickets);
     if api.request_log.is_some() {
         router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
     }

@@ -15,6 +15,7 @@ mod leases;
 mod listen;
 mod machine;
 mod node;
+mod pauses;
 mod peers;
 mod read;
 mod receipts;

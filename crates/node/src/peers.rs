@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use inforce_index::machine::MachineClock;
 use inforce_log::WallClock;
 use inforce_protocol::node::{Grantor, LinkCount};
 use inforce_protocol::{Moment, NodeName};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{CopyReport, TrailCopy};
+use crate::pauses::Pauses;
 
 /// A peer that is silent for this long is dialed again, and shown as unreachable.
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +39,8 @@ pub(crate) struct Service {
 pub(crate) struct Peers {
     /// The nodes' clocks. Leases carry that time (C8), but no lease's length depends on it.
     pub(crate) wall_clock: WallClock,
+    /// What those clocks and others show of this node's own pauses.
+    pub(crate) pauses: Arc<Pauses>,
     /// Whether one of this node's disks hangs.
     pub(crate) stalled: AtomicBool,
     /// Whether this node's repair cannot end without an absent member (D4).
@@ -48,9 +52,11 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// The node `name`'s, which has heard nobody yet.
-    pub(crate) fn new(name: NodeName) -> Self {
+    pub(crate) fn new(name: NodeName, clock: &MachineClock) -> Self {
+        let wall_clock = WallClock::of(name);
         Self {
-            wall_clock: WallClock::of(name),
+            pauses: Arc::new(Pauses::new(clock, wall_clock.clone())),
+            wall_clock,
             stalled: AtomicBool::new(false),
             waiting: AtomicBool::new(false),
             trail: Arc::default(),

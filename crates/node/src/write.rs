@@ -31,6 +31,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use self::admission::{Admission, Demand, Permit, Purpose};
 use crate::audit::Stamper;
 use crate::leases::Leases;
+use crate::pauses::requests::drop_if_held_up;
 use crate::peers::Peers;
 use crate::shared_state::SharedRights;
 
@@ -231,6 +232,11 @@ pub(crate) enum WriteError {
         "this node has retired, because the history {0} has replaced its own; use the new nodes"
     )]
     Retired(Origin),
+    /// Nothing was applied, since its sender may have given up on it (N7).
+    #[error(
+        "this node was paused, and drops what may have waited for it: send it again, or to another"
+    )]
+    Paused,
     /// The error says whether anything may have been applied.
     #[error(transparent)]
     Log(#[from] ProposeError),
@@ -377,6 +383,7 @@ impl Writer {
             return Err(WriteError::JustFounded);
         }
         let Permit { capacity, quota } = self.admit(proposal).await?;
+        drop_if_held_up().await?;
         let claim = proposal.demand.claim();
         let command = if proposal.is_held_to_its_cost() {
             command::within(proposal.demand.cost, &proposal.command)

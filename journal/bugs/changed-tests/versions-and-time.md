@@ -10,3 +10,4 @@
 | The log's `clock::model_tests` | Nodes report and hear as in production, with borrowing. | It covers more. |
 | `a_nodes_own_checks_wait_for_its_first_lease` | It calls `outwait_expiries`. | That has replaced `pin_unexpired`. |
 | The probes of `verify` that do not wait | After `expiry_overdue` they ask again, with the grace period. The checker is unchanged. | [A server's time is early by a request's way](../../expiry-on-time.md). |
+| The two tests of `scim/stall_detector.rs`, and `what_is_read_in_the_minute_after_a_long_pause_arrived_before_it` | Restated in `http/arrivals.rs`. A stall of 4 s is now suspected for 4 s, where one detector alone stopped after 0.5 s. | The two detectors are one. |

@@ -19,7 +19,8 @@ use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
 use crate::startup::{
-    become_member, purge_in_the_background, reserve_open_files, told_to_stop, wait_for_port,
+    become_member, purge_in_the_background, reserve_open_files, start_again, told_to_stop,
+    wait_for_port,
 };
 use crate::times::lease_length;
 use crate::watermarks;
@@ -147,6 +148,7 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     // The log's library makes its files by the umask, and they hold names.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // Threads inherit this, so it comes before any is started.
+    let niceness = rustix::process::getpriority_process(None)?;
     if let Err(error) = rustix::process::nice(NICENESS) {
         tracing::debug!(%error, "running at the usual priority");
     }
@@ -157,7 +159,17 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     inforce_worker::flush_decision_logs();
     // Whatever is still running is cut short as a crash would, which the log is built for.
     std::mem::forget(runtime);
-    ended
+    if ended? == Ending::Reverted {
+        _ = rustix::process::setpriority_process(None, niceness);
+        return Err(start_again().into());
+    }
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum Ending {
+    Stopped,
+    Reverted,
 }
 
 /// A whole fleet's leases hang on a node's few threads. Where it shares its machine and is allowed
@@ -173,7 +185,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The log notes that this stop is no crash (S1), unless its disk hangs.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
-async fn serve(args: Args) -> Result<()> {
+async fn serve(args: Args) -> Result<Ending> {
     let Args {
         member, data, listen, peers, routes, snapshot_every, http, https, admission, ..
     } = args;
@@ -190,8 +202,9 @@ async fn serve(args: Args) -> Result<()> {
         watermarks::place(args.watermark_dir.as_deref(), &member.tls, credentials.identity())?;
     let config = Config {
         credentials,
-        data,
-        watermark,
+        data: data.clone(),
+        watermark: watermark.clone(),
+        clock: member.clock,
         listen,
         peers,
         routes,
@@ -211,11 +224,17 @@ async fn serve(args: Args) -> Result<()> {
         .spawn(move || runtime.block_on(serving))?;
     tokio::select! {
         () = stop => {}
+        () = node.may_be_reverted() => {
+            tracing::warn!("this machine may have been put back to a snapshot: starting again");
+            _ = timeout(STOP_TIMEOUT, node.log().stop()).await;
+            inforce_log::forget_boot(&data, watermark.as_deref())?;
+            return Ok(Ending::Reverted);
+        }
         error = node.stopped() => return Err(error.into()),
     }
     if node.log().status().leader == Some(node.name()) {
         _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
     }
     _ = timeout(STOP_TIMEOUT, node.log().stop()).await;
-    Ok(())
+    Ok(Ending::Stopped)
 }

@@ -1,5 +1,7 @@
 //! A server in a virtual machine, which QEMU pauses or reverts while a revocation is acknowledged.
 
+mod nodes;
+
 use std::time::Duration;
 
 use inforce_faults::{Guest, GuestConfig};

@@ -42,6 +42,7 @@ mod monitoring;
 mod oidc;
 mod openfga;
 mod outside;
+mod pauses;
 mod poison;
 mod ports;
 mod receipts;

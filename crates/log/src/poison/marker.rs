@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::disk::Integrity;
 use crate::{Body, Committed, Machine};
 
-const FILE: &str = "applying";
+pub(crate) const FILE: &str = "applying";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Fewer crashes in one place could be chance, as when a node is killed during a large entry.

@@ -23,6 +23,7 @@ use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
 use super::{Api, Shared};
+use crate::pauses::requests::{Ticket, with_ticket};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 
@@ -62,11 +63,11 @@ pub(super) async fn follow(
         let api = api.clone();
         let caller = caller.clone();
         let charge = Charge::current();
-        async move {
+        with_ticket(Ticket::take(), async move {
             let _charge = charge;
             let committed = |at| _ = committed.send_replace(Some(at));
             api.commit_with_receipt(&caller, proposal, arrived, committed).await
-        }
+        })
     });
     let progress = ProgressStream { api, caller, write, position };
     let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {

@@ -13,6 +13,7 @@ impl From<WriteError> for Problem {
             }
             WriteError::OffTheRoster
             | WriteError::JustFounded
+            | WriteError::Paused
             | WriteError::Retired(_)
             | WriteError::Log(ProposeError::NotApplied) => {
                 Self::new(ProblemKind::Unavailable, error)

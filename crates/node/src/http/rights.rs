@@ -100,7 +100,7 @@ pub(super) async fn issue_token(
 impl Api {
     /// Commits an act that has no idempotency key. It too is dropped if it is held up for an hour.
     pub(super) async fn act(&self, act: Act) -> Result<WriteReply, Problem> {
-        self.keyed_act(act, FirstSent(self.arrivals.earliest())).await
+        self.keyed_act(act, FirstSent(self.arrivals.earliest().log_seconds)).await
     }
 
     /// The same, for an act that has an idempotency key.

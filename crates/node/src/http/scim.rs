@@ -1,7 +1,6 @@
 //! SCIM 2.0 over HTTP. A change returns once it is in force, like any other write.
 
 mod reads;
-mod stall_detector;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -15,7 +14,6 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use inforce_api::{Problem, ProblemKind};
 use inforce_http::{BaseUrl, Charge, Path, Query};
-use inforce_protocol::Position;
 use inforce_scim::{Error, Id, Kind, View};
 use serde::Deserialize;
 use serde_json::Value;
@@ -24,12 +22,11 @@ use utoipa::{IntoParams, IntoResponses};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(super) use self::stall_detector::StallDetector;
-use self::stall_detector::Tick;
 use super::Api;
+use super::arrivals::Tick;
 use super::auth::Caller;
 
-const BASE: &str = "/scim/v2";
+pub(super) const BASE: &str = "/scim/v2";
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
     let routes = OpenApiRouter::new()
@@ -54,8 +51,6 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 /// position of a change, and after the barrier of a read.
 struct Scim {
     arrival: Tick,
-    /// Reading all that has piled up in a long pause takes longer than the ticks look back.
-    before_pause: Option<Position>,
     caller: Caller,
     target: Target,
     view: View,
@@ -77,14 +72,13 @@ impl FromRequestParts<Arc<Api>> for Scim {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
-        let arrival = api.stalls.arrival(&api.node.reader.rights);
-        let before_pause = api.arrivals.before_pause();
+        let arrival = api.arrivals.earliest();
         let caller = Caller::provider(request, api).await?;
         let Path(target) = Path::from_request_parts(request, api).await?;
         let Query(projection) = Query::from_request_parts(request, api).await?;
         let Ok(BaseUrl(here)) = BaseUrl::from_request_parts(request, api).await;
         let view = View { base: format!("{here}{BASE}"), projection, reserve };
-        Ok(Self { arrival, before_pause, caller, target, view })
+        Ok(Self { arrival, caller, target, view })
     }
 }
 

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
 use super::tally::Finding;
+use crate::pauses::{Ping, Pong};
 use crate::peers::{PEER_TIMEOUT, Service};
 
 /// After a message, reports gather for this long before the next. A vouch or a probe never waits.
@@ -45,6 +46,7 @@ pub(crate) struct Message {
     wall_clock: ClockReport,
     probe: Option<Probe>,
     in_force: Finding,
+    ping: Option<Ping>,
 }
 
 /// What a [`Message`] asked of one peer.
@@ -52,6 +54,7 @@ pub(crate) struct Message {
 pub(crate) struct Answer {
     replies: Vec<LeaseReply>,
     echo: Option<Probe>,
+    pong: Option<Pong>,
 }
 
 /// What this node has yet to tell the others.
@@ -130,11 +133,16 @@ impl Outbox {
 
 /// Encodes each message once, for all the peers that are listening.
 pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
+    let peer_clocks = &leases.peers.pauses.peer_clocks;
     loop {
-        leases.upstream.outbox.await_news().await;
+        tokio::select! {
+            () = leases.upstream.outbox.await_news() => {}
+            () = peer_clocks.is_awaited.notified() => {}
+        }
         let in_force = leases.upstream.tally.lock().finding();
         let message = Message {
             in_force,
+            ping: peer_clocks.ping(),
             gossip: leases.upstream.outbox.take(),
             service: leases.service(),
             wall_clock: leases.peers.wall_clock.report(),
@@ -153,7 +161,10 @@ pub(crate) async fn serve_peer(
     let (sender, mut receiver) = link.split();
     let route_answers = async {
         loop {
-            let Answer { replies, echo } = receiver.receive().await?;
+            let Answer { replies, echo, pong } = receiver.receive().await?;
+            if let Some(pong) = pong {
+                leases.peers.pauses.hear(peer, pong);
+            }
             leases.granting.route(peer, replies);
             if let Some(probe) = echo {
                 leases.meter.lock().echo(clock::now(), probe);
@@ -220,7 +231,7 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, wall_clock, probe, in_force } =
+        let Message { gossip, service, wall_clock, probe, in_force, ping } =
             link.receive_within(PEER_TIMEOUT).await?;
         leases.hear_clock(peer.name, wall_clock);
         dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
@@ -234,8 +245,9 @@ async fn hear(
         leases.upstream.tally.lock().hear(peer.name, gossip.vouch);
         leases.upstream.tally.lock().hear_finding(peer.name, in_force);
         leases.peers.hear(peer.name, service);
-        if !replies.is_empty() || probe.is_some() {
-            let answer = Answer { replies, echo: probe };
+        if !replies.is_empty() || probe.is_some() || ping.is_some() {
+            let pong = ping.map(|it| leases.peers.pauses.peer_clocks.answer(it));
+            let answer = Answer { replies, echo: probe, pong };
             timeout(PEER_TIMEOUT, link.send(&answer)).await.map_err(|_| LinkError::TimedOut)??;
         }
     }

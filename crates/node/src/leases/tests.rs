@@ -5,6 +5,7 @@ use std::pin::pin;
 
 use inforce_link::{Authority, Credentials, Identity};
 use inforce_log::WallClock;
+use inforce_protocol::ClockSetting::Steady;
 use inforce_protocol::node::Grantor;
 use inforce_protocol::{Author, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Roster};
 use tokio::runtime::Builder;
@@ -49,8 +50,15 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
     for (nodes, is_replaying) in [1, 3, 5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
         let lock = tempfile::tempfile().unwrap();
-        let leases =
-            start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
+        let leases = start(
+            name(0),
+            data.path(),
+            lock,
+            Suppression::trusting(None),
+            &dialer,
+            &runtimes,
+            Steady,
+        );
         let roster = Roster((0..nodes).map(name).collect());
         let membership = Arc::new(Membership { roster, ..Membership::default() });
         let mut head = Head { history: Default::default(), membership };
@@ -85,7 +93,8 @@ fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_la
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases =
+        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
     leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
@@ -111,7 +120,8 @@ fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases =
+        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
     leases.hear_finding(name(1), Position(7));
 
     let leader = Cell::new(None);
@@ -134,7 +144,8 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases = start(name(0), data.path(), lock, Suppression::trusting(None), dialer, &runtimes);
+    let leases =
+        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
     assert!(!leases.are_all_granting());
 
     let roster = Roster((0..3).map(name).collect());

@@ -9,6 +9,7 @@ use inforce_audit::{InForceStamp, SharedTrail};
 use inforce_feed::Feed;
 use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
+use inforce_protocol::ClockSetting::Steady;
 use inforce_protocol::policy::Suppression;
 use inforce_rights::Actor;
 use inforce_state::command;
@@ -42,8 +43,9 @@ fn start() -> Lone {
         data.path(),
         lock,
         Suppression::trusting(None),
-        dialer,
+        &dialer,
         &runtimes,
+        Steady,
     );
     leases.confirm_read_index(Position::ZERO);
     let (feed, batcher) = Feed::start(data.path(), leases.watch_in_force()).unwrap();

@@ -57,6 +57,7 @@ impl Cluster {
             certificate_lifetime: Authority::DEFAULT_LIFETIME,
             caches_per_server: NonZeroU32::new(64).unwrap(),
             trusted_lease: None,
+            clock: inforce_protocol::ClockSetting::Steady,
         };
         let nodes = peers.iter().zip(&sockets).map(|it| Node::start(config(it)).unwrap());
         let nodes = Vec::from_iter(nodes);

@@ -1,0 +1,176 @@
+//! N7 and D11: a node notices that it has been paused, or put back to a snapshot.
+//!
+//! A request can wait for a paused node for any length of time. Its sender may give up meanwhile, and
+//! make the opposite change through another node. A frozen process sees the gap on its own clock, but a
+//! hypervisor stops that clock too. So a guest compares it with clocks that run on: its host's if it
+//! has that, its RTC, and otherwise its peers'. Before it proposes a request, it makes a comparison
+//! that began after it read the request.
+//!
+//! A revert looks like a pause, but the node has then forgotten votes and leases. It also breaks
+//! every busy link. So after a pause that the machine's own devices show, a node makes no new link
+//! until peers answer on the old ones. If they do not, or the pause was long, it starts again.
+
+mod offset;
+mod outside;
+mod peer_clocks;
+pub(crate) mod requests;
+mod timeline;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_index::boottime;
+use inforce_index::machine::MachineClock;
+use inforce_link::RevertDetector;
+use inforce_log::WallClock;
+use inforce_protocol::{Moment, NodeName};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use self::offset::Hidden;
+use self::outside::Outside;
+pub(crate) use self::peer_clocks::{PeerClocks, Ping, Pong};
+pub(crate) use self::timeline::{Pause, Timeline};
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// A thread that does nothing else is not kept off its core for this long by mere load.
+const FREEZE: Duration = Duration::from_millis(500);
+
+/// How long the peers have to answer on the links from before a pause.
+const OLD_LINKS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a node knows of its own pauses.
+#[derive(Debug)]
+pub(crate) struct Pauses {
+    timeline: Mutex<Timeline>,
+    outside: Mutex<Outside>,
+    /// When a pause was noticed that no old link is yet known to have outlasted.
+    suspect_since: Mutex<Option<Moment>>,
+    pub(crate) peer_clocks: PeerClocks,
+    /// Cancelled once a revert cannot be ruled out any more.
+    pub(crate) reverted: CancellationToken,
+    wall_clock: WallClock,
+}
+
+impl Pauses {
+    pub(crate) fn new(clock: &MachineClock, wall_clock: WallClock) -> Self {
+        Self {
+            timeline: Mutex::new(Timeline::new(FREEZE, boottime())),
+            outside: Mutex::new(Outside::of(clock)),
+            peer_clocks: PeerClocks::new(!matches!(clock, MachineClock::Steady)),
+            suspect_since: Mutex::default(),
+            reverted: CancellationToken::new(),
+            wall_clock,
+        }
+    }
+
+    /// Starts a thread that keeps watch for as long as this lives. The machine may also have been
+    /// reverted while no node ran, which the file `record` shows. Then `forget` is called first.
+    pub(crate) fn start(
+        self: &Arc<Self>,
+        record: Option<&Path>,
+        forget: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        if record.is_some_and(|it| self.outside.lock().resume(it)) {
+            tracing::warn!(
+                "this machine was paused or reverted, so its disk counts as after a reboot"
+            );
+            forget()?;
+        }
+        self.look();
+        let weak = Arc::downgrade(self);
+        let watch = move || {
+            while weak.upgrade().inspect(|it| _ = it.look()).is_some() {
+                std::thread::sleep(TICK);
+            }
+        };
+        std::thread::Builder::new().name("pauses".into()).spawn(watch).map(drop)
+    }
+
+    /// Finds out about every pause before the call. False if too few peers have answered for that.
+    pub(crate) async fn catch_up(&self) -> bool {
+        let is_known = self.look() || self.peer_clocks.compare().await;
+        self.timeline.lock().run(boottime());
+        is_known
+    }
+
+    /// The known pause that a request which was `read` at that moment may have waited through.
+    pub(crate) fn around(&self, read: Moment) -> Option<Pause> {
+        self.timeline.lock().around(read)
+    }
+
+    /// Notes a `peer`'s answer to a [`Ping`].
+    pub(crate) fn hear(&self, peer: NodeName, pong: Pong) {
+        self.peer_clocks.hear(peer, pong, boottime(), |hidden| self.note(hidden));
+    }
+
+    /// Reads the clocks of this machine. Returns whether they would show even a short pause.
+    fn look(&self) -> bool {
+        let called = boottime();
+        self.timeline.lock().run(called);
+        let mut outside = self.outside.lock();
+        let mut suspect_since = self.suspect_since.lock();
+        if let Some(finding) = outside.look(called) {
+            *suspect_since = Some(boottime());
+            self.note(finding.hidden);
+            if finding.needs_restart {
+                self.reverted.cancel();
+            }
+        }
+        suspect_since.take_if(|since| self.peer_clocks.is_compared_after(*since));
+        if suspect_since.is_some_and(|since| called > since + OLD_LINKS_TIMEOUT) {
+            self.reverted.cancel();
+        }
+        outside.shows_short_pauses()
+    }
+
+    fn note(&self, Hidden { after, length }: Hidden) {
+        tracing::warn!(at_least = ?length, "this machine has been paused");
+        self.timeline.lock().note(after, length, boottime());
+        self.wall_clock.forget_jumps();
+    }
+}
+
+impl RevertDetector for Pauses {
+    fn may_be_reverted(&self) -> bool {
+        self.look();
+        self.suspect_since.lock().is_some() || self.reverted.is_cancelled()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use inforce_protocol::Roster;
+
+    use super::outside::tests::Host;
+    use super::*;
+
+    #[test]
+    fn a_short_pause_is_taken_for_a_revert_unless_a_peer_then_answers_on_an_old_link() {
+        let host = Arc::<Host>::default();
+        let node = Pauses::new(&MachineClock::Host(host.clone()), WallClock::default());
+        node.peer_clocks.follow(&Roster((0..3).map(NodeName::from).collect()));
+        let pong = || {
+            std::thread::sleep(2 * TICK);
+            node.peer_clocks.answer(node.peer_clocks.ping().unwrap())
+        };
+        assert!(!node.may_be_reverted());
+        let from_before = pong();
+        host.0.fetch_add(500, Relaxed);
+        assert!(node.may_be_reverted());
+        node.hear(1.into(), from_before);
+        assert!(node.may_be_reverted());
+        node.hear(1.into(), pong());
+        assert!(!node.may_be_reverted());
+
+        host.0.fetch_add(500, Relaxed);
+        assert!(node.may_be_reverted() && !node.reverted.is_cancelled());
+        std::thread::sleep(OLD_LINKS_TIMEOUT);
+        assert!(node.may_be_reverted() && node.reverted.is_cancelled());
+    }
+}

@@ -1,0 +1,62 @@
+//! The last pause, and for how long afterwards requests may still be from before its end.
+
+use std::time::Duration;
+
+use inforce_protocol::Moment;
+
+/// A node has accepted the connections that waited for it once it has run for this long.
+const ACCEPT_TIME: Duration = Duration::from_millis(500);
+
+/// TCP retransmits ever more slowly, so what was sent in a pause can arrive as long again after it.
+/// A node allows for up to this much.
+const MAX_BACKLOG: Duration = Duration::from_secs(60);
+
+/// A pause, or several in quick succession.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pause {
+    /// It began after this.
+    pub(crate) after: Moment,
+    /// A connection that was accepted before this may have been open during the pause.
+    pub(crate) accepted_by: Moment,
+    /// A request that is read before this may have been sent during the pause.
+    read_by: Moment,
+}
+
+/// The pauses of one thread or runtime.
+#[derive(Debug)]
+pub(crate) struct Timeline {
+    longest_gap: Duration,
+    last_ran: Moment,
+    last: Option<Pause>,
+}
+
+impl Timeline {
+    /// One in which a gap of more than `longest_gap` is a pause.
+    pub(crate) fn new(longest_gap: Duration, now: Moment) -> Self {
+        Self { longest_gap, last_ran: now, last: None }
+    }
+
+    /// Notes that it is running.
+    pub(crate) fn run(&mut self, now: Moment) {
+        if now - self.last_ran > self.longest_gap {
+            self.note(self.last_ran, now - self.last_ran, now);
+        }
+        self.last_ran = self.last_ran.max(now);
+    }
+
+    /// Notes a pause of this `length`, which began `after` that moment and is over by `now`.
+    pub(super) fn note(&mut self, after: Moment, length: Duration, now: Moment) {
+        let earlier = self.around(after);
+        let unread = earlier.map_or(Duration::ZERO, |it| it.read_by - after);
+        self.last = Some(Pause {
+            after: earlier.map_or(after, |it| it.after.min(after)),
+            accepted_by: now + ACCEPT_TIME,
+            read_by: now + length.max(unread).clamp(ACCEPT_TIME, MAX_BACKLOG),
+        });
+    }
+
+    /// The pause that a request which was `read` at that moment may have waited through.
+    pub(crate) fn around(&self, read: Moment) -> Option<Pause> {
+        self.last.filter(|it| read < it.read_by)
+    }
+}
