@@ -35,6 +35,15 @@ At first a rehearsal served administrators, since it has their tokens. A client 
 
 The first `init` also waited at first, since its kind never reached the copy of the state that the wait reads. Nearly every test passed, 10 s more slowly, so one now holds it.
 
+An attempt to break the rule on real processes found these, which are mended:
+
+| case | now |
+| --- | --- |
+| `init --force` on one spare node that a healthy server listed retired production. So did the real restore of a rehearsal's backup, which names no production node. | Both are refused while a server holds leases. An ordinary restore is not, since its old nodes may be beyond the operator's reach. |
+| A retired node gave its export to an administrator whom the new cluster had dismissed. | It answers only root. |
+| A server that was borrowed for a drill under another authority refused for ever afterwards. | A cache drops the stored records of an authority that it does not trust. |
+| `release` at a rehearsal said that servers answer again. | It says that none follows. |
+
 ## What stayed
 
 - **The two halves of an origin.** A worker holds no records, and tells a neighbour of another cluster by them (K4).

@@ -20,6 +20,9 @@ pub struct Status {
     pub reaches_majority: bool,
     /// What is wrong, if no server seems able to answer checks.
     pub outage: Option<Outage>,
+    /// Whether the cluster is the rehearsal of a restore, which no server follows.
+    #[serde(default)]
+    pub rehearsal: bool,
     /// The leader, if it knows one.
     pub leader: Option<NodeName>,
     /// The leader's term.

@@ -49,6 +49,7 @@ impl Records {
     pub(crate) async fn keep_in(&mut self, directory: PathBuf, seeds: Vec<NodeAddress>) {
         let (store, foundings) = Store::open(directory, seeds).await;
         self.foundings = foundings;
+        self.foundings.drop_foreign(|it| self.dialer.credentials().is_foreign(it));
         self.store = Some(store);
     }
 
@@ -121,4 +122,36 @@ async fn carry(
     let latest = records.into_iter().rev().take(RecordRequest::MAX_CARRIED);
     link.send(&RecordRequest::Carry(latest.collect())).await?;
     link.receive::<bool>().await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_link::Identity;
+    use inforce_protocol::Origin;
+
+    use super::*;
+    use crate::Layout;
+    use crate::test_authority::TestAuthority;
+
+    /// As when a server has been borrowed for a drill under an authority of its own.
+    #[tokio::test]
+    async fn a_stored_record_binds_a_cache_only_under_the_authority_that_signed_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let start = async |authority: &TestAuthority| {
+            let mut records =
+                Records::new(authority.config(Layout::Private(Box::new(drop))).dialer);
+            records.keep_in(directory.path().to_owned(), Vec::new()).await;
+            records
+        };
+        let drill = TestAuthority::new();
+        let record = FoundingRecord { history: Origin(2), replaces: vec![Origin(1)] };
+        let signed = drill.issue(Identity::Node("a".parse().unwrap())).sign_record(record).unwrap();
+        let mut records = start(&drill).await;
+        records.hear(None, vec![signed]);
+        while !directory.path().join("foundings").exists() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(!start(&drill).await.foundings().allows(Origin(1)));
+        assert!(start(&TestAuthority::new()).await.foundings().allows(Origin(1)));
+    }
 }

@@ -52,6 +52,8 @@ pub struct CachesSeen {
     pub term: u64,
     /// The latest generation that any of them follows (H1).
     pub generation: u64,
+    /// How many requests have come from caches that other nodes were letting answer.
+    pub answering: u64,
 }
 
 /// Who takes part in the log.

@@ -45,6 +45,16 @@ impl Replay {
         &self.state.head.membership.nodes
     }
 
+    /// The history that it is in, unless that is a rehearsal.
+    pub fn source(&self) -> Option<Origin> {
+        self.state.founding_record().map(|it| it.history)
+    }
+
+    /// Waits until the audit segments that are full have been written.
+    pub fn flush(&self) -> io::Result<()> {
+        self.trail_writer.copy()().map(drop)
+    }
+
     /// Whether the cluster could acknowledge no change after this position (H3).
     pub fn is_sealed(&self) -> bool {
         self.state.mode.sealed
@@ -65,7 +75,7 @@ impl Replay {
         mut position: Position,
         mut show: impl FnMut(AuditEntry) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.trail_writer.copy()()?;
+        self.flush()?;
         while position < self.history().position() {
             let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
             entries.into_iter().try_for_each(&mut show)?;

@@ -128,6 +128,11 @@ impl Foundings {
         self.left_behind = self.records.iter().map(|it| it.record.history).collect();
     }
 
+    /// Drops the records that are another authority's, and so say nothing of this cluster.
+    pub fn drop_foreign(&mut self, is_foreign: impl Fn(&SignedRecord) -> bool) {
+        self.records.retain(|it| !is_foreign(it));
+    }
+
     /// The records that name `history`: its own, and those that replace it.
     pub(crate) fn naming(&self, history: Origin) -> impl Iterator<Item = &SignedRecord> {
         self.records.iter().filter(move |it| it.record.names().any(|name| name == history))

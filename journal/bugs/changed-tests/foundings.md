@@ -16,7 +16,7 @@ These tests changed with [founding records](../../founding-records.md). No secon
 | the five tests of the node's `rivals` | The one about a lying server moved to `heard`. The rest are gone, and `a_new_cluster_does_not_replace_one_that_is_founded_just_after_it` keeps their scenario. | They tested the timing of reports, which no longer counts. |
 | `of_two_histories…`, `a_release_that_strays_to_held_old_nodes…` | They use `amend`. A stray amendment is refused. A stray release succeeds, and must take no server. | A release only ends a hold. |
 | `a_server_stays_with_a_restored_cluster…` | It waits for the old nodes to retire, and not for lines in the agent's log. | Those lines are gone. |
-| `a_new_cluster_acknowledges_nothing_until…` | Split into one test for a restore and one for `init`. | Side by side, one founding could now retire the other. |
+| `a_new_cluster_acknowledges_nothing_until…` | Split into one test for a restore and one for `init`, whose server is frozen until the founding, and must then allow again. | Side by side, one founding could now retire the other. `init` refuses if it hears a server that has leases. |
 | `backups`, `holds`: a restore without the flag | It must reach the nodes, and be refused because they have logs. | It is a rehearsal, and no longer bad usage. |
 | `each_role_gets_only_its_own_purposes` | Each role may also open a link for records. | Anybody may carry one. |
 | `certificates`, `holds`, `sharing`, `bench hostile` | They read a node's records first, and name the history that they follow. | The links have changed. |

@@ -23,7 +23,7 @@ use crate::output::Output;
     --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400 --peer node-3=10.0.0.3:7400")]
 pub(crate) struct Args {
     /// Go on even if servers hold a history. They drop it, and deny every check until there are
-    /// grants. Any node that still has that history retires.
+    /// grants. It is still refused while other nodes serve them.
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -36,7 +36,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Plan::of_init(FoundingKind::First, Vec::new())
     } else {
         let listening = args.operator.command(async |dialer, nodes| {
-            inforce_node::histories_to_replace(dialer, nodes, args.force).await
+            inforce_node::histories_to_replace(dialer, nodes, args.force, None).await
         });
         Plan::of_init(FoundingKind::Ordinary, listening.await?)
     };

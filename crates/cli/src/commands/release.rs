@@ -17,8 +17,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let reply = args.connection.client()?.release().await?;
-    output
-        .confirm(&reply, format!("Released at position {}. Servers answer again.", reply.position));
+    let client = args.connection.client()?;
+    let reply = client.release().await?;
+    let effect = match client.status().await {
+        Ok(status) if status.rehearsal => "This cluster is a REHEARSAL: no server follows it.",
+        _ => "Servers answer again.",
+    };
+    output.confirm(&reply, format!("Released at position {}. {effect}", reply.position));
     Ok(())
 }

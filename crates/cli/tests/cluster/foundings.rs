@@ -64,7 +64,7 @@ async fn a_rehearsal_can_be_inspected_and_neither_takes_nor_stops_a_server_that_
     spare.start().unwrap();
     restore(&cluster, 3..4, "monday").run().await.ended(0, "REHEARSAL");
     let at_rehearsal = |line| cluster.inforce(&format!("{line} --url {}", spare.url)).run();
-    at_rehearsal("release").await.succeeded();
+    at_rehearsal("release").await.ended(0, "no server follows it");
     at_rehearsal("export --csv").await.ended(0, "ana,read,ward/4");
     at_rehearsal("explain ana read ward/4").await.succeeded();
     keeps_answering(&cluster, Deny).await;
@@ -124,6 +124,31 @@ async fn a_rehearsal_acknowledges_no_administrators_lock_out_and_enrols_no_serve
     cluster.inforce(&format!("{enrol} {}", real.address)).run().await.succeeded();
 }
 
+/// Neither command knows the running nodes' addresses, so only the server can give them away.
+#[tokio::test]
+async fn neither_a_forced_init_nor_a_rehearsals_backup_retires_a_cluster_that_is_serving() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 3;
+        config.servers = 1;
+    })
+    .await;
+    let nodes = cluster.nodes();
+    cluster.inforce("backup monday").run().await.succeeded();
+    nodes[1..3].iter().for_each(|node| node.start().unwrap());
+    restore(&cluster, 1..2, "monday").run().await.succeeded();
+    cluster.inforce(&format!("backup rehearsed --url {}", nodes[1].url)).run().await.succeeded();
+
+    nodes[1].kill();
+    let init = cluster.inforce(&format!("init --force --peer {} --tls", nodes[2].address));
+    let for_real = restore(&cluster, 2..3, &format!("rehearsed {CONFIRMED}"));
+    for command in [init.arg(cluster.operator_tls()), for_real] {
+        command.run().await.ended(1, "is still being served");
+    }
+    cluster.client.only(0).write(&WriteRequest::new(vec![reader("ana").grant()])).await.unwrap();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+}
+
 /// The server misses the restore, and then reaches only one new node, which has no majority.
 #[tokio::test]
 async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_nothing() {
@@ -138,6 +163,9 @@ async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_
     cluster.write([reader("ana").grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
     cluster.write([reader("bo").grant()]).await;
+    for line in ["admin appoint maria --read", "admin issue-token maria --out maria.token"] {
+        cluster.inforce(line).run().await.succeeded();
+    }
     server.kill();
     old.kill();
     new.iter().for_each(|node| node.start().unwrap());
@@ -159,7 +187,9 @@ async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_
     server.wipe().and_then(|()| server.start()).unwrap();
     reports(&cluster, 0, "has retired").await;
     keeps_answering(&cluster, Refused).await;
-    for line in ["grant cy read ward/4", "explain ana read ward/4"] {
+    for line in
+        ["grant cy read ward/4", "explain ana read ward/4", "audit --token-file maria.token"]
+    {
         let at_old = format!("{line} --timeout 1s --url {}", old.url);
         cluster.inforce(&at_old).run().await.ended(75, "has retired");
     }

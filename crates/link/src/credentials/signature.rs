@@ -148,14 +148,20 @@ impl Credentials {
     /// Whether a node of this member's authority has signed the record, with a certificate that
     /// neither the log nor a revocation list has revoked.
     pub fn believes(&self, signed: &SignedRecord) -> bool {
-        let Ok(signature) = postcard::from_bytes::<Signature>(&signed.signature) else {
-            return false;
-        };
+        self.check(signed).is_ok_and(|it| !ids(&it.certificates()).any(|id| self.is_revoked(id)))
+    }
+
+    /// Whether the record was signed under an authority that this member does not trust.
+    pub fn is_foreign(&self, signed: &SignedRecord) -> bool {
+        self.check(signed) == Err(BadSignature::Stranger)
+    }
+
+    fn check(&self, signed: &SignedRecord) -> Result<Signature, BadSignature> {
+        let signature = postcard::from_bytes(&signed.signature).or(Err(BadSignature::Altered))?;
         let loaded = self.current();
         let roots = RootCertStore::clone(&loaded.roots);
         let mut signers = Signers { roots, revoked: loaded.revoked.clone(), known: None };
-        signers.verify(&hash_of(&signed.record), &signature).is_ok()
-            && !ids(&signature.certificates()).any(|id| self.is_revoked(id))
+        signers.verify(&hash_of(&signed.record), &signature).map(|()| signature)
     }
 }
 

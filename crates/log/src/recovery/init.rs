@@ -24,6 +24,9 @@ use crate::{OperateError, Stamp};
 /// How long the members of a new cluster get to find each other and elect a leader.
 pub(crate) const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The end of [`REDIAL_TIME`], by which the leases of nodes that were stopped before it have run out.
+const LAST_STRETCH: Duration = Duration::from_millis(1_500);
+
 /// A year. It bounds how far a server that lies can push the generations into the future.
 const MAX_CLOCK_LAG_MS: u64 = 365 * 24 * 3_600_000;
 
@@ -74,29 +77,38 @@ pub async fn await_founding_wait(dialer: &Dialer, members: &[NodeAddress]) {
 ///
 /// Empty disks may be lost ones, and then only the caches remember that there was a cluster. So
 /// unless `force` is set, it is refused if one holds a history (D3).
+///
+/// Returns whether a cache was still answering near the end, which shows that other nodes run.
 pub async fn listen_for_caches(
     dialer: &Dialer,
     members: &[NodeAddress],
     force: bool,
-) -> Result<(), OperateError> {
+) -> Result<bool, OperateError> {
     founder(members)?;
     let clients: Vec<_> = members.iter().map(|member| client(dialer, member)).collect();
     let deadline = Instant::now() + REDIAL_TIME;
+    let mut answered_early = 0;
     loop {
         // Read before asking, so that the last answers come after the deadline.
         let is_last_round = Instant::now() >= deadline;
+        let is_early = Instant::now() + LAST_STRETCH < deadline;
         let mut seen = Position::ZERO;
+        let mut answered = 0;
         for node in &clients {
             let health = health(node).await?;
             if health.last.is_some() {
                 return Err(OperateError::NotEmpty(node.peer().name));
             }
             seen = seen.max(health.caches_seen.highest);
+            answered += health.caches_seen.answering;
+        }
+        if is_early {
+            answered_early = answered;
         }
         if seen > Position::ZERO && !force {
             return Err(OperateError::NeedsRestore(seen));
         } else if is_last_round {
-            return Ok(());
+            return Ok(answered > answered_early);
         }
         sleep(FORMATION_POLL).await;
     }

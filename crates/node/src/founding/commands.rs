@@ -36,17 +36,29 @@ impl Plan {
 
 /// Listens for servers at the empty `nodes`, and returns the histories that they know of. Unless
 /// the operator has said that those are to be `replaced`, there must be none (D3).
+///
+/// A history that still serves is replaced only by a restore whose `source` is of the same cluster.
+/// That has looked for the old nodes itself, so they must be beyond the operator's reach.
 pub async fn histories_to_replace(
     dialer: &Dialer,
     nodes: &[NodeAddress],
     replaced: bool,
+    source: Option<Origin>,
 ) -> Result<Vec<Origin>, OperateError> {
-    inforce_log::listen_for_caches(dialer, nodes, replaced).await?;
+    let is_any_served = inforce_log::listen_for_caches(dialer, nodes, replaced).await?;
     let mut histories = Vec::new();
     for node in nodes {
         let mut listed: Vec<Origin> = ask(dialer, node, RecordRequest::List).await?;
         listed.retain(|it| !histories.contains(it));
         histories.extend(listed);
+    }
+    let is_own = |source: Origin| histories.iter().all(|it| source.is_same_cluster(*it));
+    if is_any_served && !source.is_some_and(is_own) {
+        return Err(OperateError::Failed(
+            "a server that dials these nodes is still being served by others, which this would \
+             retire; stop those nodes first, or take these off the servers' lists"
+                .to_owned(),
+        ));
     }
     match histories.first().filter(|_| !replaced) {
         Some(history) => Err(OperateError::Failed(format!(

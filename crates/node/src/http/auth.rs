@@ -78,7 +78,7 @@ impl Caller {
     async fn authenticate(request: &Parts, api: &Api) -> Result<Self, Problem> {
         let token = inforce_http::bearer(&request.headers)?;
         let is_root = api.access.root.matches(token);
-        api.admit_to_rehearsal(is_root)?;
+        api.admit_to_history(is_root)?;
         let actor = match (Presented::parse(token), &api.access.provider) {
             _ if is_root => Actor::root(),
             (Some(token), _) => api.identify(&token)?,
@@ -95,7 +95,7 @@ impl Caller {
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
             api.screen(&self).await?;
             // A node that was starting has loaded its state by now.
-            api.admit_to_rehearsal(self.0.credential == Credential::Root)?;
+            api.admit_to_history(self.0.credential == Credential::Root)?;
             charge.transfer(api.payer_for(&self))?;
         }
         Ok(self)
@@ -116,10 +116,13 @@ impl FromRequestParts<Arc<Api>> for Operator {
 }
 
 impl Api {
-    /// H6: a client that still lists a rehearsal's node must go on to a real one.
-    fn admit_to_rehearsal(&self, is_root: bool) -> Result<(), Problem> {
+    /// H5, H6: only the real nodes know who is an administrator by now, so a client must go on to one.
+    fn admit_to_history(&self, is_root: bool) -> Result<(), Problem> {
         if !is_root && self.node.reader.is_rehearsal() {
             return Err(unavailable("this node holds a rehearsal, which serves only root"));
+        }
+        if !is_root {
+            crate::write::refuse_if_retired(&self.leases)?;
         }
         Ok(())
     }

@@ -56,6 +56,7 @@ impl Api {
                         excuse,
                     )
                 }),
+            rehearsal: rights.founding_kind == FoundingKind::Rehearsal,
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),

@@ -23,6 +23,7 @@ impl TurnedAway {
     pub(super) fn note(&self, server: CacheName, request: &LeaseRequest) {
         let (servers, seen) = &mut *self.0.lock();
         servers.insert(server);
+        seen.answering += u64::from(!request.health.refusing);
         seen.count = servers.len();
         seen.highest = seen.highest.max(request.applied.position);
         seen.term = seen.term.max(request.health.term);

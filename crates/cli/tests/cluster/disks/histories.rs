@@ -369,6 +369,10 @@ async fn founding_beside_an_old_node(command: &str) {
         let is_acknowledged = reply.status().is_success();
         (is_acknowledged, reply.text().await.unwrap().contains("a new cluster takes no request"))
     };
+    // `init` would refuse if it heard the server.
+    if command.starts_with("init") {
+        cluster.server(0).freeze();
+    }
     new.start().unwrap();
     let line = format!("{command} --peer {} --tls", new.address);
     let founding = cluster.inforce(&line).arg(cluster.operator_tls()).spawn();
@@ -379,6 +383,10 @@ async fn founding_beside_an_old_node(command: &str) {
     })
     .await;
     new.kill();
+    if command.starts_with("init") {
+        cluster.server(0).thaw();
+        assert_eq!(worker.check_waiting(&ana).await, Answer::Allow);
+    }
     let restarted = Instant::now();
     new.start().unwrap();
     eventually("it acknowledges", async || revoke().await.0).await;
