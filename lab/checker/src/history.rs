@@ -46,6 +46,8 @@ pub enum Event {
     OneNodeLeft(Vec<Server>, Node, Span),
     /// Throughout the span, this node could bring a server no leases from a majority.
     Isolated(Node, Span),
+    /// Part of a run with several histories, which has rules of its own.
+    Restores(crate::restores::Record),
 }
 
 /// What is known of the leases that one node granted between two looks at its status.

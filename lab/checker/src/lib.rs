@@ -16,6 +16,7 @@ mod model;
 pub mod record;
 mod report;
 mod requests;
+pub mod restores;
 mod rules;
 pub mod store;
 mod time;
@@ -58,6 +59,10 @@ impl<'a> Checker<'a> {
     pub fn conclude(&self, handles: impl IntoIterator<Item = Report>) -> Report {
         let mut report = Report::default();
         handles.into_iter().for_each(|handle| report.absorb(handle));
+        if rules::restores::judge(self, &mut report) {
+            rules::evidence::judge_any_run(self, &mut report);
+            return report;
+        }
         rules::writes::judge(self, &mut report);
         rules::exports::judge(self, &mut report);
         rules::inquiries::judge(self, &mut report);

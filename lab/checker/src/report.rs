@@ -44,6 +44,8 @@ pub enum Rule {
     Inquiry,
     /// The trail has each applied request once, in order, and is the same on every node.
     Trail,
+    /// Nodes that can hear that their history was replaced acknowledge nothing.
+    Retired,
     /// Writes go on without a minority, and everything comes back by itself.
     Progress,
     /// The run put the other rules to the test.
@@ -59,6 +61,8 @@ pub enum Count {
     JustChanged,
     Racing,
     Undecidable,
+    ChangedInAnotherHistory,
+    Unpreventable,
     UnderModel,
     ModelAllowed,
     Excluded,
@@ -77,6 +81,7 @@ pub enum Count {
     RefusedOverdue,
     RefusedStarved,
     RefusedUnderModel,
+    RefusedBesideOldNodes,
     OwedAnAnswer,
     Due,
     Sent,
@@ -110,6 +115,12 @@ impl Count {
             Self::JustChanged => "  whose answer the latest acknowledged write had just reversed",
             Self::Racing => "  reversed by a write that the asker had not yet been told of",
             Self::Undecidable => "  where either answer was right (an expiry or a write in doubt)",
+            Self::ChangedInAnotherHistory => {
+                "  that a replaced history or a rehearsal would answer otherwise"
+            }
+            Self::Unpreventable => {
+                "  stale, before the server or the old nodes could know of the restore"
+            }
             Self::UnderModel => "checks under a model that were answered, or rightly erred",
             Self::ModelAllowed => "  allowed",
             Self::Excluded => "  denied only for an exclusion",
@@ -128,6 +139,9 @@ impl Count {
             Self::RefusedOverdue => "  since the answer depended on an expiry that was overdue",
             Self::RefusedStarved => "  on a healthy server, excused by a stall of the machine",
             Self::RefusedUnderModel => "  under a model",
+            Self::RefusedBesideOldNodes => {
+                "  beside old nodes, by a server that had not heard the new ones"
+            }
             Self::OwedAnAnswer => "checks that had no excuse to refuse",
             Self::Due => "writes that fell due at the rate asked for",
             Self::Sent => "  sent",

@@ -4,6 +4,7 @@ pub(crate) mod checks;
 pub(crate) mod evidence;
 pub(crate) mod exports;
 pub(crate) mod inquiries;
+pub(crate) mod restores;
 pub(crate) mod stores;
 pub(crate) mod trail;
 pub(crate) mod waits;

@@ -17,6 +17,7 @@ mod nemesis;
 mod notice;
 mod probe;
 mod remote;
+mod restores;
 mod stall_monitors;
 mod testbed;
 mod workload;

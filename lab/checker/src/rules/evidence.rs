@@ -27,6 +27,11 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
         "most answers could have gone either way".into()
     });
     stores(checker, report);
+    judge_any_run(checker, report);
+}
+
+/// What does not depend on the workload.
+pub(crate) fn judge_any_run(checker: &Checker, report: &mut Report) {
     for event in checker.events {
         match event {
             Event::Failure(moment, what) => {
@@ -103,6 +108,6 @@ fn faults(checker: &Checker, stage: &Stage, report: &mut Report) {
     }
 }
 
-fn require_some(count: Count, report: &mut Report) {
+pub(super) fn require_some(count: Count, report: &mut Report) {
     report.require(Rule::Evidence, report.count(count) > 0, || format!("{count:?} is zero"));
 }

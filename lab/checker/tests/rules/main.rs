@@ -4,6 +4,7 @@ mod checks;
 mod history;
 mod leases;
 mod meaning;
+mod restores;
 mod runs;
 mod stores;
 mod writes;

@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, path::PathBuf, time::Duration};
 
-use inforce_protocol::LeaseLength;
+use inforce_protocol::{ClockSetting, LeaseLength};
 
 use crate::verify::administrator::Load;
 
@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// Fix the caches' lease [default: it adapts, and the run is judged by what was granted]
     #[arg(long, value_parser = crate::verify::lease)]
     pub(crate) lease: Option<LeaseLength>,
+    /// The --clock of every member [default: steady]
+    #[arg(long)]
+    pub(crate) clock: Option<ClockSetting>,
     /// Checks a second, by all workers together
     #[arg(long, default_value_t = 20_000)]
     pub(crate) checks: u64,
@@ -41,6 +44,9 @@ pub(crate) struct Args {
     /// Instead of the nodes' usual faults, restart them all while one stays dead or cut off
     #[arg(long)]
     pub(crate) absences: bool,
+    /// Instead of the usual changes and faults, restore and rehearse, while old nodes come back
+    #[arg(long, conflicts_with_all = ["absences", "layout"])]
+    pub(crate) restores: bool,
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,

@@ -7,7 +7,7 @@ use inforce_checker::{RECOVERY_TIME, history::Event};
 use tokio::time::sleep;
 
 use crate::chance;
-use crate::verify::{flags::Args, nemesis, testbed::Testbed};
+use crate::verify::{flags::Args, nemesis, restores, testbed::Testbed};
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
@@ -20,7 +20,12 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let seed = chance::seed(args.seed);
     println!("seed {seed}, logs and records in {}", dir.display());
 
-    crate::verify::runtime()?.block_on(perform(&args, seed, &dir))?;
+    let runtime = crate::verify::runtime()?;
+    match args.restores {
+        true => runtime.block_on(restores::perform(&args, seed, &dir))?,
+        false => runtime.block_on(perform(&args, seed, &dir))?,
+    }
+    drop(runtime);
     let verdict = crate::verify::judge::verdict(&dir.join("records"))?;
     if verdict == ExitCode::SUCCESS && args.dir.is_none() {
         fs::remove_dir_all(dir)?;

@@ -15,7 +15,7 @@ use inforce_checker::history::{self, Event, Fault, Reach};
 use inforce_checker::record::BEFORE_NEIGHBOURS;
 use inforce_faults::Network;
 use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
-use inforce_protocol::LeaseLength;
+use inforce_protocol::{ClockSetting, LeaseLength};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::{
@@ -97,6 +97,7 @@ impl Testbed {
         let fleet = Fleet::start(Config {
             nodes: args.nodes,
             spare_nodes: 1,
+            clock: args.clock,
             node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
             router: Some(network.clone()),
             proxied_nodes: true,
@@ -299,6 +300,7 @@ impl ProbeFlags<'_> {
             format!("--round={}", self.args.round),
             format!("--epoch={}", self.clock.epoch),
         ];
+        argv.splice(1..1, self.args.clock.map(|it| format!("{}={it}", ClockSetting::VARIABLE)));
         argv.push(match on_wire {
             true => format!("--administrator={}", self.wire),
             false => format!("--board={}", self.board.display()),
