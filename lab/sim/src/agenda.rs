@@ -18,6 +18,10 @@ impl Agenda {
         self.events.insert((at, self.added), Box::new(event));
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.events.len()
+    }
+
     /// Takes the next event, unless it is after `limit`.
     pub(crate) fn take_by(&mut self, limit: Time) -> Option<(Time, Event)> {
         let next = self.events.first_entry().filter(|next| next.key().0 <= limit)?;

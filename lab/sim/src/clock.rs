@@ -26,6 +26,9 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
 pub(crate) struct Clock {
     first_reading: u64,
     rate_ppm: u64,
+    /// How long it has stood still in all, once it `resumes`.
+    lost: Duration,
+    resumes: Time,
 }
 
 impl Clock {
@@ -43,16 +46,34 @@ impl Clock {
         Self {
             first_reading: 1 + dice.up_to(uptime).as_nanos() as u64,
             rate_ppm: dice.pick(rates_ppm),
+            lost: Duration::ZERO,
+            resumes: Time::ZERO,
         }
     }
 
+    /// The clock as it was at `from`, if it has then stood still `until` some later time.
+    pub(crate) fn stopped(self, from: Time, until: Time) -> Self {
+        let lost = self.lost + until.saturating_sub(from.max(self.resumes));
+        Self { lost, resumes: until.max(self.resumes), ..self }
+    }
+
+    /// The clock as it would be if it had never stood still.
+    pub(crate) fn unstopped(self) -> Self {
+        Self { lost: Duration::ZERO, resumes: Time::ZERO, ..self }
+    }
+
+    pub(crate) fn resumes(self) -> Time {
+        self.resumes
+    }
+
     pub(crate) fn read(self, now: Time) -> Moment {
+        let now = now.max(self.resumes) - self.lost;
         Moment(self.first_reading + now.as_nanos() as u64 * self.rate_ppm / MILLION)
     }
 
     /// The first time at which the clock reads `moment` or later.
     pub(crate) fn reaches(self, moment: Moment) -> Time {
         let ticks = moment.0.saturating_sub(self.first_reading);
-        Duration::from_nanos((ticks * MILLION).div_ceil(self.rate_ppm))
+        self.lost + Duration::from_nanos((ticks * MILLION).div_ceil(self.rate_ppm))
     }
 }

@@ -126,6 +126,12 @@ impl Env {
     /// Hangs up on a feed link. The delay stands for the pause before a cache dials again.
     pub(crate) fn refuse_feed(&mut self, from: NodeId, to: ServerId) {
         let backoff = self.dice.up_to(FEED_BACKOFF);
+        // A link closes once. Where a history has one node, repeated messages would multiply for ever.
+        let wire = self.network.wire(Party::Node(from), Party::Server(to), Lane::Feed);
+        if self.now < wire.closes_at && self.logs.len() > 1 {
+            return;
+        }
+        wire.closes_at = self.now + backoff;
         self.after(backoff, Event::Server(to, ToServer::FeedLinkClosed(from)));
     }
 

@@ -86,6 +86,8 @@ pub(crate) enum CacheTimer {
     Published,
     /// A pause between two effects is over.
     Resume,
+    /// A check waits for a round.
+    Bell,
     Stop,
     Exit,
 }

@@ -76,7 +76,8 @@ pub(crate) struct Judge {
 /// How far one history has come.
 #[derive(Default)]
 struct Progress {
-    acknowledged: Option<Rc<Entry>>,
+    /// Each entry that was acknowledged, and when.
+    acknowledged: Vec<(Time, Rc<Entry>)>,
     /// Hears each vouch as it is made, and so acknowledges sooner than the luckiest node could.
     eavesdropper: Collector,
     /// The most that each node has applied: before the log was rolled back, and after.
@@ -90,7 +91,13 @@ impl Judge {
         if is_outdated || log.is_rehearsal {
             return Some(&self.acknowledged);
         }
-        self.histories[log.id.0].acknowledged.as_ref()
+        self.histories[log.id.0].acknowledged.last().map(|(_, entry)| entry)
+    }
+
+    /// The last entry of `history` that had been acknowledged before `time`.
+    pub(crate) fn acknowledged_before(&self, history: HistoryId, time: Time) -> Option<&Rc<Entry>> {
+        let mut entries = self.histories[history.0].acknowledged.iter();
+        entries.rfind(|(at, _)| *at < time).map(|(_, entry)| entry)
     }
 
     pub(crate) fn applied(&mut self, node: NodeId, entry: &Entry) {
@@ -126,16 +133,16 @@ impl Judge {
         leases.push(lease);
     }
 
-    pub(crate) fn vouched(&mut self, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
+    pub(crate) fn vouched(&mut self, now: Time, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
         let eavesdropper = &mut self.histories[log.id.0].eavesdropper;
         eavesdropper.hear(node.name(), vouch);
         let in_force = eavesdropper.in_force(&log.last().head.history, &log.last().rosters);
-        self.acknowledge(log, in_force.position)
+        self.acknowledge(now, log, in_force.position)
     }
 
     /// Promise 1: somebody has found `position` to be in force.
-    pub(crate) fn acknowledge(&mut self, log: &Log, position: Position) -> Verdict {
-        let known = self.histories[log.id.0].acknowledged.as_ref();
+    pub(crate) fn acknowledge(&mut self, now: Time, log: &Log, position: Position) -> Verdict {
+        let known = self.acknowledged_before(log.id, Time::MAX);
         if position > known.unwrap_or(log.at(Position::ZERO)).position() {
             // The first roster replaces none, so it answers for its own entry.
             let roster = &log.at(position.previous().max(Position(1))).roster;
@@ -146,7 +153,7 @@ impl Judge {
                 NotOnMajority,
                 "{position} is acknowledged, and only {holders} of {roster:?} have had it"
             );
-            self.histories[log.id.0].acknowledged = Some(Rc::clone(entry));
+            self.histories[log.id.0].acknowledged.push((now, Rc::clone(entry)));
             let in_use = self.acknowledged.history;
             let is_released = !log.is_rehearsal && !entry.head.membership.held;
             if log.id == in_use || log.id > in_use && is_released {
@@ -172,11 +179,11 @@ impl Judge {
     }
 
     /// The log has been cut back, and with it what was acknowledged.
-    pub(crate) fn restored(&mut self, log: &Log) {
+    pub(crate) fn restored(&mut self, now: Time, log: &Log) {
         let end = log.last().position();
         self.acknowledged = Rc::clone(log.at(self.acknowledged.position().min(end)));
         let progress = &mut self.histories[log.id.0];
-        progress.acknowledged = Some(Rc::clone(&self.acknowledged));
+        progress.acknowledged.push((now, Rc::clone(&self.acknowledged)));
         progress.eavesdropper = Collector::default();
     }
 }

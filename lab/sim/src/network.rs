@@ -28,6 +28,8 @@ pub(crate) struct Wire {
     cut_until: Time,
     /// Since then it has carried every message promptly.
     pub(crate) disturbed_until: Time,
+    /// When the far end hears of the last hanging up.
+    pub(crate) closes_at: Time,
     /// Added to the latency of every message.
     pub(crate) delay: Time,
 }

@@ -63,6 +63,13 @@ impl<M: Model> Node<M> {
         self.process.as_ref().is_some_and(|process| process.knows_of(peer))
     }
 
+    /// Pauses the whole machine, with its clock.
+    pub(crate) fn freeze(&mut self, now: Time, until: Time) {
+        self.paused_until = until.max(self.paused_until);
+        self.clock = self.clock.stopped(now, until);
+        self.process.iter_mut().for_each(|process| process.set_clock(self.clock));
+    }
+
     pub(crate) fn crash(&mut self) {
         self.process = None;
         self.up_since = None;

@@ -25,6 +25,8 @@ pub enum Scene {
     Storm,
     /// The same, while operators restore and rehearse, and old nodes run on.
     Foundings,
+    /// The same as the first, on virtual machines that are paused, moved and put back to snapshots.
+    Pauses,
 }
 
 impl Scene {

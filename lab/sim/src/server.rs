@@ -1,14 +1,20 @@
 //! A server: a cache that starts, loads, stops and crashes, and the regions that it leaves behind.
 
+mod hypervisor;
 mod process;
 mod region;
+mod rounds;
 mod worker;
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use hypervisor::Hypervisor;
+pub(crate) use hypervisor::Image;
+use inforce_index::machine::HostAnchor;
 use inforce_protocol::{
-    FoundingRecord, Foundings, Incarnation, LeaseLength, Moment, SignedRecord, ToFeeder, ToGrantor,
+    ClockTrust, FoundingRecord, Foundings, Incarnation, LeaseLength, Moment, SignedRecord,
+    ToFeeder, ToGrantor,
 };
 use process::{Ending, Process};
 use region::Region;
@@ -30,9 +36,16 @@ const LOAD_TIMEOUT: Duration = ms(300);
 const CARRY_EVERY: Duration = ms(1_000);
 
 /// What outlasts any one process on a server.
+#[derive(Clone)]
 pub(crate) struct Host {
     id: ServerId,
     clock: Clock,
+    pub(crate) trust: ClockTrust,
+    hypervisor: Hypervisor,
+    /// Its deadline then proves nothing by itself, and only its answers are judged.
+    was_reverted: bool,
+    /// Whether a check that finds no lease waits for one.
+    pub(crate) checks_wait: bool,
     /// Without one, the length adapts.
     pub(crate) lease: Option<LeaseLength>,
     pub(crate) paused_until: Time,
@@ -59,12 +72,14 @@ pub(crate) struct Host {
     loads: usize,
 }
 
+#[derive(Clone)]
 enum Cache<M: Model> {
     Down,
     Loading,
     Running(Box<Process<M::Index>>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Server<M: Model> {
     pub(crate) host: Host,
     cache: Cache<M>,
@@ -76,6 +91,10 @@ impl<M: Model> Server<M> {
         let host = Host {
             id,
             clock: Clock::of_cache(dice),
+            trust: ClockTrust::Steady,
+            hypervisor: Hypervisor::default(),
+            was_reverted: false,
+            checks_wait: false,
             lease,
             paused_until: Time::ZERO,
             slow: Default::default(),
@@ -114,6 +133,11 @@ impl<M: Model> Server<M> {
         self.cache = Cache::Down;
         self.host.paused_until = Time::ZERO;
         self.host.run_id.0 += 1;
+    }
+
+    /// When the check began that its worker is waiting with, if any.
+    pub(crate) fn waiting_since(&self) -> Option<Time> {
+        self.worker.waiting_since()
     }
 
     pub(crate) fn run_worker(&mut self, env: &mut Env) -> Verdict {
@@ -215,8 +239,19 @@ impl Host {
     /// Promise 2, for a check that began now in any region, without waiting for a worker to try.
     pub(crate) fn check_fresh(&self, env: &Env) -> Verdict {
         let now = self.clock.read(env.now);
-        let mut open = self.regions.iter().filter(|region| now < region.deadline());
+        let mut open = self.regions.iter().filter(|region| {
+            let at = self.at_the_latest(env.now, now, region.anchor.get());
+            env.now >= self.frozen_until() && at.is_some_and(|at| at < region.deadline())
+        });
         open.try_for_each(|region| judge::fresh(self.id, &region.state(), region.required(env)))
+    }
+
+    /// C11: the reading `at` of its own clock, with any time added that the clock may have lost.
+    fn at_the_latest(&self, now: Time, at: Moment, anchor: Option<HostAnchor>) -> Option<Moment> {
+        if self.trust == ClockTrust::Steady {
+            return Some(at);
+        }
+        Some(anchor?.correct(at, self.hypervisor.read(now)?)?.max(at))
     }
 
     /// H1: keeps the records that `node` has `shown`, and carries it those that it lacks.

@@ -43,7 +43,7 @@ pub(crate) trait Ledger {
 }
 
 /// A cache's copy, which applies deltas.
-pub(crate) trait Index {
+pub(crate) trait Index: Clone {
     fn load(snapshot: &[u8], position: Position) -> Self;
 
     /// Applies a delta, or several that have been put end to end.

@@ -76,12 +76,25 @@ pub(crate) enum Count {
     ServerDisksLost,
     PartitionsBetweenHistories,
     StaleAnswersThatNobodyCouldPrevent,
+    ServersFrozen,
+    NodesFrozen,
+    Migrations,
+    Reverts,
+    RoundsConfirmed,
+    ChecksAnsweredByTheHostsClock,
+    ChecksAnsweredByALeaseThatHadEnded,
 }
 
 impl Count {
     /// The scene that must exercise it. The counts are listed in the order of the scenes.
     fn scene(self) -> Scene {
-        if self < Self::HistoriesRestored { Scene::Storm } else { Scene::Foundings }
+        if self < Self::HistoriesRestored {
+            Scene::Storm
+        } else if self < Self::ServersFrozen {
+            Scene::Foundings
+        } else {
+            Scene::Pauses
+        }
     }
 }
 

@@ -4,6 +4,7 @@ mod consensus;
 mod contacts;
 mod drills;
 mod foundings;
+mod pauses;
 mod recovery;
 mod storm;
 
@@ -16,7 +17,7 @@ use crate::clock::Time;
 use crate::dice::Dice;
 use crate::env::Env;
 use crate::event::{CacheTimer, Event, ToServer};
-use crate::judge::{Verdict, Violation};
+use crate::judge::{Verdict, Violation, require};
 use crate::log::{HistoryId, Log};
 use crate::node::{Disk, Node};
 use crate::party::{NodeId, ServerId};
@@ -24,6 +25,9 @@ use crate::plan::{Plan, Regime, Scene};
 use crate::server::Server;
 use crate::store::{Bits, Hospital, Model};
 use crate::tally::{Count, Tally};
+
+/// A run that has this many waiting would go on to take all of the machine's memory.
+const MAX_EVENTS: usize = 1_000_000;
 
 /// Runs one scene of one seed from beginning to end.
 pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violation> {
@@ -103,8 +107,7 @@ impl<M: Model> World<M> {
         }
     }
 
-    fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
-        self.env.note(format_args!("{plan:?}"));
+    fn begin(&mut self) {
         self.elect();
         self.start_members();
         for (id, server) in self.servers.iter().enumerate() {
@@ -112,9 +115,14 @@ impl<M: Model> World<M> {
             self.env.after(Duration::ZERO, Event::Worker(ServerId(id)));
         }
         self.env.after(Duration::ZERO, Event::Write);
+    }
 
+    fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
+        self.env.note(format_args!("{plan:?}"));
+        self.begin();
         match plan.scene {
             Scene::Storm => self.storm(plan)?,
+            Scene::Pauses => self.pauses(plan)?,
             Scene::Foundings => self.foundings(plan)?,
         }
         if plan.regime.has_random_policy() {
@@ -156,11 +164,14 @@ impl<M: Model> World<M> {
     }
 
     fn paused_until(&self, event: &Event) -> Option<Time> {
+        let host = |server: &ServerId| &self.servers[server.0].host;
         match event {
             Event::Node(node, _) => Some(self.nodes[node.0].paused_until),
-            Event::Server(_, ToServer::Timer(_, CacheTimer::Publish)) => None,
-            Event::Server(server, _) => Some(self.servers[server.0].host.paused_until),
-            Event::Worker(_) | Event::Commit(..) | Event::Write | Event::Contacts => None,
+            Event::Server(it, ToServer::Timer(_, CacheTimer::Publish)) | Event::Worker(it) => {
+                Some(host(it).frozen_until())
+            }
+            Event::Server(it, _) => Some(host(it).paused_until.max(host(it).frozen_until())),
+            Event::Commit(..) | Event::Write | Event::Contacts => None,
         }
     }
 
@@ -169,6 +180,7 @@ impl<M: Model> World<M> {
             self.env.note(format_args!("{event}"));
         }
         self.env.tally.count(Count::Steps);
+        require!(self.env.agenda.len() < MAX_EVENTS, Stuck, "messages multiply without end");
         match event {
             Event::Node(node, event) => self.nodes[node.0].handle(&mut self.env, event)?,
             Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,

@@ -17,7 +17,7 @@ const BULK_RANGES: usize = 2;
 
 pub(super) struct Feed {
     node: NodeId,
-    clock: Clock,
+    pub(super) clock: Clock,
     window: Window<TrueRange>,
     subscribers: BTreeMap<ServerId, Subscriber>,
     pacer: Pacer,

@@ -105,6 +105,11 @@ impl<L: Ledger> Process<L> {
         process
     }
 
+    pub(super) fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
+        self.feed.clock = clock;
+    }
+
     pub(super) fn knows_of(&self, peer: NodeId) -> bool {
         self.applied.members.contains(&peer)
     }
@@ -159,6 +164,13 @@ impl<L: Ledger> Process<L> {
             }
             ToGrantor::Confirm(incarnation, id) => {
                 let reply = self.grantor.confirm(self.clock.read(env.now), incarnation, id);
+                if reply.floor.is_ok() {
+                    env.judge.check_grantor(
+                        self.id,
+                        self.applied.history,
+                        env.disks[self.id.0].knows,
+                    );
+                }
                 env.tell_server(
                     self.id,
                     from,
@@ -383,7 +395,7 @@ impl<L: Ledger> Process<L> {
         if let Some(vouch) = self.grantor.vouch(now) {
             env.note(format_args!("    {} vouches for {}", self.id, vouch.position()));
             env.tally.count(Count::Vouches);
-            env.judge.vouched(&env.logs[self.applied.history.0], self.id, vouch)?;
+            env.judge.vouched(env.now, &env.logs[self.applied.history.0], self.id, vouch)?;
             self.collector.hear(self.id.name(), vouch);
             self.collect(env)?;
             self.news.vouch = vouch;
@@ -409,7 +421,7 @@ impl<L: Ledger> Process<L> {
         let Entry { head, rosters, .. } = &*self.applied;
         self.in_force = self.collector.in_force(&head.history, rosters).position;
         self.feed.burst = self.in_force < self.burst_upto;
-        env.judge.acknowledge(&env.logs[self.applied.history.0], self.in_force)
+        env.judge.acknowledge(env.now, &env.logs[self.applied.history.0], self.in_force)
     }
 
     fn survey(&mut self, env: &mut Env) -> Verdict {

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::{Incarnation, Moment, Position, ToFeeder};
+use inforce_protocol::{Incarnation, Moment, Position, ToFeeder, ToGrantor};
 
 use super::Host;
 use super::region::Region;
+use super::rounds::Rounds;
 use crate::clock::{Time, ms};
 use crate::env::Env;
-use crate::event::{CacheTimer, ToNode, ToServer, TrueRange};
-use crate::judge::{Knowledge, Verdict, Violation, require};
+use crate::event::{CacheTimer, Event, ToNode, ToServer, TrueRange};
+use crate::judge::{self, Knowledge, Verdict, Violation, require};
 use crate::log::{Entry, Snapshot};
 use crate::network::Lane;
 use crate::node::Shown;
@@ -33,8 +34,11 @@ pub(super) enum Ending {
     Reload,
 }
 
+#[derive(Clone)]
 pub(super) struct Process<I> {
+    incarnation: Incarnation,
     replica: Replica,
+    rounds: Rounds,
     index: I,
     region: Rc<Region>,
     /// The state before the region's. A deadline that was on its way may rest on that one (R2).
@@ -50,6 +54,8 @@ pub(super) struct Process<I> {
     busy: bool,
     applying: Option<(Bytes, Position)>,
     leaving: bool,
+    /// The name that it has given up, until it has carried out the effects of that.
+    old_name: Option<Incarnation>,
     /// What it has heard of histories. That counts against it once it has carried out its effects.
     heard: Knowledge,
     /// When the round timer is set for.
@@ -62,15 +68,15 @@ impl<I: Index> Process<I> {
         host: &mut Host,
         from: &Snapshot,
     ) -> Result<Self, Violation> {
-        // The first byte lets a trace say whose incarnation it is.
-        let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
-        let incarnation = Incarnation(name.to_le_bytes());
-        env.newest.insert(host.id, incarnation);
+        let incarnation = new_incarnation(env, host);
         let entry = &from.entry;
         let now = host.clock.read(env.now);
         let mut process = Self {
             replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone())
-                .after_pause(host.last_pause.clone()),
+                .after_pause(host.last_pause.clone())
+                .with_clock(host.trust),
+            incarnation,
+            rounds: Rounds::default(),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry), host.knows)),
             earlier: Rc::clone(entry),
@@ -82,15 +88,41 @@ impl<I: Index> Process<I> {
             busy: false,
             applying: None,
             leaving: false,
+            old_name: None,
             heard: host.knows,
             tick_at: env.now,
         };
         process.check_state(env, host, entry)?;
         host.regions.retain(|region| now < region.deadline());
         host.regions.push(Rc::clone(&process.region));
+        process.watch_host(env, host);
         process.dial_members(env, host);
         host.set_timer(env, Duration::ZERO, CacheTimer::Round);
         Ok(process)
+    }
+
+    /// The machine has been put back to an image, whose timers have long since rung.
+    pub(super) fn set_timers_again(&mut self, env: &mut Env, host: &Host) {
+        env.newest.insert(host.id, self.incarnation);
+        self.tick_at = env.now;
+        // Its feeder has sent what it no longer has, which no real link survives for long.
+        if let Some(feeder) = self.feeder {
+            let delay = env.outage();
+            env.after(delay, Event::Server(host.id, ToServer::FeedLinkClosed(feeder)));
+        }
+        let applying =
+            if self.applying.is_some() { CacheTimer::Publish } else { CacheTimer::Published };
+        let timers = [
+            Some(CacheTimer::Round),
+            self.busy.then_some(applying),
+            self.leaving.then_some(CacheTimer::Exit),
+        ];
+        let dials = self.dialing.iter().copied().map(CacheTimer::Dialed);
+        timers
+            .into_iter()
+            .flatten()
+            .chain(dials)
+            .for_each(|it| host.set_timer(env, Duration::ZERO, it));
     }
 
     pub(super) fn feeder(&self) -> Option<NodeId> {
@@ -150,12 +182,23 @@ impl<I: Index> Process<I> {
         if self.next_tick(env, host) < self.tick_at {
             self.set_round_timer(env, host);
         }
+        self.watch_host(env, host);
+        self.rounds.advance(env, host, &self.region, &mut self.replica);
         let ending = self.work(env, host)?;
         if ending.is_some() || env.now >= host.paused_until && !self.leaving {
             host.knows.add(self.heard);
             self.region.knows.set(host.knows);
         }
         Ok(ending)
+    }
+
+    /// C11: after a break in the host's clock, it goes on under a new name.
+    fn watch_host(&mut self, env: &mut Env, host: &Host) {
+        // The real driver carries out every effect before it looks again. This one may be paused first.
+        if self.old_name.is_none() && self.rounds.has_break(env, host, &self.region) {
+            self.incarnation = new_incarnation(env, host);
+            self.old_name = Some(self.replica.rename(host.clock.read(env.now), self.incarnation));
+        }
     }
 
     fn hear_records(&mut self, env: &mut Env, host: &mut Host, from: NodeId, shown: &Shown) {
@@ -185,6 +228,7 @@ impl<I: Index> Process<I> {
                 self.busy = false;
                 self.replica.published();
             }
+            CacheTimer::Bell => self.rounds.is_awaited = true,
             CacheTimer::Stop => {
                 env.tally.count(Count::CachesLeft);
                 self.leaving = true;
@@ -201,6 +245,11 @@ impl<I: Index> Process<I> {
     fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
         loop {
             let Some(effect) = self.replica.next_effect() else {
+                if let Some(old) = self.old_name.take() {
+                    for &node in &self.dialed {
+                        host.tell(env, node, ToNode::Lease(host.id, ToGrantor::Left(old)));
+                    }
+                }
                 let Some(next) = self.inbox.pop_front_if(|_| !self.busy) else { return Ok(None) };
                 self.offer(env, host, next);
                 continue;
@@ -248,7 +297,8 @@ impl<I: Index> Process<I> {
                 host.set_timer(env, takes, CacheTimer::Publish);
             }
             Effect::SetDeadline(deadline) => self.set_deadline(env, host, deadline)?,
-            Effect::Explain(_) | Effect::SetOverdue(_) | Effect::SetConfirmed(_) => {}
+            Effect::SetConfirmed(round) => self.rounds.confirm(env, host, &self.region, round)?,
+            Effect::Explain(_) | Effect::SetOverdue(_) => {}
             Effect::Close => self.region.set_deadline(Moment::ZERO),
             Effect::Tell(node, message) => {
                 host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));
@@ -281,9 +331,13 @@ impl<I: Index> Process<I> {
     }
 
     fn set_deadline(&self, env: &Env, host: &Host, deadline: Moment) -> Verdict {
-        let until = host.clock.reaches(deadline);
+        self.region.set_deadline(deadline);
+        if host.was_reverted {
+            return Ok(());
+        }
+        let until = host.clock.unstopped().reaches(deadline);
         let state = self.region.state();
-        let backs = |state| env.judge.backs(self.region.incarnation, state, until);
+        let backs = |state| self.is_backed(env, state, until);
         require!(
             until <= env.now || backs(&state) || backs(&self.earlier),
             Unproven,
@@ -291,15 +345,20 @@ impl<I: Index> Process<I> {
             host.id,
             state.position()
         );
-        self.region.set_deadline(deadline);
-        Ok(())
+        // K1: a check that began before the deadline may still be waiting, even if that has passed.
+        judge::fresh(host.id, &state, env.judge.acknowledged_before(state.history, until))
+    }
+
+    /// Effects from before a change of name rest on the old name's leases.
+    fn is_backed(&self, env: &Env, state: &Entry, until: Time) -> bool {
+        self.old_name.iter().chain([&self.incarnation]).any(|&it| env.judge.backs(it, state, until))
     }
 
     /// R2: by the time of a report, the deadline rests on the roster of the state that it reports.
     fn check_roster(&self, env: &Env, host: &Host, state: &Entry) -> Verdict {
-        let until = host.clock.reaches(self.region.deadline());
+        let until = host.clock.unstopped().reaches(self.region.deadline());
         require!(
-            until <= env.now || env.judge.backs(self.region.incarnation, state, until),
+            until <= env.now || host.was_reverted || self.is_backed(env, state, until),
             Unproven,
             "{} reports {} with a deadline that rests on an earlier roster",
             host.id,
@@ -348,7 +407,7 @@ impl<I: Index> Process<I> {
 
     fn tell_feeder(&self, env: &mut Env, host: &Host, message: ToFeeder) {
         if let Some(feeder) = self.feeder {
-            host.tell(env, feeder, ToNode::Feed(host.id, self.region.incarnation, message));
+            host.tell(env, feeder, ToNode::Feed(host.id, self.incarnation, message));
         }
     }
 
@@ -391,4 +450,12 @@ impl<I: Index> Process<I> {
             self.replica.connected(now, node.name());
         }
     }
+}
+
+fn new_incarnation(env: &mut Env, host: &Host) -> Incarnation {
+    // The first byte lets a trace say whose incarnation it is.
+    let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
+    let incarnation = Incarnation(name.to_le_bytes());
+    env.newest.insert(host.id, incarnation);
+    incarnation
 }

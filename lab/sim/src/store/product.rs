@@ -60,6 +60,12 @@ impl Ledger for ProductLedger {
     }
 }
 
+impl Clone for ProductIndex {
+    fn clone(&self) -> Self {
+        Self::load(&self.checkpoint(), self.0.position())
+    }
+}
+
 impl Index for ProductIndex {
     fn load(snapshot: &[u8], position: Position) -> Self {
         let writer = Writer::create(None, Origin::default(), Incarnation([0; 16]));

@@ -112,7 +112,7 @@ impl<M: Model> World<M> {
         self.nodes.iter_mut().for_each(|node| node.crash());
         let term = self.env.dice.pick(&[0, 1]);
         self.env.log_mut().restore(position, term);
-        self.env.judge.restored(&self.env.logs[self.env.current.0]);
+        self.env.judge.restored(self.env.now, &self.env.logs[self.env.current.0]);
         self.writes[self.env.current.0].retain(|write| write.position <= position);
         if self.env.dice.chance(HELD_RESTORES) {
             self.env.log_mut().set_held(true);

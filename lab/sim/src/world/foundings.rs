@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use inforce_protocol::{Origin, Position};
+use inforce_protocol::{ClockTrust, Origin, Position};
 use strum::VariantArray;
 
 use super::World;
@@ -59,6 +59,7 @@ enum Mishap {
 impl<M: Model> World<M> {
     pub(super) fn foundings(&mut self, plan: &Plan) -> Verdict {
         self.follow_contacts();
+        self.deal_clocks(&[ClockTrust::Steady, ClockTrust::Steady, ClockTrust::None]);
         for server in 0..self.servers.len() {
             self.servers[server].host.seeds = Some(self.any_seeds());
         }

@@ -6,6 +6,7 @@ use super::World;
 use crate::clock::ms;
 use crate::judge::{Verdict, require};
 use crate::plan::{LONGEST_FAULT, Plan, Weather};
+use crate::server::Server;
 use crate::store::Model;
 
 /// After the last fault has ended: a redial or a node's silence, a suppression, and slack.
@@ -54,6 +55,9 @@ impl<M: Model> World<M> {
             Some("a cache refuses")
         } else if states().flatten().any(|state| state.history != last.history) {
             Some("a cache follows another history")
+        } else if self.servers.iter().filter_map(Server::waiting_since).any(|it| now > it + PROMPT)
+        {
+            Some("a check is waiting")
         } else if self.longest_wait() > PROMPT {
             Some("a write is waiting")
         } else if !last.members.iter().all(|node| self.nodes[node.0].is_vouching(now)) {

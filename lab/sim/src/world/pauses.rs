@@ -1,0 +1,183 @@
+//! A storm on virtual machines, whose clocks stand still while they are paused.
+//!
+//! Only servers are put back to snapshots here. A node that may have been reverted restarts before
+//! it says anything, and the ordinary crash of a node already starts it from any old disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use inforce_protocol::{ClockTrust, HOST_SKEW};
+use strum::VariantArray;
+
+use super::World;
+use super::storm::BOTH_LANES;
+use crate::clock::ms;
+use crate::judge::Verdict;
+use crate::network::{Cut, Lane};
+use crate::party::{NodeId, Party, ServerId};
+use crate::plan::Plan;
+use crate::server::Image;
+use crate::store::Model;
+use crate::tally::Count;
+
+/// The host's clock cannot show a much quicker one. Without a clock, a revert may take no time at all.
+const QUICKEST_REVERT: Duration = ms(100);
+
+#[derive(Clone, Copy, Debug, VariantArray)]
+enum Interruption {
+    FreezeServer,
+    FreezeNode,
+    Migrate,
+    TakeImage,
+    Revert,
+    /// An image is taken, and the replies to what the server then asks arrive only after the revert.
+    RevertAheadOfReplies,
+    /// A server reports entries that only its feeder has, and loses them before the other nodes catch up.
+    RevertBehindReports,
+}
+
+impl<M: Model> World<M> {
+    pub(super) fn pauses(&mut self, plan: &Plan) -> Verdict {
+        let virtual_clocks = [ClockTrust::Host, ClockTrust::None];
+        self.deal_clocks(&ClockTrust::ALL);
+        let trust = self.env.dice.pick(&virtual_clocks);
+        self.servers[0].host.virtualize(trust, &mut self.env.dice);
+        let servers = (0..self.servers.len()).map(ServerId);
+        let guests = servers.filter(|it| virtual_clocks.contains(&self.servers[it.0].host.trust));
+        self.storm_on_guests(plan, &Vec::from_iter(guests))
+    }
+
+    /// Gives each server one of the `clocks`, and checks that wait.
+    pub(super) fn deal_clocks(&mut self, clocks: &[ClockTrust]) {
+        for server in &mut self.servers {
+            server.host.virtualize(self.env.dice.pick(clocks), &mut self.env.dice);
+            server.host.checks_wait = true;
+        }
+    }
+
+    fn storm_on_guests(&mut self, plan: &Plan, guests: &[ServerId]) -> Verdict {
+        let mut kinds = vec![self.env.dice.pick(Interruption::VARIANTS)];
+        for &kind in Interruption::VARIANTS {
+            kinds.extend(std::iter::repeat_n(kind, self.env.dice.pick(&[0, 0, 1, 4])));
+        }
+        let mut images = BTreeMap::new();
+        // A guest distrusts its host's clock for some seconds after a pause, so this storm is longer.
+        while self.env.now < 2 * plan.storm {
+            let gap = self.env.dice.up_to(plan.fault_gap);
+            self.run_for(gap)?;
+            if self.env.dice.chance(0.5) {
+                let fault = self.env.dice.pick(&plan.faults);
+                self.strike(fault);
+            } else {
+                let kind = self.env.dice.pick(&kinds);
+                let guest = self.env.dice.pick(guests);
+                self.interrupt(kind, guest, &mut images)?;
+            }
+        }
+        let thaws = self.servers.iter().map(|it| it.host.frozen_until());
+        let thaws = thaws.chain(self.nodes.iter().map(|it| it.paused_until));
+        self.run_for(thaws.max().unwrap_or_default().saturating_sub(self.env.now))
+    }
+
+    fn interrupt(
+        &mut self,
+        kind: Interruption,
+        guest: ServerId,
+        images: &mut BTreeMap<ServerId, Image<M>>,
+    ) -> Verdict {
+        let node = self.env.any_member();
+        // The short ones can hide in the skew between two hosts.
+        let longest =
+            self.env.dice.pick(&[2 * HOST_SKEW, 2 * HOST_SKEW, ms(500), ms(3_000), ms(8_000)]);
+        let span = self.env.dice.up_to(longest);
+        let now = self.env.now;
+        self.env.note(format_args!("FAULT: {kind:?} ({node} or {guest}, for {span:?})"));
+        let server = &mut self.servers[guest.0];
+        match kind {
+            Interruption::FreezeServer => {
+                self.env.tally.count(Count::ServersFrozen);
+                server.host.freeze(now, now + span);
+            }
+            Interruption::FreezeNode => {
+                self.env.tally.count(Count::NodesFrozen);
+                self.nodes[node.0].freeze(now, now + span);
+            }
+            Interruption::Migrate => {
+                self.env.tally.count(Count::Migrations);
+                server.host.freeze(now, now + span);
+                server.host.migrate(&mut self.env.dice);
+                // The switches may take a while to find it.
+                let unreachable = self.env.outage();
+                self.hold_replies(guest, BOTH_LANES, unreachable);
+            }
+            Interruption::TakeImage => _ = images.insert(guest, server.image(now)),
+            Interruption::Revert => {
+                images.get(&guest).into_iter().for_each(|it| self.revert(guest, it, span))
+            }
+            Interruption::RevertAheadOfReplies => {
+                let image = server.image(now);
+                let first_run = self.env.dice.spell(ms(400));
+                let second_run = self.env.dice.spell(ms(400));
+                self.hold_replies(guest, BOTH_LANES, first_run + span + second_run);
+                self.run_for(first_run)?;
+                self.revert(guest, &image, span);
+            }
+            Interruption::RevertBehindReports => self.revert_behind_reports(guest, span / 8)?,
+        }
+        Ok(())
+    }
+
+    /// The nodes lag for longer than a guest distrusts its host's clock after a revert.
+    fn revert_behind_reports(&mut self, guest: ServerId, takes: Duration) -> Verdict {
+        let image = self.servers[guest.0].image(self.env.now);
+        let lag = ms(3_000) + self.env.dice.up_to(ms(2_000));
+        for node in NodeId::all().filter(|&it| Some(it) != self.servers[guest.0].feeder()) {
+            self.nodes[node.0].stalled_until = self.env.now + lag;
+        }
+        self.write();
+        self.run_for(ms(300))?;
+        self.revert(guest, &image, takes);
+        self.hold_replies(guest, &[Lane::Feed], lag);
+        self.run_for(lag)
+    }
+
+    fn revert(&mut self, guest: ServerId, image: &Image<M>, takes: Duration) {
+        self.env.tally.count(Count::Reverts);
+        self.env.note(format_args!("    {guest} is put back to its image"));
+        let is_timed = self.servers[guest.0].host.trust == ClockTrust::Host;
+        let resumes = self.env.now + if is_timed { takes.max(QUICKEST_REVERT) } else { takes };
+        self.servers[guest.0].revert(&mut self.env, image, resumes);
+    }
+
+    fn hold_replies(&mut self, guest: ServerId, lanes: &[Lane], span: Duration) {
+        for node in NodeId::all() {
+            for &lane in lanes {
+                let wire = self.env.network.wire(Party::Node(node), Party::Server(guest), lane);
+                wire.cut(Cut::Holds, self.env.now + span);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+    use crate::plan::Regime;
+    use crate::store::Bits;
+    use crate::{Scene, Violation};
+
+    #[test]
+    fn a_paused_server_that_trusts_its_own_clock_is_caught() {
+        let is_stale = |&seed: &u64| {
+            let mut dice = Dice::new(seed);
+            let plan = Plan::draw(Scene::Pauses, Regime::Adaptive, &mut dice);
+            let mut world = World::<Bits>::new(&plan, dice, false);
+            world.begin();
+            world.deal_clocks(&[ClockTrust::Steady]);
+            matches!(world.storm_on_guests(&plan, &[ServerId(0)]), Err(Violation::Stale(_)))
+        };
+        let stale = (0..100).filter(is_stale).count();
+        assert!(stale >= 10, "only {stale} of 100 seeds give a stale answer");
+    }
+}
