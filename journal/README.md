@@ -133,6 +133,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | page | decision | status |
 | --- | --- | --- |
 | [The simulation](simulation.md) | The product's own protocol code runs in a deterministic simulation. | stands |
+| [Testing restores and pauses](testing-restores-and-pauses.md) | The judge excuses a stale answer only where nobody could have known, by its own account of who heard from whom. | stands |
 | [Judging from outside](judging-from-outside.md) | A checker judges recorded answers by position, with no common clock. | stands |
 | [The oracle](oracle.md) | One randomized test holds every tool to a brute-force model. | stands |
 | [Testing the leases that ship](testing-default-leases.md) | The cluster tests run with adaptive leases, and again with fixed ones. | stands |

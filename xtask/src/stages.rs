@@ -20,6 +20,9 @@ pub(crate) const STAGES: &[Stage] = &[
     verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
     verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
     verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
+    verifying("verify-restores", || verify(7, "--restores --duration 190s")),
+    verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
+    verifying("verify-no-clock", || verify(9, "--clock none --duration 220s")),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
