@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use self::offset::Hidden;
-use self::outside::Outside;
+use self::outside::{LONG_PAUSE, Outside};
 pub(crate) use self::peer_clocks::{PeerClocks, Ping, Pong};
 pub(crate) use self::timeline::{Pause, Timeline};
 
@@ -53,13 +53,16 @@ pub(crate) struct Pauses {
     /// Cancelled once a revert cannot be ruled out any more.
     pub(crate) reverted: CancellationToken,
     wall_clock: WallClock,
+    has_only_peers: bool,
 }
 
 impl Pauses {
     pub(crate) fn new(clock: &MachineClock, wall_clock: WallClock) -> Self {
+        let outside = Outside::of(clock);
         Self {
+            has_only_peers: outside.has_no_device(),
             timeline: Mutex::new(Timeline::new(FREEZE, boottime())),
-            outside: Mutex::new(Outside::of(clock)),
+            outside: Mutex::new(outside),
             peer_clocks: PeerClocks::new(!matches!(clock, MachineClock::Steady)),
             suspect_since: Mutex::default(),
             reverted: CancellationToken::new(),
@@ -104,7 +107,13 @@ impl Pauses {
 
     /// Notes a `peer`'s answer to a [`Ping`].
     pub(crate) fn hear(&self, peer: NodeName, pong: Pong) {
-        self.peer_clocks.hear(peer, pong, boottime(), |hidden| self.note(hidden));
+        self.peer_clocks.hear(peer, pong, boottime(), |hidden| {
+            self.note(hidden);
+            // Otherwise one peer whose clock leaps could have all the others start again.
+            if self.has_only_peers && hidden.length >= LONG_PAUSE {
+                self.reverted.cancel();
+            }
+        });
     }
 
     /// Reads the clocks of this machine. Returns whether they would show even a short pause.
@@ -149,6 +158,21 @@ mod tests {
 
     use super::outside::tests::Host;
     use super::*;
+
+    #[test]
+    fn a_long_pause_that_a_peer_shows_restarts_only_a_node_with_no_device_of_its_own() {
+        for has_only_peers in [true, false] {
+            let node = Pauses {
+                has_only_peers,
+                ..Pauses::new(&MachineClock::Untrusted, WallClock::default())
+            };
+            let pong = node.peer_clocks.answer(node.peer_clocks.ping().unwrap());
+            let mut later = pong;
+            later.nanos += 600_000_000_000;
+            [pong, later].into_iter().for_each(|it| node.hear(1.into(), it));
+            assert_eq!(node.reverted.is_cancelled(), has_only_peers);
+        }
+    }
 
     #[test]
     fn a_short_pause_is_taken_for_a_revert_unless_a_peer_then_answers_on_an_old_link() {

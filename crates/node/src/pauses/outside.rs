@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::offset::{Hidden, Offset, SHORTEST_PAUSE, Sample};
 
 /// After a pause this long, nothing can rule out a revert. A live migration stops a machine for less.
-const LONG_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const LONG_PAUSE: Duration = Duration::from_secs(2);
 
 const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -97,6 +97,10 @@ impl Outside {
             vmclock,
             ..Self::default()
         }
+    }
+
+    pub(super) fn has_no_device(&self) -> bool {
+        self.host.is_none() && self.rtc.is_none() && self.generation.is_none()
     }
 
     /// Takes over the record at `path`. Returns whether the machine may have been reverted since.

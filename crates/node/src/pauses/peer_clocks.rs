@@ -33,7 +33,7 @@ pub(crate) struct Pong {
     ping: Ping,
     /// When the answering process started, which tells its clock from that of another boot.
     started: u64,
-    nanos: u64,
+    pub(super) nanos: u64,
 }
 
 #[derive(Debug)]
