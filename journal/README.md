@@ -31,7 +31,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The cost of waking a cache](waking.md) | Vouches have a thread of their own, and each wake-up of a cache is made cheaper. | stands |
 | [Packet loss](packet-loss.md) | Links retransmit after 20 ms, and a slow dial is raced by a second. | stands |
 | [History by eras](history-by-eras.md) | The log's running hash moves on only when the log's author changes. | stands |
-| [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | stands |
+| [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | replaced |
+| [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
 
 ## Servers and nodes that fail
 

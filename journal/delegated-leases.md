@@ -3,7 +3,7 @@
 **Decision.** Every cache holds its leases from the nodes themselves. A tier of relays that grant leases of their own is designed here, and is **not built**.
 The hospital's 1,200 agents need none: each agent already holds the leases for its 8 workers.
 
-**Status: stands.** Look at it again for a fleet of over about 2,500 caches.
+**Status: replaced by [the rules of a relay](relay-rules.md).** The design below counts the roster at the relay's own position, which gives a stale answer.
 
 The design and the figures come from [the review of a6aca4c](review-of-a6aca4c.md). No model checker or simulation has tried the design, and the figures are
 from before [one control loop](one-control-loop.md).

@@ -6,6 +6,7 @@
 //! breaks it, and that the model can make progress, since one that does nothing is safe too.
 
 pub mod foundings;
+pub mod relays;
 mod search;
 
 pub use search::{Model, Trace, check, find};
