@@ -103,6 +103,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Expiry by the nodes' clocks](expiry-on-time.md) | A check waits from a grant's time on, and a node whose clock has gone back borrows a peer's. | stands |
 | [Paused and reverted nodes](paused-nodes.md) | A node drops what may have waited through a pause, and starts again unless its old links rule out a revert. | stands |
 | [SCIM](scim-on-the-model.md) | Deactivation is membership of a suspended group. | stands |
+| [The provider's removals](scim-removals.md) | A removal reaches every spelling of a name, and applies even if the rest of its request fails. | stands |
+| [Retries of OpenFGA's writes](openfga-retries.md) | The state remembers keyless writes, and refuses a repeat that would undo another's change. | stands |
 | [The audit trail](audit-trail.md) | The trail is part of the replicated state, so no write waits for it. | stands |
 | [The decision log](decision-log.md) | Each process buffers its own record of checks, and drops lines rather than block. | stands |
 | [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |

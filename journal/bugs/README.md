@@ -327,6 +327,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fix for clocks that are before the certificates](changed-tests/certificates.md)
 - [True verdicts, and wide checks](changed-tests/verdicts.md)
 - [Tests that were added for earlier fixes](changed-tests/added.md)
+- [The identity provider and OpenFGA's retries](changed-tests/providers.md)
 - [Founding records](changed-tests/foundings.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 

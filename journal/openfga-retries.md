@@ -1,0 +1,21 @@
+# Retries of OpenFGA's writes
+
+OpenFGA's Go SDK sent a write again after our 424, and three SDKs do so after a broken connection. A script showed such a retry granting what another administrator had just revoked.
+The status is now 422, which none retries. For the broken connection there were these options:
+
+| option | why not |
+| --- | --- |
+| Use the body's hash as the idempotency key. | An application that writes, deletes and writes again would get a 200 and no tuple. |
+| Remember writes in the node that took them. | A load balancer sends the retry to another, and a restart is a common cause of it. |
+| Record who last changed each tuple. | Every writer would pay, and `revoke_all` ends tuples without visiting them. |
+
+The replicated state instead remembers each keyless write, and its sender's own later changes. A repeat that would alter something has been undone, and if the sender did not do that, somebody else did.
+Its code is `validation_error`, because clients take `write_failed_due_to_invalid_input` to mean that the tuple is already as they want it.
+
+In one run with both tables full, they took 151 to 189 MB. A write of one tuple cost 2 µs more, and 54 ms at worst, and one of 200,000 tuples cost 150 ms more. A cluster without keyless writes keeps nothing.
+The price is that a deliberate repeat within 10 minutes needs a key, even if it is a deletion.
+
+## Other differences
+
+88 requests were sent to OpenFGA 1.23.0 and to a node. Where only OpenFGA answered, we now do too: a Read with no body, a `page_size` as a string, and unknown fields in a check's tuple.
+We still refuse text after the JSON, and unknown fields in a written or contextual tuple, since a misspelt `condition` would widen it.
