@@ -74,7 +74,7 @@ impl RosterDriver<'_> {
             let progress = |waiting_for| {
                 Ok(Progress { waiting_for, roster: view.roster.0.iter().copied().collect() })
             };
-            match next(&view)? {
+            match self.unless_unheard(next(&view)?, &view).await {
                 Step::Done => return progress(None),
                 Step::Wait(lack) if Instant::now() >= deadline => {
                     return progress(Some(self.name_a_cache(lack)));
@@ -98,6 +98,18 @@ impl RosterDriver<'_> {
             }
             since = self.reader.catch_up().await?;
         }
+    }
+
+    /// A learner joins only once it answers, so that the leader can see which history it holds (D8).
+    /// Every cache dials a member, and would refuse from the moment that one showed it another (H1).
+    async fn unless_unheard(&self, step: Step, view: &View) -> Step {
+        if let Step::Change(Change::AddLearner(node)) = &step
+            && !view.roster.0.contains(&node.name)
+            && !self.reader.log.is_answered_by(node).await
+        {
+            return Step::Wait(format!("{} to answer", node.name));
+        }
+        step
     }
 
     /// Judges `actor` as of `position`. The log judges no hand-over, and a request can outlast the

@@ -69,10 +69,19 @@ async fn a_rehearsal_can_be_inspected_and_neither_takes_nor_stops_a_server_that_
     at_rehearsal("explain ana read ward/4").await.succeeded();
     keeps_answering(&cluster, Deny).await;
 
-    // Its own snapshot must say what it is. The real cluster adds it while it is down.
+    // Its own snapshot must say what it is. The real cluster adds it while that disk is away.
     at_rehearsal("backup rehearsed").await.succeeded();
     spare.kill();
-    cluster.inforce(&format!("roster add {} --wait-up-to 1s", spare.address)).run().await;
+    let disk = spare.data.with_extension("away");
+    std::fs::rename(&spare.data, &disk).unwrap();
+    spare.start().unwrap();
+    eventually("it is a learner", async || {
+        cluster.inforce(&format!("roster add {} --wait-up-to 1s", spare.address)).run().await;
+        cluster.client.only(0).status().await.unwrap().nodes.len() == 4
+    })
+    .await;
+    spare.kill();
+    std::fs::remove_dir_all(&spare.data).and_then(|()| std::fs::rename(disk, &spare.data)).unwrap();
     assert_eq!(cluster.client.status().await.unwrap().nodes.len(), 4);
     spare.start().unwrap();
     cluster.wait_for_node(3).await.unwrap();

@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use inforce_faults::Flow;
+use inforce_protocol::ASKS_WITHIN;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use crate::harness::Answer::Allow;
 use crate::harness::{Cluster, LEASE, eventually, reader, reply};
 
 async fn start(nodes: usize, spare_nodes: usize) -> Cluster {
@@ -208,7 +210,7 @@ async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
         briefly("roster remove node-2").await.ended(1, "waiting for node-3");
         let absent = &cluster.nodes()[3].address;
         briefly(&format!("roster add {absent}")).await.ended(1, "waiting for node-4");
-        assert_eq!(roster(&cluster, "remove node-4").await, json!(["node-1", "node-2", "node-3"]));
+        briefly("roster remove node-4").await.ended(1, "not a member");
 
         briefly("roster remove node-9").await.ended(1, "not a member");
         assert_eq!(roster(&cluster, "remove node-3").await, json!(["node-1", "node-2"]));
@@ -220,6 +222,42 @@ async fn nothing_that_would_leave_the_caches_without_a_majority_goes_ahead() {
         let request = cluster.http(0, Method::POST, "/v1/roster").json(&body);
         assert_eq!(reply(request).await.0, 400, "{body}");
     }
+}
+
+/// Servers dial every member, and refuse from the moment that one shows them another history (H1).
+#[tokio::test]
+async fn a_node_that_is_down_does_not_join_until_it_has_shown_what_its_disk_holds() {
+    let cluster = Cluster::start_with(|config| {
+        config.spare_nodes = 1;
+        config.servers = 1;
+    })
+    .await;
+    let trial = &cluster.nodes()[3];
+    let address = trial.address.to_string();
+    let server = cluster.server(0);
+    cluster.write([reader("ana").grant()]).await;
+    server.edit_argv(|argv| {
+        let at = argv.iter().position(|it| *it == address).unwrap();
+        argv.drain(at - 1..=at);
+    });
+    server.restart().unwrap();
+    trial.edit_argv(|argv| {
+        while let Some(at) = argv.iter().position(|it| it == "--peer") {
+            argv.drain(at..at + 2);
+        }
+    });
+    trial.start().unwrap();
+    let init = cluster.inforce(&format!("init --peer {address} --tls"));
+    init.arg(cluster.operator_tls()).run().await.succeeded();
+    trial.kill();
+
+    let add = format!("roster add {address} --url {}", cluster.nodes()[0].url);
+    cluster.inforce(&format!("{add} --wait-up-to 1s")).run().await.ended(1, "node-4 to answer");
+    trial.start().unwrap();
+    cluster.wait_for_node(3).await.unwrap();
+    sleep(ASKS_WITHIN).await;
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Allow);
+    cluster.inforce(&add).run().await.ended(2, "holds the log of another history");
 }
 
 #[tokio::test]
@@ -242,6 +280,25 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     .await;
     cluster.network.heal();
     assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
+}
+
+#[tokio::test]
+async fn a_learner_that_has_died_is_given_up_while_a_voter_is_down() {
+    let cluster = Cluster::start_with(|config| {
+        config.spare_nodes = 1;
+        config.servers = 2;
+        config.server.proxied = true;
+    })
+    .await;
+    let new = &cluster.nodes()[3];
+    cluster.network.set("server-1", "node-4", Flow::Cut);
+    new.start().unwrap();
+    waits_for_a_link(&cluster, &format!("roster add {}", new.address), "node-4").await;
+    let refused = cluster.under_load(async |_| {
+        cluster.nodes()[2..].iter().for_each(|node| node.kill());
+        assert_eq!(roster(&cluster, "remove node-4").await, json!(["node-1", "node-2", "node-3"]));
+    });
+    assert_eq!(refused.await, 0);
 }
 
 /// Two servers with adaptive leases, so that a feeder relays those of a node that they cannot reach.
