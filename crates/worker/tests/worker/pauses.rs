@@ -245,6 +245,9 @@ fn a_pause_may_have_come_while_the_hosts_clock_could_not_be_read() {
 fn pauses_that_are_each_too_short_for_a_break_add_up() {
     let (path, _directory) = temp_path();
     let mut guest = HostedGuest::at(&path);
+    // The guest's readings lie in the past, so that the last of them is now.
+    guest.booted = boottime() - 1_100 * MS;
+    guest.watch = HostWatch::default();
     for nth in 0..100_000 {
         guest.agent_looks(nth * MS / 100, after(nth * 5 * MS));
     }
