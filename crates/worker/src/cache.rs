@@ -227,6 +227,7 @@ impl Cache {
     }
 
     /// Asks the current region, and looks for a successor only after a refusal.
+    #[inline(always)]
     fn answer(
         &self,
         questions: &[Question],
