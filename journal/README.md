@@ -42,6 +42,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Suppression in proportion](suppression.md) | An outage is charged what it cost the writers. | stands |
 | [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | stands |
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
+| [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
 | [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
