@@ -33,7 +33,7 @@ For the neighbour, the simpler rule was to believe only the own cache's history.
 
 | scene | result |
 | --- | --- |
-| Each node is frozen and killed in turn, under checks and writes, with `--clock none`. | No wrong answer in about 61,000 checks that each followed an acknowledged write, over 3 runs. |
+| Each node is killed in turn, and in one run also frozen, under checks and writes, with `--clock none`. | No wrong answer in about 61,000 checks that each followed an acknowledged write, over 3 runs. |
 | A grant waits for a frozen node, on an old and on a new connection, while another node takes its revocation. | It stayed revoked, 6 times of 6. |
 | `restore` is killed as each node in turn stores its record, and is run again. | The server followed, with no amendment. |
 | A rehearsal and two restores come from one backup, and a server is down for the last. | Both servers followed. |
