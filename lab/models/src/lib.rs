@@ -8,5 +8,6 @@
 pub mod foundings;
 pub mod relays;
 mod search;
+pub mod stages;
 
 pub use search::{Model, Trace, check, find};
