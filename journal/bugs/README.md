@@ -310,6 +310,7 @@ Some fixes changed or replaced an existing test. These pages list the changes, w
 They name a test as it was called then, so a replaced one is no longer in the tree.
 
 - [The rules for a server's other users, and the SDKs' results](changed-tests/local-users.md)
+- [Pooling the tests, and committing their seeds](changed-tests/pooling.md)
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The fixes to very large requests](changed-tests/large.md)
