@@ -7,5 +7,4 @@ fn main() {
     if std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|it| it == "linux") {
         println!("cargo::rustc-link-arg-cdylib=-Wl,-z,nodelete");
     }
-    println!("cargo::rerun-if-changed=build.rs");
 }
