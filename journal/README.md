@@ -146,6 +146,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The benchmark's harness](benchmark-harness.md) | Each worker verifies its own answers, by position. | stands |
 | [The baseline](baseline.md) | Later versions are measured against the first one that worked. | stands |
 | [One build](one-build.md) | All tests share one build of the dependencies. | stands |
+| [Pooling the tests](pooling-tests.md) | Builds and tests are jobs of one schedule, on separate cores, with committed seeds. | stands |
 
 ## Studies and reviews that other pages cite
 

@@ -1,0 +1,98 @@
+# Pooling the tests
+
+**Decision.** `cargo xtask test` runs every download, build and test as a job of one schedule. A job starts when its own inputs are ready.
+Tests share a pool of cores by weight, and builds keep to the other cores. The seeds are committed, and `cargo xtask soak` draws new ones.
+
+**Status: stands.**
+
+## The problem
+
+A run on a fresh clone took 1,975 s on 32 quiet cores, and 2,687 s on 24. It had 7 phases in a row, and no test began before everything was built.
+Cargo ran one test program at a time, and each cluster was given 4 cores. Measured one by one, the 374 cluster tests used 654 s of CPU in 2,344 s, or 0.28 cores.
+`verify` uses 1.1 cores, and had the machine to itself for the last 7 minutes.
+
+`verify`, the oracle, the property tests and 5 other tests drew a new seed in each run, so an old bug could refuse an unrelated change.
+
+## The options
+
+Only the chosen ones were built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| What pools the tests? | `cargo-nextest` | It cannot share cores with `verify`, pytest and the builds, which need a schedule anyway. It is also one more tool to build. |
+| | **One job for each Rust test** | Chosen. It takes 150 lines beside that schedule, and gives each test's CPU time. |
+| Where do builds run? | Before all tests | The SDKs' release builds would hold everything up. They are the last to end, and keep few cores busy. |
+| | Everywhere, at a low priority | It would use the tests' idle time, but a lease would then rest on the kernel's scheduler. |
+| | **On cores that pass to the tests as builds end** | Chosen. |
+| Where does a test run? | On cores of its own | A node sizes its threads by its cores, so on 1 core a test would meet fewer races. |
+| | **Anywhere in the pool** | Chosen. The one test with 256 busy threads runs under `nice`. |
+| Which debug builds stay? | Only that of `cargo test` | It would save a build, but `verify` and the SDKs would run on tokio's test clock. |
+| | **That one and `cargo build`'s** | Chosen. The C library and the example now share them. |
+
+## Each stage, before and after
+
+Both runs were on a fresh clone and 32 cores, **on a machine that was shared with other builds, at a load of 50 to 170**. They also overlapped each other. So the wall times are upper bounds.
+The clone of the second was in memory. The first took 2,769 s, and the second 1,387 s. All figures are seconds.
+
+Before, a stage's build time was mostly a wait for cargo's lock, and an SDK's stage included its run with fixed leases. After, a stage of Rust tests lasts from its first test to its last, among those of other stages.
+
+| stage | before: build | before: run | after: start | after: wall | after: CPU |
+| --- | --- | --- | --- | --- | --- |
+| build binaries |  |  | 0 | 437 | 1788 |
+| build SDK packages |  |  | 7 | 876 | 1196 |
+| build static binary |  |  | 1 | 460 | 1411 |
+| build python |  |  | 883 | 56 | 103 |
+| build java |  |  | 940 | 93 | 106 |
+| build tests |  |  | 437 | 179 | 2201 |
+| build openfga |  |  | 53 | 267 | 537 |
+| build cargo-deny@0.22.3 |  |  | 0 | 145 | 110 |
+| `verify-long` | 0 | 413 | 617 | 412 | 441 |
+| `verify-fixed` | 172 | 416 | 617 | 412 | 425 |
+| `verify-adaptive` | 172 | 240 | 617 | 240 | 235 |
+| `verify-private` | 171 | 181 | 617 | 186 | 183 |
+| `verify-private-fixed` | 171 | 181 | 624 | 183 | 181 |
+| `verify-absences` | 171 | 54 | 624 | 53 | 54 |
+| `console` | 516 | 216 | 624 | 257 | 119 |
+| `packages-servers` | 798 | 46 | 890 | 46 | 8 |
+| `packages-sdks` | 769 | 33 | 1035 | 27 | 24 |
+| `deploy-pages` | 801 | 91 | 893 | 83 | 28 |
+| `python` | 639 | 237 | 948 | 168 | 64 |
+| `python-fixed` |  |  | 948 | 172 | 63 |
+| `java` | 796 | 344 | 1035 | 326 | 130 |
+| `java-fixed` |  |  | 1038 | 320 | 121 |
+| `node` | 600 | 160 | 1047 | 90 | 32 |
+| `node-fixed` |  |  | 1047 | 99 | 31 |
+| `go` | 579 | 108 | 1057 | 55 | 12 |
+| `go-fixed` |  |  | 1059 | 61 | 12 |
+| `c` | 342 | 116 | 624 | 68 | 15 |
+| `c-fixed` |  |  | 624 | 73 | 15 |
+| `deploy` | 173 | 2 | 624 | 1 | 0 |
+| `deploy-alerts` | 518 | 125 | 716 | 47 | 16 |
+| `openapi` | 518 | 77 | 698 | 175 | 86 |
+| `openfga` | 518 | 131 | 636 | 750 | 72 |
+| `scim` | 518 | 19 | 693 | 15 | 8 |
+| `nginx` | 351 | 11 | 626 | 10 | 1 |
+| `envoy` | 351 | 9 | 626 | 5 | 1 |
+| `integration` | 294 | 498 | 626 | 749 | 1510 |
+| `fixed-leases` | 519 | 346 | 626 | 646 | 835 |
+| `unit` | 249 | 101 | 874 | 499 | 168 |
+| `fmt` | 2 | 0 | 1 | 3 | 2 |
+| `tidy` | 1 | 0 | 0 | 7 | 0 |
+| `clippy` | 690 | 0 | 624 | 176 | 399 |
+| `docs` | 534 | 0 | 800 | 18 | 55 |
+| `lint-python` |  |  | 104 | 0 | 0 |
+| `lint-javascript` |  |  | 6 | 38 | 9 |
+| `lint-shell` |  |  | 177 | 2 | 0 |
+| `lint-c` |  |  | 0 | 0 | 0 |
+| `features` | 30 | 0 | 0 | 31 | 0 |
+| `deny` | 55 | 0 | 145 | 42 | 3 |
+
+## What failed, and wrong guesses
+
+- **No schedule protects a test from other users of the machine.** At a load of 170, 4 stages of `verify` broke `Wait` or `Available`, and so did 1 under the old runner.
+  The 2 worst passed with the same seeds, side by side on 6 cores without compilers. One test of `bench` ran past its 60 s in both runs at a load over 100. It takes 40 to 49 s otherwise.
+- **We expected cluster tests to need their 4 cores.** All passed with 17 at a time on 18 busy cores. Those under load still weigh 2 or 3, for slack.
+- **The pool first grew only as far as the running tests needed.** The first tests, which are the longest, were then kept to 8 cores for life. Tests now get every core that builds have given up.
+- **Java's library was compiled anew by every command**, because its build script told cargo to watch a file that does not exist. The column of CPU time showed it.
+- **A test with two clusters never ended on 4 cores or fewer**, since each cluster waited for the only turn.
+- **The first soak failed.** A seed of the oracle found a receipt that counted a renamed person as locked out.
