@@ -20,6 +20,9 @@ To a cache and a majority of old nodes that reach nobody who knows of a restore,
 | Count a party as knowing once it has had a message from one that knows. | Not enough alone, since a party that never asks is excused. |
 | That, and also once it could have reached such a party for 6 s. | Chosen. |
 
+An old node is held to heed only news that names its own history as replaced, since nodes pass no other record on. A server that is given a wholly new list of nodes
+is held to remember only what was replaced (C9).
+
 The simulated operator releases a restore without H4's wait, which gives more answers the chance to be stale.
 
 In `verify`, the usual checker replays one log by position. Teaching it that a restore loses changes would have touched every rule. Instead each grant of a run
@@ -35,6 +38,17 @@ with restores changes only once, so the answers themselves show their history. T
 | a paused server that trusts its own clock | `pauses`, 100 seeds | 52 stale answers. A test keeps this, to show that the judge sees them. |
 
 The first two rows leave out one rule of the old cache's driver, which refused a snapshot from a lone node of another cluster.
+
+Mistakes were also put into the new rules, one at a time:
+
+| mistake | of 1,000 seeds, these fail |
+| --- | --- |
+| A cache carries no record. | 29 |
+| A cache ignores an unreplaced rival. | 17 |
+| A retired node confirms rounds. | 2 |
+| A cache follows a replaced history, unless it knows an unreplaced one. That differs only after a wholly new list of nodes. | 0 |
+| A round's nonce is ignored. | 3 |
+| Nodes allow nothing for the skew between hosts. | 0, and 7 once a fault hid a migration in exactly that skew |
 
 ## What the scene `pauses` found in the new rules
 

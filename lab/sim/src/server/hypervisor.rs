@@ -64,6 +64,14 @@ impl Host {
         self.clock.resumes()
     }
 
+    /// Moves it to the host whose clock is furthest behind, in just the time that this hides.
+    pub(crate) fn migrate_unseen(&mut self, now: Time) {
+        if self.hypervisor.marker == 0 {
+            let hidden = std::mem::take(&mut self.hypervisor.skew);
+            self.freeze(now, now + hidden);
+        }
+    }
+
     /// Moves it to another host. If a marker shows that, the hosts' clocks may differ by anything.
     pub(crate) fn migrate(&mut self, dice: &mut Dice) {
         let host = &mut self.hypervisor;

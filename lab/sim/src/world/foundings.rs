@@ -90,12 +90,7 @@ impl<M: Model> World<M> {
     fn suffer(&mut self, plan: &Plan, mishaps: &[Mishap], longest: Duration) -> Verdict {
         let end = self.env.now + self.env.dice.up_to(longest);
         while self.env.now < end {
-            let gap = self.env.dice.up_to(plan.fault_gap);
-            self.run_for(gap)?;
-            if self.env.dice.chance(0.5) {
-                let fault = self.env.dice.pick(&plan.faults);
-                self.strike(fault);
-            } else {
+            if !self.wait_and_maybe_strike(plan)? {
                 let mishap = self.env.dice.pick(mishaps);
                 self.befall(mishap);
             }

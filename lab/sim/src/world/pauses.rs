@@ -15,7 +15,7 @@ use crate::clock::ms;
 use crate::judge::Verdict;
 use crate::network::{Cut, Lane};
 use crate::party::{NodeId, Party, ServerId};
-use crate::plan::Plan;
+use crate::plan::{LONGEST_FAULT, Plan};
 use crate::server::Image;
 use crate::store::Model;
 use crate::tally::Count;
@@ -28,6 +28,7 @@ enum Interruption {
     FreezeServer,
     FreezeNode,
     Migrate,
+    MigrateUnseen,
     TakeImage,
     Revert,
     /// An image is taken, and the replies to what the server then asks arrive only after the revert.
@@ -63,12 +64,7 @@ impl<M: Model> World<M> {
         let mut images = BTreeMap::new();
         // A guest distrusts its host's clock for some seconds after a pause, so this storm is longer.
         while self.env.now < 2 * plan.storm {
-            let gap = self.env.dice.up_to(plan.fault_gap);
-            self.run_for(gap)?;
-            if self.env.dice.chance(0.5) {
-                let fault = self.env.dice.pick(&plan.faults);
-                self.strike(fault);
-            } else {
+            if !self.wait_and_maybe_strike(plan)? {
                 let kind = self.env.dice.pick(&kinds);
                 let guest = self.env.dice.pick(guests);
                 self.interrupt(kind, guest, &mut images)?;
@@ -109,6 +105,11 @@ impl<M: Model> World<M> {
                 // The switches may take a while to find it.
                 let unreachable = self.env.outage();
                 self.hold_replies(guest, BOTH_LANES, unreachable);
+            }
+            Interruption::MigrateUnseen => {
+                server.host.migrate_unseen(now);
+                self.hold_replies(guest, BOTH_LANES, LONGEST_FAULT);
+                self.write();
             }
             Interruption::TakeImage => _ = images.insert(guest, server.image(now)),
             Interruption::Revert => {

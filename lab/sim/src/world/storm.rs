@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::World;
 use crate::clock::ms;
 use crate::event::{CacheTimer, Event, ToNode, ToServer};
-use crate::judge::Verdict;
+use crate::judge::{Verdict, Violation};
 use crate::network::{Cut, Lane};
 use crate::party::{NodeId, Nodes, Party, ServerId};
 use crate::plan::{Fault, Plan};
@@ -29,7 +29,19 @@ impl<M: Model> World<M> {
         Ok(())
     }
 
-    pub(super) fn strike(&mut self, fault: Fault) {
+    /// Runs until the next fault is due. Half of the time it strikes, and otherwise the caller is to.
+    pub(super) fn wait_and_maybe_strike(&mut self, plan: &Plan) -> Result<bool, Violation> {
+        let gap = self.env.dice.up_to(plan.fault_gap);
+        self.run_for(gap)?;
+        let strikes = self.env.dice.chance(0.5);
+        if strikes {
+            let fault = self.env.dice.pick(&plan.faults);
+            self.strike(fault);
+        }
+        Ok(strikes)
+    }
+
+    fn strike(&mut self, fault: Fault) {
         let node = self.env.any_member();
         let server = self.any_server();
         let span = self.env.outage();
