@@ -95,4 +95,8 @@ Before, a stage's build time was mostly a wait for cargo's lock, and an SDK's st
 - **The pool first grew only as far as the running tests needed.** The first tests, which are the longest, were then kept to 8 cores for life. Tests now get every core that builds have given up.
 - **Java's library was compiled anew by every command**, because its build script told cargo to watch a file that does not exist. The column of CPU time showed it.
 - **A test with two clusters never ended on 4 cores or fewer**, since each cluster waited for the only turn.
-- **The first soak failed.** A seed of the oracle found a receipt that counted a renamed person as locked out.
+- **The first soak failed.** A new seed showed that the oracle missed a renamed person. The product was right.
+
+## What is left
+
+The 5 SDK libraries each ask for other features, so each compiles the ledger and CEL again, one after another. That is the longest chain of builds.
