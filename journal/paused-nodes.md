@@ -17,6 +17,7 @@ formed a majority with one that had missed a revocation, and a server allowed ag
 Refusing every write for as long as the pause had lasted would keep a cluster that was paused as a whole from writing for a minute. Only a connection that is older than the pause's end can hold an old request,
 so only those are refused, and then closed. The check sits where requests are proposed, so that a new route cannot miss it, and a body that was half read is covered.
 SCIM keeps its finer rule, because a provider may never repeat a deactivation that was dropped. Its detector of stalls and that of requests' ages are now one.
+That one at first merged pauses that overlapped, so a node that kept stalling dated every request before its first stall, and refused reactivations. Each pause now runs out by itself.
 
 ## Telling a revert from a pause
 

@@ -165,9 +165,17 @@ mod tests {
     #[test]
     fn a_long_pause_does_not_hide_a_short_one_just_before_it() {
         let mut node = Ticks::new(Moment::ZERO);
-        for ticks in [0..1, 38..40, 400..441] {
+        for ticks in [0..1, 38..40, 400..436] {
             expect(&mut node, ticks, |_| 0);
         }
+        expect(&mut node, 436..441, |_| 39);
+    }
+
+    #[test]
+    fn a_node_that_keeps_stalling_looks_back_over_ten_stalls() {
+        let mut node = Ticks::new(Moment::ZERO);
+        (0..=100).for_each(|nth| node.note(tick(6 * nth)));
+        assert_eq!(node.before_gaps(tick(600), None), tick(540));
     }
 
     #[test]

@@ -1,8 +1,10 @@
-//! The last pause, and for how long afterwards requests may still be from before its end.
+//! The last pauses, and for how long after each a request may still be from before its end.
 
 use std::time::Duration;
 
 use inforce_protocol::Moment;
+
+use super::TICK;
 
 /// A node has accepted the connections that waited for it once it has run for this long.
 const ACCEPT_TIME: Duration = Duration::from_millis(500);
@@ -11,7 +13,7 @@ const ACCEPT_TIME: Duration = Duration::from_millis(500);
 /// A node allows for up to this much.
 const MAX_BACKLOG: Duration = Duration::from_secs(60);
 
-/// A pause, or several in quick succession.
+/// One pause.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pause {
     /// It began after this.
@@ -27,13 +29,14 @@ pub(crate) struct Pause {
 pub(crate) struct Timeline {
     longest_gap: Duration,
     last_ran: Moment,
-    last: Option<Pause>,
+    /// Each ends in its own time, so a node that keeps stalling does not stay before the first stall.
+    recent: Vec<Pause>,
 }
 
 impl Timeline {
     /// One in which a gap of more than `longest_gap` is a pause.
     pub(crate) fn new(longest_gap: Duration, now: Moment) -> Self {
-        Self { longest_gap, last_ran: now, last: None }
+        Self { longest_gap, last_ran: now, recent: Vec::new() }
     }
 
     /// Notes that it is running.
@@ -46,17 +49,19 @@ impl Timeline {
 
     /// Notes a pause of this `length`, which began `after` that moment and is over by `now`.
     pub(super) fn note(&mut self, after: Moment, length: Duration, now: Moment) {
-        let earlier = self.around(after);
-        let unread = earlier.map_or(Duration::ZERO, |it| it.read_by - after);
-        self.last = Some(Pause {
-            after: earlier.map_or(after, |it| it.after.min(after)),
-            accepted_by: now + ACCEPT_TIME,
-            read_by: now + length.max(unread).clamp(ACCEPT_TIME, MAX_BACKLOG),
+        let accepted_by = now + ACCEPT_TIME;
+        // Only time spent running reads a backlog, and the node has run for a tick to notice this.
+        self.recent.retain_mut(|earlier| {
+            let unread = (earlier.read_by - (after + TICK)).min(MAX_BACKLOG);
+            *earlier = Pause { accepted_by, read_by: now + unread, ..*earlier };
+            !unread.is_zero()
         });
+        let read_by = now + length.clamp(ACCEPT_TIME, MAX_BACKLOG);
+        self.recent.push(Pause { after, accepted_by, read_by });
     }
 
-    /// The pause that a request which was `read` at that moment may have waited through.
+    /// The earliest pause that a request which was `read` at that moment may have waited through.
     pub(crate) fn around(&self, read: Moment) -> Option<Pause> {
-        self.last.filter(|it| read < it.read_by)
+        self.recent.iter().filter(|it| read < it.read_by).min_by_key(|it| it.after).copied()
     }
 }
