@@ -113,6 +113,29 @@ async fn a_check_that_starts_at_a_grants_time_waits_and_is_denied() {
     }
 }
 
+/// A server's time is early by a request's way. A check that waits would hide any greater error.
+#[tokio::test]
+async fn a_check_that_may_not_wait_is_allowed_until_just_before_a_grants_time() {
+    const REQUESTS_WAY: Duration = Duration::from_millis(100);
+    let cluster = Cluster::start(1).await;
+    let url = format!("{}/v1/check", cluster.server(0).url.as_ref().unwrap());
+    let end = Timestamp::now() + LIFETIME;
+    cluster.write([until(end, reader("locum"))]).await;
+    let mut question = json!(reader("locum"));
+    question["wait_ms"] = 0.into();
+    let mut was_allowed = false;
+    loop {
+        let (_, answer) = reply(http(Method::POST, url.clone()).json(&question)).await;
+        if Timestamp::now() >= end - REQUESTS_WAY {
+            break;
+        }
+        assert!(answer["decision"] != "deny" && answer["reason"] != "expiry_overdue", "{answer}");
+        was_allowed |= answer["decision"] == "allow";
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert!(was_allowed);
+}
+
 #[tokio::test]
 async fn without_a_leader_only_checks_that_an_overdue_expiry_would_change_are_refused() {
     let cluster = Cluster::start_with(|config| {
