@@ -256,6 +256,17 @@ fn pauses_that_are_each_too_short_for_a_break_add_up() {
     assert_eq!(guest.check(Some(after(500_000 * MS))), UNCONFIRMED);
 }
 
+#[test]
+fn a_short_pause_counts_for_as_long_as_a_lease_from_before_it_may_run() {
+    let mut watch = HostWatch::default();
+    watch.observe(Moment::ZERO, Some(NOON));
+    for passed in (1..=100).map(|nth| nth * MAX_LEASE / 100) {
+        let (now, host) = (Moment::ZERO + passed, after(passed + 5 * MS));
+        let anchor = watch.observe(now, Some(host)).unwrap();
+        assert_eq!(anchor.correct(now, host), Some(now + 5 * MS), "after {passed:?}");
+    }
+}
+
 /// If this machine has a host's clock, that is not the agent's, which is as good as none.
 #[test]
 fn a_worker_that_cannot_read_the_agents_host_clock_takes_the_round_trip() {
