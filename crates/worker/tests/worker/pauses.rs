@@ -261,7 +261,8 @@ fn a_short_pause_counts_for_as_long_as_a_lease_from_before_it_may_run() {
     let mut watch = HostWatch::default();
     watch.observe(Moment::ZERO, Some(NOON));
     for passed in (1..=100).map(|nth| nth * MAX_LEASE / 100) {
-        let (now, host) = (Moment::ZERO + passed, after(passed + 5 * MS));
+        let now = Moment::ZERO + passed;
+        let host = after(passed + 5 * MS);
         let anchor = watch.observe(now, Some(host)).unwrap();
         assert_eq!(anchor.correct(now, host), Some(now + 5 * MS), "after {passed:?}");
     }
