@@ -330,6 +330,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Tests that were added for earlier fixes](changed-tests/added.md)
 - [The identity provider and OpenFGA's retries](changed-tests/providers.md)
 - [Founding records](changed-tests/foundings.md)
+- [Marked exports](changed-tests/marked_exports.md)
 - [Neighbours and new nodes of another history](changed-tests/other-histories.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 

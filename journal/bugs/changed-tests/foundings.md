@@ -1,6 +1,6 @@
 # Changed tests: founding records
 
-These tests changed with [founding records](../../founding-records.md). No second reader has checked them yet.
+These tests changed with [founding records](../../founding-records.md).
 
 | test | change | why |
 | --- | --- | --- |
@@ -20,3 +20,14 @@ These tests changed with [founding records](../../founding-records.md). No secon
 | `backups`, `holds`: a restore without the flag | It must reach the nodes, and be refused because they have logs. | It is a rehearsal, and no longer bad usage. |
 | `each_role_gets_only_its_own_purposes` | Each role may also open a link for records. | Anybody may carry one. |
 | `certificates`, `holds`, `sharing`, `bench hostile` | They read a node's records first, and name the history that they follow. | The links have changed. |
+
+## A model's second reading
+
+Each scene of a stale answer is kept, with its assertion that nothing is allowed. Each deleted test held a rule that is gone, and no mutant was dropped. Three things are less direct than before:
+
+- In `the_next_incarnation_knows…`, the stage keeps the records itself. That a real cache keeps them rests on the test of its file, and on `of_two_histories…`.
+- No test has a server that runs throughout a forced `init` beside an old node, since that `init` is now refused.
+- An agent does not read the file `histories` of 0.1. The changelog therefore asks to settle two histories before the upgrade.
+
+The guarantees had come to assume that an operator never wrongly says that nodes are stopped. That excluded the very case that the founding wait covers, so the assumption is narrow again.
+The limits had also lost a condition of that wait, which is back: no old node of the same name may still answer.

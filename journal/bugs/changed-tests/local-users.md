@@ -1,6 +1,6 @@
 # Tests that changed with the rules for a server's other users and for the SDKs' results
 
-No limit, timing, workload or seed changed. No second reader has checked these yet.
+No limit, timing, workload or seed changed.
 
 | test | change | why |
 | --- | --- | --- |
@@ -8,3 +8,7 @@ No limit, timing, workload or seed changed. No second reader has checked these y
 | `nginx_guards_an_application`, `envoy_guards_an_application` | The client sends a foreign `Host` and a browser's headers. | The proxy must still be admitted. |
 | `test_a_write_is_refused_for_the_mistakes_that_it_names` | It also waives the safeguard. | That option is new. |
 | the C driver | It spells the verdict from `verdict` and `access_remains`. | The header changed. |
+
+## A model's second reading
+
+All are as strict, and the proxies' tests are stricter. The SDKs' old assertions remain beside the new ones.

@@ -1,6 +1,6 @@
 # Changed tests: true verdicts, and wide checks
 
-These tests were restated for [true verdicts](../../true-verdicts.md) and [wide checks](../../wide-checks.md). No second reader has checked them yet.
+These tests were restated for [true verdicts](../../true-verdicts.md) and [wide checks](../../wide-checks.md).
 
 | test | change |
 | --- | --- |
@@ -16,3 +16,8 @@ These tests were restated for [true verdicts](../../true-verdicts.md) and [wide 
 | console: `an uploaded list is refused for a misspelling, until that is confirmed` | The list applies at once, and reports the name. A new test presses "Go ahead anyway" for a `leave`. |
 | state: `an_offboarding_that_is_taken_for_brief_applies_only_if_it_is`; node: admission of a `leave`; the requests of the console's scenes, the fuzzer, the oracle and `verify` | A request that relied on `lifts_lockout` being off now waives it. |
 | oracle: `people_reached` | It also counts members whom a rename has given a typed name that no change spells. |
+
+## A model's second reading
+
+All are as strict or stricter. Each old width keeps its scene, and must now get the right answer. The console's check of accessibility after a refusal has moved to the new test.
+The oracle passes findings without a check on to its new statement about verdicts. The fuzzer waives both safeguards, and still asks for each in a third of its requests.

@@ -11,3 +11,10 @@
 | `a_nodes_own_checks_wait_for_its_first_lease` | It calls `outwait_expiries`. | That has replaced `pin_unexpired`. |
 | The probes of `verify` that do not wait | After `expiry_overdue` they ask again, with the grace period. The checker is unchanged. | [A server's time is early by a request's way](../../expiry-on-time.md). |
 | The two tests of `scim/stall_detector.rs`, and `what_is_read_in_the_minute_after_a_long_pause_arrived_before_it` | Restated in `http/arrivals.rs`. A stall of 4 s is now suspected for 4 s, where one detector alone stopped after 0.5 s. | The two detectors are one. |
+
+## A model's second reading
+
+**The probes of `verify` were weakened.** They drop the first refusal, so a server whose time was too early by up to 300 ms would pass, or by up to 1 s with fixed leases.
+Some change was needed, since such a refusal can now come a request's way early. The cluster test `a_check_that_may_not_wait_is_allowed_until_just_before_a_grants_time` now holds that to 100 ms on a healthy cluster. Under faults only the protocol's tests bound it.
+
+The rest are as strict. The restated test of two pauses keeps both of the old one's moments, 20 s and 22 s. No feature waits for a cluster version now, so the next one that does needs such a test again.
