@@ -61,6 +61,9 @@ pub(super) async fn alive() -> &'static str {
     responses((status = OK, description = "It does.", body = String), Failures)
 )]
 pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
+    if api.node.credentials.may_be_reverted() {
+        return Err(unavailable("this machine was paused, and the node may have to start again"));
+    }
     if let Some(directory) = api.node.log().stalled_disk() {
         return Err(unavailable(format!(
             "the disk under {} has stalled or is gone",
