@@ -28,4 +28,5 @@ mod timer;
 
 pub use config::{Config, Layout};
 pub use inforce_index::machine::MachineClock;
+pub use records::board::Board;
 pub use running::{CacheError, Progress, RunningCache};

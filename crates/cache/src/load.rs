@@ -62,6 +62,7 @@ pub(crate) async fn download(
     let mut nodes = handover.nodes.clone();
     nodes.shuffle(&mut rand::rng());
     for (failures, node) in (0..).zip(nodes.iter().cycle()) {
+        handover.records.post();
         let attempt = async {
             let purpose = if relay.is_some() { Purpose::Share } else { Purpose::Feed };
             let link = dials.dial(&config.dialer, node, purpose, failures).await;

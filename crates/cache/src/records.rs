@@ -4,6 +4,7 @@
 //! empty nodes learn which histories the next founding has to name. The disk and the carrying are
 //! left to other tasks, so that neither can come between a record and the zeroing of the deadline.
 
+pub(crate) mod board;
 mod store;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use inforce_protocol::{FoundingRecord, Foundings, Head, NodeAddress, RecordReque
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::board::Board;
 use self::store::Store;
 use crate::backoff;
 
@@ -30,6 +32,7 @@ pub(crate) struct Records {
     dialer: Dialer,
     nodes: BTreeMap<NodeAddress, HeardNode>,
     store: Option<Store>,
+    board: Option<Board>,
 }
 
 struct HeardNode {
@@ -42,7 +45,13 @@ struct HeardNode {
 impl Records {
     /// An empty set, which is kept in memory only.
     pub(crate) fn new(dialer: Dialer) -> Self {
-        Self { foundings: Foundings::default(), dialer, nodes: BTreeMap::new(), store: None }
+        Self {
+            foundings: Foundings::default(),
+            dialer,
+            nodes: BTreeMap::new(),
+            store: None,
+            board: None,
+        }
     }
 
     /// Goes on from the records in `directory`, and keeps them there. Call it first.
@@ -51,6 +60,19 @@ impl Records {
         self.foundings = foundings;
         self.foundings.drop_foreign(|it| self.dialer.credentials().is_foreign(it));
         self.store = Some(store);
+    }
+
+    /// K2: tells the workers of the records through `board`, from now on.
+    pub(crate) fn post_on(&mut self, board: Option<Board>) {
+        self.board = board;
+        self.post();
+    }
+
+    /// Brings the workers' notice up to date.
+    pub(crate) fn post(&self) {
+        if let Some(Err(error)) = self.board.as_ref().map(|post| post(&self.foundings.notice())) {
+            tracing::warn!(%error, "cannot tell the workers which neighbours to believe");
+        }
     }
 
     /// Gives the disk a moment to take the last records.
@@ -84,7 +106,10 @@ impl Records {
     }
 
     fn learn(&mut self, signed: SignedRecord) {
-        if self.foundings.learn(signed) {
+        let is_news = self.foundings.learn(signed);
+        // Before the deadline is zeroed, since that sends the workers to their neighbours.
+        self.post();
+        if is_news {
             self.store.iter().for_each(|store| store.save(&self.foundings));
             for node in self.nodes.values() {
                 node.lacks.send_replace(self.foundings.unknown_to(&node.shown));

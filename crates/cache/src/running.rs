@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
+use crate::records::board::{self, Board};
 use crate::supervisor::Supervisor;
 
 /// Idle threads for bursts, snapshots and checkpoints exit soon: a machine may run many caches.
@@ -67,6 +68,12 @@ pub struct RunningCache {
 impl RunningCache {
     /// Starts a cache, which refuses until it has loaded the state and been given leases.
     pub fn start(config: Config) -> Result<Self, CacheError> {
+        let board = config.layout.path().map(board::beside);
+        Self::start_with_board(config, board)
+    }
+
+    /// The same, for a private cache, which has no path beside which to post its notice (K2).
+    pub fn start_with_board(config: Config, board: Option<Board>) -> Result<Self, CacheError> {
         // The addresses in a checkpoint are those of the old nodes, after a restore to new ones.
         let config = Config { dialer: config.dialer.with_fallbacks(&config.nodes), ..config };
         let is_agent = config.layout.path().is_some();
@@ -79,7 +86,7 @@ impl RunningCache {
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) =
             watch::channel(Progress { clock: config.clock.trust(), ..Progress::default() });
-        let supervisor = Supervisor { config, stop: Arc::clone(&stop), progress: publish };
+        let supervisor = Supervisor { config, board, stop: Arc::clone(&stop), progress: publish };
         let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
             // Spawned, because the runtime polls every socket each time it returns to `block_on`.
             let ended = runtime.block_on(runtime.spawn(supervisor.run()));

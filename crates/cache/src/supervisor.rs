@@ -20,7 +20,7 @@ use crate::lapses::Lapses;
 use crate::region_dir::RegionDir;
 use crate::rounds::read_host;
 use crate::state::State;
-use crate::{CacheError, Config, Layout, Progress, lease_links, load};
+use crate::{Board, CacheError, Config, Layout, Progress, lease_links, load};
 
 /// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
 const LOCK_ATTEMPTS: u32 = 100;
@@ -39,6 +39,7 @@ const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// What all of a process's incarnations share.
 pub(crate) struct Supervisor {
     pub(crate) config: Config,
+    pub(crate) board: Option<Board>,
     pub(crate) stop: Arc<CancellationToken>,
     pub(crate) progress: watch::Sender<Progress>,
 }
@@ -58,12 +59,14 @@ impl Supervisor {
         if let Some(directory) = checkpoints.directory() {
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
+        handover.records.post_on(self.board.clone());
         let mut lapses = Lapses::new(started);
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {
             lapses.loading(boottime());
             if let Some(dir) = &mut dir {
                 self.stop.run_until_cancelled(dir.ensure()).await;
+                handover.records.post();
             }
             let began = Instant::now();
             let ended =
@@ -264,7 +267,8 @@ mod tests {
         symlink("/proc", &link).unwrap();
         let authority = TestAuthority::new();
         let config = authority.config(Layout::Shared(link.join("cache")));
-        let supervisor = Supervisor { config, stop: Arc::default(), progress: Default::default() };
+        let supervisor =
+            Supervisor { config, board: None, stop: Arc::default(), progress: Default::default() };
         let began = Instant::now();
         let make_room = async {
             sleep(Duration::from_millis(6_900)).await;

@@ -111,6 +111,12 @@ impl Foundings {
         histories.filter(|it| self.replacer_of(*it).is_none() && !self.left_behind.contains(it))
     }
 
+    /// The [notice](crate::notice) that tells workers of these records.
+    pub fn notice(&self) -> String {
+        let replaced = self.records.iter().flat_map(|it| &it.record.replaces);
+        crate::notice::write(self.unreplaced(), replaced.copied())
+    }
+
     /// The records to carry to a node that has `shown` its own.
     pub fn unknown_to(&self, shown: &[SignedRecord]) -> Vec<SignedRecord> {
         let shown = || shown.iter().map(|it| &it.record);

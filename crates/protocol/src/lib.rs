@@ -11,6 +11,7 @@
 
 pub mod cache;
 pub mod node;
+pub mod notice;
 pub mod policy;
 
 mod address;

@@ -9,24 +9,51 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixDatagram;
 
 use inforce_index::Reader;
-use inforce_protocol::Incarnation;
+use inforce_protocol::{Foundings, Incarnation};
 use rustix::cmsg_space;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, recv, recvmsg, sendmsg,
 };
+
+/// Room for over 1,000 histories.
+const MAX_NOTICE_BYTES: usize = 64 << 10;
 
 /// Holds at most one message: the latest region, under the name of its incarnation.
 pub(crate) struct Mailbox {
     slot: UnixDatagram,
     window: UnixDatagram,
+    /// A second such pair, for the cache's [notice](inforce_protocol::notice).
+    notice_slot: UnixDatagram,
+    notice_window: UnixDatagram,
 }
 
 impl Mailbox {
     pub(crate) fn new() -> io::Result<Self> {
         let (slot, window) = UnixDatagram::pair()?;
         window.set_nonblocking(true)?;
-        Ok(Self { slot, window })
+        let (notice_slot, notice_window) = UnixDatagram::pair()?;
+        notice_slot.set_nonblocking(true)?;
+        notice_window.set_nonblocking(true)?;
+        notice_slot.send(Foundings::default().notice().as_bytes())?;
+        Ok(Self { slot, window, notice_slot, notice_window })
+    }
+
+    /// Replaces the notice. The old one goes last, so that only a failure leaves none.
+    pub(crate) fn post_notice(&self, notice: &str) -> io::Result<()> {
+        let has_old = self.notice().is_ok();
+        let sent = self.notice_slot.send(notice.as_bytes());
+        if has_old {
+            self.notice_window.recv(&mut [0])?;
+        }
+        sent.map(drop)
+    }
+
+    /// The latest notice.
+    pub(crate) fn notice(&self) -> io::Result<String> {
+        let mut notice = vec![0; MAX_NOTICE_BYTES];
+        let (length, _) = recv(&self.notice_window, &mut notice[..], RecvFlags::PEEK)?;
+        Ok(String::from_utf8_lossy(&notice[..length]).into_owned())
     }
 
     /// Replaces the region. The old one goes first, so that nobody can be led back to it.

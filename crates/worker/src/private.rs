@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use inforce_cache::{CacheError, Config, Layout, MachineClock, RunningCache};
+use inforce_cache::{Board, CacheError, Config, Layout, MachineClock, RunningCache};
 use inforce_link::{Credentials, CredentialsError, Dialer};
 use inforce_protocol::{BadClockSetting, ClockSetting, LeaseLength, NodeAddress};
 
@@ -70,15 +70,17 @@ impl PrivateCache {
     ) -> Result<Self, PrivateError> {
         let mailbox = Arc::new(Mailbox::new().map_err(CacheError::Start)?);
         let cache = Arc::new(cache.following(Arc::clone(&mailbox)));
-        let running = RunningCache::start(Config {
+        let config = Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
             nodes: config.nodes,
             lease: config.lease,
             clock: MachineClock::of(clock),
-            layout: layout(mailbox, Arc::clone(&cache)),
+            layout: layout(Arc::clone(&mailbox), Arc::clone(&cache)),
             data: None,
             share: None,
-        })?;
+        };
+        let board: Board = Arc::new(move |notice| mailbox.post_notice(notice));
+        let running = RunningCache::start_with_board(config, Some(board))?;
         Ok(Self { cache, running })
     }
 
@@ -111,6 +113,15 @@ mod tests {
     use inforce_protocol::{Incarnation, Moment, Origin};
 
     use super::*;
+
+    #[test]
+    fn the_latest_notice_can_be_read_again_and_again() {
+        let mailbox = Mailbox::new().unwrap();
+        for notice in ["first", "second"] {
+            mailbox.post_notice(notice).unwrap();
+            assert_eq!([(); 2].map(|()| mailbox.notice().unwrap()), [notice; 2]);
+        }
+    }
 
     #[test]
     fn a_region_that_the_parent_gets_is_posted_for_its_children() {

@@ -9,7 +9,9 @@ use tokio::time::sleep;
 
 use crate::backups::{CONFIRMED, restore};
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Worker, eventually, http, inforce, lease_if_fixed, reader, reply};
+use crate::harness::{
+    Cluster, Worker, eventually, http, inforce, lease_if_fixed, logged, reader, reply,
+};
 
 #[tokio::test]
 async fn a_neighbour_answers_for_a_frozen_or_dead_agent_and_a_refusal_names_both_causes() {
@@ -58,6 +60,56 @@ async fn a_neighbour_leads_the_workers_of_a_dead_agent_through_a_restore() {
     cluster.write([ana.clone().revoke()]).await;
     let release = format!("release --url {}", cluster.nodes()[1].url);
     cluster.inforce(&release).run().await.succeeded();
+    assert_eq!(worker.check_waiting(&ana).await, Deny);
+}
+
+/// The server reboots during the hold, and the neighbour has missed the restore.
+#[tokio::test]
+async fn an_agent_with_no_region_keeps_its_workers_from_a_neighbour_that_follows_old_nodes() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 1;
+        config.servers = 2;
+    })
+    .await;
+    let ana = reader("ana");
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    let (own, neighbour) = (cluster.server(0), cluster.server(1));
+    cluster.write([ana.clone().grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    neighbour.kill();
+    old.kill();
+    new.start().unwrap();
+    restore(&cluster, 1..2, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    cluster.write([ana.clone().revoke()]).await;
+    logged(&own, "loading the state again").await;
+    new.kill();
+
+    // It no longer lists the old node, which it would retire.
+    own.kill();
+    own.edit_argv(|argv| {
+        let at = argv.iter().position(|it| *it == old.address.to_string()).unwrap();
+        argv.drain(at - 1..=at);
+    });
+    std::fs::remove_file(&own.cache).unwrap();
+    std::fs::remove_file(inforce_protocol::notice::path_beside(&own.cache)).ok();
+    own.start().unwrap();
+    let ready = format!("{}/readyz", own.url.as_ref().unwrap());
+    eventually("the agent runs", async || http(Method::GET, ready.clone()).send().await.is_ok())
+        .await;
+    old.start().unwrap();
+    neighbour.start().unwrap();
+    assert_eq!(cluster.worker(1).check_waiting(&ana).await, Allow);
+    let mut worker = Worker::with_fallback(&own.cache, neighbour.url.as_ref().unwrap());
+    eventually("the neighbour is asked, and not believed", async || {
+        let reply = worker.ask(&json!(ana).to_string()).await;
+        assert!(reply["reason"].is_string(), "{reply}");
+        reply["reason"] == "other_origin"
+    })
+    .await;
+
+    new.start().unwrap();
+    cluster.inforce(&format!("release --url {}", new.url)).run().await.succeeded();
     assert_eq!(worker.check_waiting(&ana).await, Deny);
 }
 

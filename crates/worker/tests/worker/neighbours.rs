@@ -246,6 +246,20 @@ fn no_neighbour_answers_from_a_history_that_the_own_cache_has_left() {
 }
 
 #[test]
+fn a_handle_with_no_region_holds_its_neighbours_to_its_agents_notice() {
+    let (path, _directory) = temp_path();
+    let posted = inforce_protocol::notice::path_beside(&path);
+    let neighbour = Fake::at(1, 9, true);
+    let cache = beside(Cache::open(&path), &[&neighbour]);
+    for notice in [String::new(), format!("{};{}\n", Origin(2), Origin(1))] {
+        std::fs::write(&posted, notice).unwrap();
+        assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "K2");
+    }
+    neighbour.set(3, 4, false);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((false, 4, Via::Neighbour)));
+}
+
+#[test]
 fn an_unreachable_neighbour_is_backed_off_and_then_tried_again() {
     let dead = Fake::default();
     let cache = beside(Cache::detached(), &[&dead]);
