@@ -17,16 +17,20 @@ The machine is a guest with no host clock, so the default clock was `none`. Most
 | An administrator whom the new cluster has dismissed asks a retired node. | She got an export and the audit trail. | It answers only root (H5). |
 | A real server returns from a drill under another authority. | It kept refusing, since its stored record replaced the real history. | It drops that record (C9). |
 | A restore lacks `--old-nodes-are-stopped` by mistake. | `release` said "Servers answer again." | It says that this is a rehearsal. |
+| Root revokes at a rehearsal, or backs up a retired node. | Both succeeded. | They need `--at-rehearsal` and `--at-retired` (H5, H6). |
+| A server reboots during a hold, and its neighbour follows the old nodes. | The agent knew of the restore but had no region, so its workers allowed a revoked user. | A cache posts what its records rule out (K2). |
 
 Each scene was run again after its fix, and held.
 
 For the neighbour, the simpler rule was to believe only the own cache's history. That would have stopped the workers of a dead agent, and handles with no cache, at every restore.
 
+The records are posted beside the region, and not in an empty one, since a region has one origin and a cache may know of several. To believe no neighbour while an agent has no region would have stopped the fallback during every load.
+
+`roster remove` of a node that never answered still fails. Nothing replicated tells its name from a misspelt one, and a misspelt removal must not succeed.
+
 ## What is left
 
-- **Root gets no warning at the wrong cluster.** At a rehearsal, `revoke` says "in force on 0 caches". At a retired node, `backup` and `export` succeed. Both exit with 0.
 - **A step of the RTC passes for a revert.** With a made-up RTC, a step of 5 s on all 3 nodes had them repair their disks, and no check was refused. With 1 node dead, checks were refused until it returned.
-- By reading only: **a handle hears of a restore through its region.** If the agent knows of one but has never had a region, as after a reboot during a hold, its workers believe a neighbour that follows the old nodes.
 - By reading only: **the peers' clocks never make a node suspect a revert**, so one with no host clock, RTC or vmclock misses it.
 
 ## What held

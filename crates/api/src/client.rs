@@ -38,7 +38,7 @@ pub use self::reads::Export;
 use self::transport::{SILENCE, SILENCE_BEHIND_UPLOADS, SILENCE_BEHIND_WRITES, node_url, to_nodes};
 pub use self::transport::{secure_url, trusting};
 use crate::{
-    AGE_HEADER, ChangesReply, ORIGIN_HEADER, Outcome, Problem, ProblemKind, SLOW_HEADER,
+    AGE_HEADER, AT_HEADER, ChangesReply, ORIGIN_HEADER, Outcome, Problem, ProblemKind, SLOW_HEADER,
     WriteReply, WriteRequest,
 };
 
@@ -74,6 +74,8 @@ pub struct Client {
     first_sent_at: Option<SystemTime>,
     /// See [`in_history`](Self::in_history).
     origin: Option<Origin>,
+    /// See [`at`](Self::at).
+    at: Option<&'static str>,
 }
 
 /// One call, through all its attempts.
@@ -125,6 +127,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             first_sent_at: None,
             origin: None,
+            at: None,
         })
     }
 
@@ -146,6 +149,13 @@ impl Client {
     #[must_use]
     pub fn in_history(&self, origin: Origin) -> Self {
         Self { origin: Some(origin), ..self.clone() }
+    }
+
+    /// A client that is meant for nodes which no server follows, of this `kind`:
+    /// [`AT_REHEARSAL`](crate::AT_REHEARSAL) or [`AT_RETIRED`](crate::AT_RETIRED).
+    #[must_use]
+    pub fn at(self, kind: &'static str) -> Self {
+        Self { at: Some(kind), ..self }
     }
 
     /// The nodes, in the order that they were given.
@@ -223,7 +233,8 @@ impl Client {
         body: Bytes,
         sent: FirstSent,
     ) -> Result<T, Error> {
-        let request = http.post(self.url(node, path)).header(AGE_HEADER, sent.age().as_secs());
+        let request =
+            self.marked(http.post(self.url(node, path))).header(AGE_HEADER, sent.age().as_secs());
         let mut request = request.header(CONTENT_TYPE, "application/json").body(body);
         if let Some(origin) = self.origin {
             request = request.header(ORIGIN_HEADER, origin.to_string());
@@ -349,7 +360,14 @@ impl Client {
     }
 
     fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, self.url(node, path))
+        self.marked(self.http.request(method, self.url(node, path)))
+    }
+
+    fn marked(&self, request: RequestBuilder) -> RequestBuilder {
+        match self.at {
+            Some(kind) => request.header(AT_HEADER, kind),
+            None => request,
+        }
     }
 
     fn url(&self, node: usize, path: &str) -> Url {

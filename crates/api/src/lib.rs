@@ -95,5 +95,15 @@ pub const POSITION_HEADER: &str = "inforce-position";
 /// In a request for changes, it names the only history in which they may apply.
 pub const ORIGIN_HEADER: &str = "inforce-origin";
 
+/// The header by which root says that a request is meant for nodes that no server follows. Its
+/// value is [`AT_REHEARSAL`] or [`AT_RETIRED`].
+pub const AT_HEADER: &str = "inforce-at";
+
+/// Lets a rehearsal take a change (H6).
+pub const AT_REHEARSAL: &str = "rehearsal";
+
+/// Lets a retired node give out what it holds (H5).
+pub const AT_RETIRED: &str = "retired";
+
 /// The header by which a node says that it is much slower than the others, so that clients leave it.
 pub const SLOW_HEADER: &str = "inforce-slow";

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::Client;
+use inforce_api::{AT_REHEARSAL, AT_RETIRED};
 use inforce_local::ClusterFile;
 
 use crate::failure::BadInput;
@@ -34,6 +35,12 @@ pub(crate) struct Connection {
     /// Give up on a call after this long, retries included.
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Let a rehearsal take the change, although no server follows it.
+    #[arg(long, conflicts_with = "at_retired")]
+    at_rehearsal: bool,
+    /// Let retired nodes give out what they hold, although a restore has replaced it.
+    #[arg(long)]
+    at_retired: bool,
     /// What `token_file` held. It may be a pipe, and some commands need two clients.
     #[arg(skip)]
     token_from_file: OnceLock<String>,
@@ -74,6 +81,11 @@ impl Connection {
         };
         let authority = self.ca_file.as_ref().map(read).transpose()?;
         let client = Client::with_authority(urls, &token, authority.as_deref().map(str::as_bytes))?;
+        let client = match (self.at_rehearsal, self.at_retired) {
+            (true, _) => client.at(AT_REHEARSAL),
+            (_, true) => client.at(AT_RETIRED),
+            _ => client,
+        };
         Ok(client.with_timeout(self.timeout))
     }
 

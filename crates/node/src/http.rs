@@ -30,6 +30,7 @@ mod status;
 mod stores;
 mod survey;
 mod token_expiry;
+mod unfollowed;
 mod watch;
 
 use std::convert::Infallible;
@@ -138,7 +139,8 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
     tokio::spawn(api.arrivals.clone().run());
     let finish = middleware::map_response_with_state(api.clone(), finish_reply);
     let tickets = middleware::from_fn_with_state(api.clone(), arrivals::issue_ticket);
-    let mut router = inforce_http::finish(routes()).layer(tickets);
+    let guard = middleware::from_fn_with_state(api.clone(), unfollowed::guard);
+    let mut router = inforce_http::finish(routes().layer(guard)).layer(tickets);
     if api.request_log.is_some() {
         router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
     }

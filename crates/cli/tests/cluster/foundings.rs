@@ -122,6 +122,15 @@ async fn a_rehearsal_acknowledges_no_administrators_lock_out_and_enrols_no_serve
     restore(&cluster, 1..2, "monday").run().await.succeeded();
     cluster.client.only(1).release().await.unwrap();
 
+    // Root's change succeeds there only if it is meant for a rehearsal.
+    let as_root = |rest: String| cluster.inforce(&format!("{rest} --timeout 5s")).run();
+    let revoke = format!("revoke ana read ward/4 --url {}", spare.url);
+    as_root(revoke.clone()).await.ended(75, "--old-nodes-are-stopped");
+    as_root(format!("export --csv --url {}", spare.url)).await.ended(0, "ana,read,ward/4");
+    as_root(format!("{revoke} --at-rehearsal")).await.succeeded();
+    as_root(format!("grant bo read ward/4 --url {},{}", spare.url, real.url)).await.succeeded();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("bo")).await, Allow);
+
     let suspend = "suspend ana --token-file maria.token --timeout 5s --url";
     cluster.inforce(&format!("{suspend} {}", spare.url)).run().await.ended(75, "a rehearsal");
     cluster.inforce(&format!("{suspend} {},{}", spare.url, real.url)).run().await.succeeded();
@@ -202,10 +211,17 @@ async fn a_starting_node_stops_a_server_which_retires_the_old_node_which_erases_
         let at_old = format!("{line} --timeout 1s --url {}", old.url);
         cluster.inforce(&at_old).run().await.ended(75, "has retired");
     }
+    for line in ["backup tuesday", "export --csv", "archive nightly"] {
+        let at_old = format!("{line} --timeout 1s --url {}", old.url);
+        cluster.inforce(&at_old).run().await.ended(75, "--at-retired");
+    }
+    assert!(!cluster.dir().join("tuesday").exists());
+    assert_eq!(cluster.http(0, Method::GET, "/v1/log").send().await.unwrap().status(), 503);
+    cluster.inforce("export --csv --at-retired").run().await.ended(0, "bo,read,ward/4");
     assert_eq!(cluster.http(0, Method::GET, "/readyz").send().await.unwrap().status(), 503);
 
     // If the restore was a mistake, the way back loses nothing.
-    cluster.inforce("backup tuesday").run().await.succeeded();
+    cluster.inforce("backup tuesday --at-retired").run().await.succeeded();
     old.kill();
     new.iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(&cluster, 1..4, &format!("tuesday {CONFIRMED}")).run().await.succeeded();

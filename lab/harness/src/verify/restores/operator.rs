@@ -194,7 +194,9 @@ impl<'a> Operator<'a> {
 
     fn client(&self, group: usize) -> Client {
         let urls = self.nodes(group).iter().map(|node| &node.url);
-        Client::new(urls, self.fleet.token()).expect("the fleet's URLs and token are well formed")
+        Client::new(urls, self.fleet.token())
+            .expect("the fleet's URLs and token are well formed")
+            .at(inforce_api::AT_REHEARSAL)
     }
 
     /// Runs a command against the HTTP API of `group`, as root.
