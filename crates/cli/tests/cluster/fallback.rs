@@ -74,7 +74,8 @@ async fn an_agent_with_no_region_keeps_its_workers_from_a_neighbour_that_follows
     .await;
     let ana = reader("ana");
     let [old, new] = cluster.nodes() else { unreachable!() };
-    let (own, neighbour) = (cluster.server(0), cluster.server(1));
+    let own = cluster.server(0);
+    let neighbour = cluster.server(1);
     cluster.write([ana.clone().grant()]).await;
     cluster.inforce("backup monday").run().await.succeeded();
     neighbour.kill();
