@@ -176,6 +176,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
 | [A search among the fixes](runs/second-search.md) | what a reader of the fixes tried against them, what that found, and what held |
 | [A search among clocks and founding records](runs/clocks-and-foundings.md) | what a reader tried against paused machines and restores, what broke, and what is left |
+| [The cost of the fixes for pauses and restores](runs/cost-of-pauses-and-foundings.md) | a benchmark beside 0.1.0, with and without clocks |
 | [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |
 | [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
 
