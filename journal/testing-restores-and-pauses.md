@@ -57,6 +57,7 @@ Mistakes were also put into the new rules, one at a time:
 | A machine went back to an incarnation that had left since the snapshot, and refused for ever. | 13 of 4,000 never recovered, nearly all for this reason | `69ec61df` |
 | On the host's clock, nodes credited a reverted cache with the reports of the run that was undone, and vouched without waiting for it. | 99 of 1,600 | `69ec61df` |
 | The first good reading of the host's clock, after only failed ones, vouched for leases from before a pause. The previous fix had brought this in. | about 14 of 8,000 | `80e7655c` |
+| Nodes waited out 50 ms of skew on their own clocks, which may run faster than the host's. A migration that hid in the skew left a guest answering for under 1 ms too long. | about 1 in 3,500, such as 102811 and 106354 at `d1f951c1` | They wait 60 ms. |
 
 The second was found by reasoning about the first, after 4,000 seeds had missed it. It needs most nodes to lag for longer than any fault then lasted.
 The scene now has a fault that arranges that.

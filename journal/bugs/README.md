@@ -314,6 +314,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The fixes to very large requests](changed-tests/large.md)
+- [The allowance for skew between hosts](changed-tests/skew.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)
 - [The fixes to receipts, stores and bindings](changed-tests/ledger.md)
 - [The fixes to backups, the trail and the clocks](changed-tests/log.md)

@@ -69,9 +69,10 @@ impl ClockTrust {
     pub const ALL: [Self; 3] = [Self::Steady, Self::Host, Self::None];
 
     /// How much longer than its length a grantor waits out a lease. A guest that is moved to a host
-    /// whose clock is behind overlooks that much of its pause.
+    /// whose clock is behind overlooks that much of its pause. Like the lease itself, the skew is
+    /// measured on a clock that may run at only 88% of the grantor's (C2).
     pub fn allowance(self) -> Duration {
-        if self == Self::Host { HOST_SKEW } else { Duration::ZERO }
+        if self == Self::Host { HOST_SKEW * 6 / 5 } else { Duration::ZERO }
     }
 
     /// Its name in `status`, in the log and in metrics.

@@ -234,7 +234,10 @@ fn wait_for_guest(length: LeaseLength, renewal: Renewal) -> (LeaseLength, Durati
 #[test]
 fn a_node_waits_out_the_skew_between_hosts_too_and_never_more_than_the_longest_lease() {
     let usual = LeaseLength::DEFAULT;
-    assert_eq!(wait_for_guest(usual, Renewal::Relayed), (usual, usual.get() + HOST_SKEW));
-    let shortened = LeaseLength::clamped(MAX_LEASE - HOST_SKEW);
+    let allowance = ClockTrust::Host.allowance();
+    assert!(allowance * 88 >= HOST_SKEW * 100, "the host's clock may run at 88% of the node's");
+    assert_eq!(allowance, Duration::from_millis(60));
+    assert_eq!(wait_for_guest(usual, Renewal::Relayed), (usual, usual.get() + allowance));
+    let shortened = LeaseLength::clamped(MAX_LEASE - allowance);
     assert_eq!(wait_for_guest(LeaseLength::MAX, Renewal::Fixed), (shortened, MAX_LEASE));
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use inforce_index::Reader;
 use inforce_index::machine::{MachineClock, host_clock, hypervisor};
-use inforce_protocol::{ClockSetting, ClockTrust, HOST_SKEW};
+use inforce_protocol::{ClockSetting, ClockTrust};
 use inforce_worker::{Cache, Demand};
 
 use super::Grade;
@@ -31,7 +31,8 @@ pub(super) fn examine(setting: ClockSetting, cache: Option<&Path>) -> (Grade, St
             (Grade::Ok, format!("its own clock is trusted: {why}.{cost}"))
         }
         ClockTrust::Host if host_clock().is_some() => {
-            let writes = format!("writes wait {HOST_SKEW:?} longer if this server falls silent");
+            let allowance = ClockTrust::Host.allowance();
+            let writes = format!("writes wait {allowance:?} longer if this server falls silent");
             (Grade::Ok, format!("each check reads the host's clock, and {writes}.{cost}"))
         }
         ClockTrust::Host => (
