@@ -9,8 +9,8 @@ use inforce_model::{User, spellings};
 
 use super::overlay::Overlay;
 use super::{STEPS, STEPS_PER_CHANGE};
-use crate::Op;
 use crate::stores::proof::spelling;
+use crate::{Op, fold_case};
 
 /// The names that are compared with one unknown name. Each costs as much as this many edges, so a
 /// request compares 25,000 in all. Beyond either bound, only a difference of case is noticed.
@@ -77,9 +77,16 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// The change that would remove a fact like `target`.
-    fn meant_by(&self, Target { below, verb, above }: Target<'_>) -> Option<Change> {
+    fn meant_by(&self, Target { below, mut verb, above }: Target<'_>) -> Option<Change> {
         let mut lower = self.called(below);
         let mut upper = self.called(above);
+        // The action and the resource may be swapped.
+        if upper.is_empty()
+            && let Some(named) = verb.map(|it| self.called(it)).filter(|it| !it.is_empty())
+            && self.state.before.id(Space::Action, above).is_some()
+        {
+            (verb, upper) = (Some(above), named);
+        }
         if lower.is_empty() {
             lower = self.called_alike(below, &upper, arriving);
         } else if upper.is_empty() {
@@ -125,7 +132,9 @@ impl Search<'_> {
         let object = User::parse(name).ok().map(|it| it.object.subject());
         let is_alike = |&(space, id): &End| {
             let other = state.name(space, id);
-            [name].into_iter().chain(object.as_deref()).any(|it| are_alike(it, &other))
+            let mut names = [name].into_iter().chain(object.as_deref());
+            lacks_type(name, &other)
+                || names.any(|it| are_alike(it, &other) || differ_by_domain(it, &other))
         };
         let is_paid = |_: &End| (1..STEPS_PER_COMPARISON).all(|_| state.step());
         neighbours.take(COMPARED).take_while(is_paid).filter(is_alike).collect()
@@ -208,11 +217,23 @@ fn arriving(space: Space) -> &'static [(Relation, Space)] {
     }
 }
 
+/// Whether `name` is `whole` without its type, as `nurses` is `group/nurses`.
+fn lacks_type(name: &str, whole: &str) -> bool {
+    whole.split_once(['/', ':']).is_some_and(|(_, id)| fold_case(id) == fold_case(name))
+}
+
+/// Whether one name is the other with a domain, as `ana@h.example` is `ana`.
+fn differ_by_domain(one: &str, other: &str) -> bool {
+    [(one, other), (other, one)].into_iter().any(|(short, long)| {
+        long.split_once('@').is_some_and(|(local, _)| fold_case(local) == fold_case(short))
+    })
+}
+
 /// Whether two names differ only in case, in spaces at their ends, and by one slip of the hand: a
 /// character dropped, added, replaced, or swapped with the next. Another digit or initial is no
 /// slip, since `ward/4` and `ward/5`, or `ward/a` and `ward/b`, are plainly two names.
 fn are_alike(one: &str, other: &str) -> bool {
-    let [one, other] = [one, other].map(|it| Vec::from_iter(it.trim().to_lowercase().chars()));
+    let [one, other] = [one, other].map(|it| Vec::from_iter(fold_case(it.trim()).chars()));
     let same_start = one.iter().zip(&other).take_while(|(a, b)| a == b).count();
     let starts_word = one[..same_start].last().is_none_or(|it| !it.is_alphabetic());
     let rests = [&one[same_start..], &other[same_start..]];

@@ -109,6 +109,42 @@ fn a_removal_that_misses_names_the_change_that_was_meant_and_a_repeat_does_not()
 }
 
 #[test]
+fn a_removal_misses_by_a_type_a_domain_an_accent_or_the_order_of_its_names() {
+    let tuples = ["user:cy@h.example treats chart:1", "user:7 treats chart:1"];
+    let facts = [
+        "join ana group/nurses",
+        "grant ana read ward/4",
+        "grant bo@h.example read ward/4",
+        "grant zoë read ward/4",
+    ];
+    for (sent, meant) in [
+        ("leave ana nurses", "leave ana group/nurses"),
+        ("revoke ana read 4", "revoke ana read ward/4"),
+        ("revoke Bo read ward/4", "revoke bo@h.example read ward/4"),
+        ("revoke ana@h.example read ward/4", "revoke ana read ward/4"),
+        ("revoke zoe\u{308} read ward/4", "revoke zoë read ward/4"),
+        ("revoke ana ward/4 read", "revoke ana read ward/4"),
+        (
+            "s delete_tuple user:cy treats chart:1",
+            "s delete_tuple user:cy@h.example treats chart:1",
+        ),
+    ] {
+        let mut node = hospital(&tuples, &facts);
+        let receipt = expect(&mut node, sent, Unverified);
+        assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
+        assert_eq!([(); 2].map(|()| expect(&mut node, meant, Verified).changed), [1, 0]);
+    }
+    for another in [
+        "leave ana team/nurses",
+        "revoke ana read room/4",
+        "revoke bo@agency.example read ward/4",
+        "s delete_tuple group:7#member treats chart:1",
+    ] {
+        expect(&mut hospital(&tuples, &facts), another, Verified);
+    }
+}
+
+#[test]
 fn a_removal_from_a_renamed_users_old_name_reaches_nobody() {
     let facts = ["join maiden scim/deactivated", "join married nurses", "grant married read x"];
     let mut node = hospital(&["user:married treats chart:1"], &facts);
