@@ -7,8 +7,8 @@ These tests changed with two fixes from [the search among clocks and founding re
 | the worker's `neighbours` | The fake neighbour says that a higher origin replaces a lower one. No assertion has changed. | A real agent now says which histories its own replaces. |
 | `roster::nothing_that_would_leave_the_caches_without_a_majority_goes_ahead` | After an add of an absent node, its removal must say that it is not a member, where it had to succeed. | Such a node no longer joins. The new `a_learner_that_has_died_is_given_up_while_a_voter_is_down` has the old assertion, also under load. |
 | `foundings::a_rehearsal_can_be_inspected…` | The rehearsal's node becomes a learner while it runs on an empty disk, and then gets its own back. It used to be added while it was down. | The same. No assertion has changed. |
-| `foundings::a_starting_node_stops_a_server…` | The backup of the retired node has `--at-retired`, and must fail without it. No second reader has checked this. | Such a node gives out nothing unasked. |
-| `verify --restores` | Its clients say that a rehearsal may take their changes. No second reader has checked this. | So a rehearsal gets the same changes as before. |
+| `foundings::a_starting_node_stops_a_server…` | The backup of the retired node has `--at-retired`, and must fail without it. | Such a node gives out nothing unasked. |
+| `verify --restores` | Its clients say that a rehearsal may take their changes. | So a rehearsal gets the same changes as before. |
 
 ## A model's second reading
 
