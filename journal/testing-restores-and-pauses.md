@@ -70,3 +70,19 @@ A revert that took 8 ms in all also gave a stale answer on the host's clock. Tha
 - A feed link survived a revert for ever, so an idle cluster never sent the lost range again. No real link would.
 - With a history of one node, duplicated refusals of a feed link multiplied until the feeder served nobody: 1 seed in about 17,000. A link now closes once.
 - A trial fix that renamed a cache at every event took over 30 GB in each process. A run now fails once a million events are waiting.
+
+## Runs
+
+A million seeds have not been run. A seed of all three scenes takes about 160 ms of a core in a test build.
+
+| scene | code | seeds | result |
+| --- | --- | --- | --- |
+| `storm` | `be08a0ac` | 0 to 14,999 | none failed |
+| `foundings` | `be08a0ac` | 0 to 43,499 | none failed. The next batch stopped at 45805. |
+| `pauses` | with the allowance of 60 ms | 100,000 to 122,999 | none failed |
+
+## Still open
+
+Seed 45805 of `foundings` gives a stale answer. An old node loses its disk, and a cache carries it the record of the restore. Until that node has caught up it has no history of its own,
+so it shows the record to nobody. The other old nodes return meanwhile, and serve a cache that reaches no new node. Both could reach a holder of the record, so the judge does not excuse them.
+To show every record would let one stray disk stop all servers, so there is no fix yet. The test is `known_issue_an_emptied_old_node_passes_no_record_on_until_it_has_caught_up`.

@@ -100,4 +100,12 @@ mod tests {
         node.adopt(None);
         assert!(node.shown().is_empty() && !node.serves_caches());
     }
+
+    #[test]
+    #[should_panic(expected = "keeps the record to itself")]
+    fn known_issue_an_emptied_old_node_passes_no_record_on_until_it_has_caught_up() {
+        let mut node = OwnHistory::default();
+        node.learn(record(2, &[1]));
+        assert!(!node.shown().is_empty(), "it keeps the record to itself");
+    }
 }
