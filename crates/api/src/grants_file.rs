@@ -33,6 +33,11 @@ fn unpadded(cell: &str) -> &str {
     cell.trim_matches(|it: char| it.is_whitespace() || is_mark(it))
 }
 
+/// Whether `name` has what a terminal, a cut or a wrong encoding leaves behind. It must then be quoted.
+fn looks_damaged(name: &str) -> bool {
+    name.contains(|it: char| it.is_control() && it != '\t' || it == char::REPLACEMENT_CHARACTER)
+}
+
 fn quoted(cell: &str) -> String {
     format!("\"{}\"", cell.replace('"', "\"\""))
 }

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use super::rows::{Cell, Quoting, Rows};
-use super::{BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, unpadded};
+use super::{BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, unpadded};
 use crate::{Grant, Name};
 
 const NO_HEADER: &str = "the header must be `subject,action,resource`";
@@ -64,6 +64,8 @@ impl<R: Read> GrantsReader<R> {
                     None => continue,
                     // Some tools name the delimiter for Excel, as in `sep=;`.
                     Some("sep=") if self.header.is_none() => continue,
+                    // Databases' consoles underline the header.
+                    Some(first) if is_rule(first) && filled.clone().all(is_rule) => continue,
                     Some(first) if self.header.is_none() || is_header(first, filled) => {
                         self.header = Some(Header::read(cells).map_err(|why| rows.bad(why))?);
                         self.is_in_export = begins_export;
@@ -99,6 +101,10 @@ fn column(cell: &str) -> Option<usize> {
 /// Whether a later row, of which these cells have text, is the header of another file.
 fn is_header<'a>(first: &str, rest: impl Iterator<Item = &'a str>) -> bool {
     (column(first).is_some() || first == REPORT_COLUMN) && rest.filter_map(column).count() >= 2
+}
+
+fn is_rule(cell: &str) -> bool {
+    cell.len() > 2 && cell.bytes().all(|it| it == b'-')
 }
 
 impl Header {
@@ -169,6 +175,11 @@ impl Header {
         if name.len() < text.len() && !self.is_padded {
             return Err(format!(
                 "{text:?} has a space at one end: remove it, or quote the name if it belongs there"
+            ));
+        }
+        if quoting == Quoting::Bare && looks_damaged(name) {
+            return Err(format!(
+                "{text:?} has a control or damaged character: mend it, or quote the name if it is right"
             ));
         }
         Ok(name)
