@@ -33,14 +33,20 @@ impl OwnedScope {
 /// `POST /stores/{store}/check`, or one check of a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
+    #[serde(alias = "tupleKey")]
     tuple_key: Asked,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     authorization_model_id: Option<Ulid>,
     #[serde(default, skip_serializing)]
     context: Context,
-    #[serde(default, deserialize_with = "or_default", skip_serializing)]
+    #[serde(
+        default,
+        deserialize_with = "or_default",
+        skip_serializing,
+        alias = "contextualTuples"
+    )]
     contextual_tuples: TupleKeys,
-    #[serde(default, deserialize_with = "or_default", skip_serializing)]
+    #[serde(default, deserialize_with = "or_default", skip_serializing, alias = "correlationId")]
     correlation_id: String,
 }
 
@@ -76,7 +82,7 @@ pub struct Allowed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchCheck {
     checks: Vec<Check>,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     authorization_model_id: Option<Ulid>,
 }
 

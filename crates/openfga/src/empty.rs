@@ -29,6 +29,7 @@ where
 pub(crate) fn page_size<'de, D: Deserializer<'de>>(from: D) -> Result<PageSize, D::Error> {
     let rows = match Value::deserialize(from)? {
         Value::Null => return Ok(PageSize::default()),
+        Value::String(text) if text.is_empty() => return Ok(PageSize::default()),
         Value::String(text) => text.parse().ok(),
         number => number.as_f64(),
     };

@@ -13,10 +13,16 @@ use crate::{Code, Failure, Model, OwnedScope};
 /// `POST /stores/{store}/expand`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expand {
+    #[serde(alias = "tupleKey")]
     tuple_key: Userset,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     authorization_model_id: Option<Ulid>,
-    #[serde(default, deserialize_with = "or_default", skip_serializing)]
+    #[serde(
+        default,
+        deserialize_with = "or_default",
+        skip_serializing,
+        alias = "contextualTuples"
+    )]
     contextual_tuples: TupleKeys,
 }
 

@@ -1,6 +1,7 @@
 //! The requests, replies and errors of OpenFGA's HTTP API, for nodes, agents and `store migrate`.
 //!
 //! Its JSON stands for protocol buffers, so a field that is null or empty counts as absent.
+//! A request's fields may also be in camel case, since ignoring `contextualTuples` could drop a block.
 
 mod checks;
 mod empty;

@@ -18,11 +18,11 @@ pub struct ListObjects {
     pub relation: String,
     #[serde(rename = "type")]
     pub kind: String,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     pub authorization_model_id: Option<Ulid>,
     #[serde(default)]
     pub context: Context,
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "contextualTuples")]
     pub contextual_tuples: TupleKeys,
 }
 
@@ -45,14 +45,15 @@ pub struct Objects {
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the type's comment explains its fields")]
 pub struct ListUsers {
+    #[serde(alias = "userFilters")]
     pub user_filters: [UserFilter; 1],
     pub relation: String,
     pub object: Object,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     pub authorization_model_id: Option<Ulid>,
     #[serde(default)]
     pub context: Context,
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "contextualTuples")]
     pub contextual_tuples: Vec<TupleKey>,
 }
 

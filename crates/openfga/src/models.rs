@@ -4,17 +4,17 @@ use inforce_api::{Change, ModelJson, PageSize, StoreInfo, StoreName, Timestamp, 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::empty::or_none;
+use crate::empty::{or_none, page_size};
 use crate::{Code, Failure};
 
 /// The query string of a list of stores or models.
 #[derive(Debug, Deserialize)]
 pub struct Paging {
     /// The most to list.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "page_size", alias = "pageSize")]
     pub page_size: PageSize,
     /// The id of the last one listed.
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "continuationToken")]
     pub continuation_token: Option<Ulid>,
     /// Only the stores of this name.
     #[serde(default, deserialize_with = "or_none")]

@@ -17,7 +17,7 @@ pub type TupleKey = inforce_model::ContextualTuple;
 /// Contextual tuples, as most requests wrap them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TupleKeys {
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "tupleKeys")]
     pub(crate) tuple_keys: Vec<TupleKey>,
 }
 
@@ -29,19 +29,20 @@ pub struct Write {
     writes: Writes,
     #[serde(default, deserialize_with = "or_default")]
     deletes: Writes,
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "authorizationModelId")]
     authorization_model_id: Option<Ulid>,
     /// The path names the store.
-    #[serde(rename = "store_id")]
+    #[serde(rename = "store_id", alias = "storeId")]
     _store_id: Option<IgnoredAny>,
 }
 
 #[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Writes {
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "tupleKeys")]
     tuple_keys: Vec<TupleKey>,
     #[serde(default, deserialize_with = "or_default", alias = "on_missing")]
+    #[serde(alias = "onMissing", alias = "onDuplicate")]
     on_duplicate: OnClash,
 }
 
@@ -138,13 +139,13 @@ impl Operation {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Read {
     /// What the tuples must match. Without it, all are listed.
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "tupleKey")]
     pub tuple_key: Pattern,
     /// The most tuples to list.
-    #[serde(default, deserialize_with = "page_size")]
+    #[serde(default, deserialize_with = "page_size", alias = "pageSize")]
     pub page_size: PageSize,
     /// That of the page before.
-    #[serde(default, deserialize_with = "or_default")]
+    #[serde(default, deserialize_with = "or_default", alias = "continuationToken")]
     pub continuation_token: String,
 }
 
@@ -186,13 +187,13 @@ pub struct ReadChanges {
     #[serde(default, deserialize_with = "or_none", rename = "type")]
     pub kind: Option<String>,
     /// The most changes to list.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "page_size", alias = "pageSize")]
     pub page_size: PageSize,
     /// That of the page before.
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "continuationToken")]
     pub continuation_token: Option<String>,
     /// Where to begin, if there is no token.
-    #[serde(default, deserialize_with = "or_none")]
+    #[serde(default, deserialize_with = "or_none", alias = "startTime")]
     pub start_time: Option<Timestamp>,
 }
 
