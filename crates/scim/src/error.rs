@@ -55,6 +55,9 @@ pub enum Error {
     /// A patch edits a user's `groups`.
     #[error("`groups` is read-only; patch the group's `members` instead")]
     Groups,
+    /// Applications would check the name without its spaces, which a deactivation would miss.
+    #[error("a `userName` may not begin or end with a space")]
+    Padded,
 }
 
 impl Error {
@@ -106,7 +109,7 @@ impl Error {
             Self::Filter => "invalidFilter",
             Self::Path => "invalidPath",
             Self::NoTarget => "noTarget",
-            Self::Value(_) | Self::Slash | Self::NoId => "invalidValue",
+            Self::Value(_) | Self::Slash | Self::Padded | Self::NoId => "invalidValue",
             Self::Required(_) | Self::Groups => "mutability",
             Self::Taken(_) | Self::NotHandedOver(_) => "uniqueness",
             Self::TooMany => "tooMany",

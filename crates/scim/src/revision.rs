@@ -30,6 +30,10 @@ pub struct Revision {
     /// Whether an operation removes `active`. A user who is no longer said to be active is not.
     #[serde(default, skip_serializing_if = "Not::not")]
     removes_active: bool,
+    /// Whether its `userName` has a space at either end, which no new name may. It is noted when the
+    /// request is read, so that the entries of release 0.1, which took such names, replay alike.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) pads_name: bool,
     /// Whether it is a document without `members`. That empties a group only if all of it applies.
     #[serde(skip)]
     omits_members: bool,

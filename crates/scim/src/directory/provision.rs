@@ -93,6 +93,9 @@ impl Directory {
         let mut active = revision.active().or_else(|| attributes.get(ACTIVE)?.as_bool());
         let before = old.as_ref().map(|old| &old.subject);
         if before != Some(&subject) {
+            if revision.pads_name {
+                return Err(Error::Padded);
+            }
             self.adopt(id.kind, &subject, entry, access)?;
         }
         let is_new_name = before.is_none_or(|it| !access.is_same_name(it, &subject));

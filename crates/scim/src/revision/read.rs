@@ -63,7 +63,9 @@ impl Revision {
             } else if may_decide_access(name, value) {
                 // SCIM 1.1 has a patch's attributes here.
                 reader.fail(syntax("a patch's attributes belong in its `Operations`"));
-                reader.attribute(Op::Add, name, value);
+                reader.keyed_attribute(Op::Add, name, value);
+            } else {
+                reader.refuse_removal_in(name, value);
             }
         }
         reader.refuse_unknown();
@@ -127,7 +129,36 @@ impl Reader {
         }
     }
 
+    /// For a part of the body in which no removal is obeyed.
+    fn refuse_removal_in(&mut self, path: &str, value: &Value) {
+        if states_removal(path, value) {
+            self.fail(syntax(
+                "only a user's own `active` can be false, and `meta.attributes` removes nothing",
+            ));
+        }
+    }
+
+    /// Refuses the fields of an operation that are not read, if they may decide access.
+    fn refuse_strays(&mut self, operation: &Object) {
+        for (name, value) in operation {
+            if ["op", "path", "value"].iter().any(|it| it.eq_ignore_ascii_case(name)) {
+                if field(operation, name) != Some(value) {
+                    self.may_lack_members = true;
+                    self.fail(syntax(format!("an operation has `{name}` twice")));
+                }
+            } else if !value.is_null() && may_decide_access(name, value) {
+                self.may_lack_members |= name.eq_ignore_ascii_case(MEMBERS);
+                self.fail(syntax("an operation's attributes belong in its `value`"));
+            } else {
+                self.refuse_removal_in(name, value);
+            }
+        }
+    }
+
     fn operation(&mut self, operation: &Value) {
+        if let Some(operation) = operation.as_object() {
+            self.refuse_strays(operation);
+        }
         match parts_of(operation) {
             Ok((op, path, value)) => {
                 let edits = self.revision.edits.len();
@@ -146,12 +177,26 @@ impl Reader {
     /// Entra's keys can be whole paths, such as `name.givenName`.
     fn attributes(&mut self, op: Op, values: &Object) {
         let edits = self.revision.edits.len();
-        values.iter().for_each(|(path, value)| self.attribute(op, path, value));
+        values.iter().for_each(|(path, value)| self.keyed_attribute(op, path, value));
         // An object has no order, so of 2 spellings of `active` the one that deactivates counts.
         let deactivates = |(name, edit): &(String, Edit)| {
             name == ACTIVE && matches!(edit, Edit::Set(Value::Bool(false)))
         };
         self.revision.edits[edits..].sort_by_key(deactivates);
+    }
+
+    /// Among a patch's values, a null `active` may remove it, or be a field that a client left unset.
+    fn keyed_attribute(&mut self, op: Op, key: &str, value: &Value) {
+        let is_unclear = value.is_null() && op != Op::Remove && !self.revision.is_whole;
+        if is_unclear && self.kept_name(Path::parse(self.kind, key).as_ref()) == Some(ACTIVE) {
+            self.fail(Error::Value(ACTIVE.into()));
+        } else {
+            self.attribute(op, key, value);
+        }
+    }
+
+    fn kept_name(&self, path: Option<&Path<'_>>) -> Option<&'static str> {
+        Some(self.kind.attribute(path?.attribute)?.name)
     }
 
     fn attribute(&mut self, op: Op, path: &str, value: &Value) {
@@ -166,7 +211,12 @@ impl Reader {
             self.attributes(op, value.as_object().ok_or_else(|| Error::Value("value".into()))?);
             return Ok(());
         }
-        let Some(path) = Path::parse(self.kind, text) else {
+        let path = Path::parse(self.kind, text);
+        match (self.kept_name(path.as_ref()), op) {
+            (Some(ACTIVE), _) | (Some(MEMBERS), Op::Remove) => {}
+            _ => self.refuse_removal_in(text, value),
+        }
+        let Some(path) = path else {
             let may_decide_access = may_decide_access(text, value);
             self.may_lack_members |= may_decide_access;
             self.has_unknown |= may_decide_access || !is_extension(self.kind, text);
@@ -193,6 +243,10 @@ impl Reader {
             }
             name => {
                 let edits = edits(op, attribute, &path, value)?;
+                if name == Kind::User.named_by() {
+                    self.revision.pads_name =
+                        matches!(&edits[..], [Edit::Set(Value::String(it))] if it.trim() != it);
+                }
                 self.revision.edits.extend(edits.into_iter().map(|edit| (name.to_owned(), edit)));
             }
         }
@@ -232,6 +286,25 @@ fn may_decide_access(path: &str, value: &Value) -> bool {
     let mut keys = value.as_object().into_iter().flatten();
     path.split([':', '.', '[', '/']).any(decides)
         || keys.any(|(key, it)| may_decide_access(key, it))
+}
+
+/// Whether, at any depth, an `active` is false, or SCIM 1.1's list of `attributes` to clear has one
+/// that decides access.
+fn states_removal(path: &str, value: &Value) -> bool {
+    let name = path.rsplit([':', '.', '/']).next().unwrap_or(path).trim();
+    // Any other name is dropped, so that a long one is not searched again for each item.
+    let name = [ACTIVE, "attributes"].into_iter().find(|it| it.eq_ignore_ascii_case(name));
+    let name = name.unwrap_or_default();
+    let is_active = name == ACTIVE;
+    match value {
+        Value::Array(items) => items.iter().any(|it| states_removal(name, it)),
+        Value::Object(parts) => parts.iter().any(|(key, it)| {
+            states_removal(if is_active && key == "value" { ACTIVE } else { key }, it)
+        }),
+        Value::String(word) if name == "attributes" => may_decide_access(word, &Value::Null),
+        Value::String(word) => is_active && word.trim().eq_ignore_ascii_case("false"),
+        _ => is_active && (value.as_bool() == Some(false) || value.as_u64() == Some(0)),
+    }
 }
 
 /// There are none for a part that is not kept.

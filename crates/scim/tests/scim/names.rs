@@ -132,3 +132,31 @@ fn no_user_has_a_name_that_their_deactivation_would_miss() {
     hospital.put(ana, json!({"userName": "LARKSPUR/ana", "active": false})).unwrap();
     assert!(!hospital.allows("ana"));
 }
+
+#[test]
+fn no_user_gets_a_name_with_a_space_at_either_end() {
+    for name in ["pad ", " pad", "pad\u{a0}"] {
+        let mut hospital = Hospital::new();
+        let padded = json!({"userName": name});
+        assert_eq!(hospital.create(Kind::User, padded.clone()).map_err(|it| it.status()), Err(400));
+        let ana = hospital.user("Ana Ruiz");
+        hospital.administer(vec![reader("Ana Ruiz").grant()]);
+        assert_eq!(hospital.put(ana, padded).map_err(|it| it.status()), Err(400));
+        hospital.put(ana, json!({"userName": name, "active": false})).unwrap();
+        assert!(!hospital.allows("Ana Ruiz"));
+    }
+}
+
+#[test]
+fn a_padded_name_from_an_old_entry_replays_and_its_user_can_still_be_updated() {
+    let mut hospital = Hospital::new();
+    let pad = Id::random(Kind::User);
+    let edits = json!([["userName", {"Set": "pad "}]]);
+    let logged = json!({"is_whole": true, "edits": edits, "clears_members": true, "members": []});
+    hospital.apply(&Operation::Create(pad, serde_json::from_value(logged).unwrap())).unwrap();
+    hospital.administer(vec![reader("pad ").grant()]);
+    for active in [false, true] {
+        hospital.put(pad, json!({"userName": "pad ", "active": active})).unwrap();
+        assert_eq!(hospital.allows("pad "), active);
+    }
+}

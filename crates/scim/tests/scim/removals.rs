@@ -181,3 +181,66 @@ fn the_clear_removals_of_a_malformed_patch_add_nobody_and_take_out_nobody_else()
         assert_eq!(ward.allowed(), left, "{patch}");
     }
 }
+
+#[test]
+fn a_null_active_among_a_patchs_values_is_an_error_and_undoes_no_deactivation() {
+    for value in [
+        json!({"active": null}),
+        json!({"Active": null, "displayName": "Ana"}),
+        json!({USER: {"active": null}}),
+    ] {
+        let Ward { mut hospital, users: [ana, ..], .. } = Ward::new();
+        let unclear = json!({"op": "replace", "value": value});
+        assert_eq!(hospital.patch(ana, json!([unclear])), Err(Error::Value("active".into())));
+        assert!(hospital.allows("ana"), "{value}");
+        let clear = json!({"op": "replace", "path": "active", "value": false});
+        hospital.patch(ana, json!([clear, unclear])).unwrap();
+        assert!(!hospital.allows("ana"), "{value}");
+    }
+}
+
+#[test]
+fn a_deactivation_in_a_place_that_is_ignored_is_an_error() {
+    for stray in [
+        json!({"op": "replace", "value": {"displayName": "Ana"}, "active": false}),
+        json!({"op": "replace", "value": {}, "values": [{"Active": "False"}]}),
+        json!({"op": "replace", "path": "active", "Value": true, "value": false}),
+        json!({"op": "replace", "path": "meta", "value": {"active": false}}),
+        json!({"op": "replace", "path": "name.active", "value": false}),
+        json!({"op": "replace", "value": {"name": {"givenName": "Ana", "active": false}}}),
+        json!({"op": "replace", "value": {"meta": {"attributes": ["active"]}}}),
+    ] {
+        let Ward { mut hospital, users: [ana, ..], .. } = Ward::new();
+        let status = hospital.patch(ana, json!([stray])).map_err(|it| it.status());
+        assert_eq!(status, Err(400), "{stray}");
+        hospital.patch(ana, json!([stray, remove("active")])).unwrap();
+        assert!(!hospital.allows("ana"), "{stray}");
+    }
+}
+
+#[test]
+fn a_list_of_attributes_to_clear_is_an_error_if_it_has_members() {
+    let operations = json!([{"op": "replace", "path": "externalId", "value": "e"}]);
+    for (attribute, is_read) in [("members", false), ("description", true)] {
+        let patch = json!({"meta": {"attributes": [attribute]}, "Operations": operations});
+        assert_eq!(Revision::of_patch(Kind::Group, patch.as_object().unwrap()).is_ok(), is_read);
+    }
+}
+
+#[test]
+fn an_inactive_group_or_member_is_an_error() {
+    let mut ward = Ward::new();
+    for (active, member, status) in [
+        (json!(false), json!("$ana"), Err(400)),
+        (json!(true), json!({"value": "$ana", "active": false}), Err(400)),
+        (json!(true), json!({"value": "$ana", "active": true}), Ok(())),
+        (json!(null), json!("$ana"), Ok(())),
+    ] {
+        let group = json!({"displayName": "nurses", "active": active, "members": [member]});
+        let put = ward.hospital.put(ward.nurses, ward.with_ids(&group));
+        assert_eq!(put.map_err(|it| it.status()), status, "{group}");
+    }
+    let leaver = json!({"value": "$ana", "active": false});
+    ward.patch(ward.nurses, &json!({"op": "remove", "path": "members", "value": leaver})).unwrap();
+    assert_eq!(ward.allowed(), "");
+}
