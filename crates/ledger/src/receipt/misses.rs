@@ -3,6 +3,8 @@
 //! Neither removes anything. But after a miss, the fact that was meant still stands between the
 //! same two names: as another kind of fact, in another store, or under nearly the same spelling.
 
+pub(super) mod cases;
+
 use inforce_api::{Change, Name, Receipt};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{User, spellings};
@@ -92,6 +94,11 @@ impl Search<'_> {
         } else if upper.is_empty() {
             upper = self.called_alike(above, &lower, leaving);
         }
+        self.removal_between(&lower, verb, &upper)
+    }
+
+    /// The change that would remove an old fact between any two of these names.
+    fn removal_between(&self, lower: &[End], verb: Option<&str>, upper: &[End]) -> Option<Change> {
         let pairs = lower.iter().flat_map(|&below| upper.iter().map(move |&above| (below, above)));
         // The names may be swapped, as they are in the link that stands for a parent.
         let pairs = pairs.flat_map(|(below, above)| [(below, above), (above, below)]);
@@ -120,6 +127,21 @@ impl Search<'_> {
         ends: &[End],
         relations: fn(Space) -> &'static [(Relation, Space)],
     ) -> Vec<End> {
+        let object = User::parse(name).ok().map(|it| it.object.subject());
+        self.neighbours(ends, relations, |other| {
+            let mut names = [name].into_iter().chain(object.as_deref());
+            lacks_type(name, other)
+                || names.any(|it| are_alike(it, other) || differ_by_domain(it, other))
+        })
+    }
+
+    /// The neighbours of `ends` whose names are wanted, among as many as may be compared.
+    fn neighbours(
+        &self,
+        ends: &[End],
+        relations: fn(Space) -> &'static [(Relation, Space)],
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Vec<End> {
         let state = self.before;
         let neighbours = ends.iter().flat_map(|&(space, id)| {
             let readable = relations(space).iter().filter(|it| state.can_read(it.0));
@@ -129,15 +151,9 @@ impl Search<'_> {
                 state.edges(relation, id).map(move |edge| (space, far_end(edge)))
             })
         });
-        let object = User::parse(name).ok().map(|it| it.object.subject());
-        let is_alike = |&(space, id): &End| {
-            let other = state.name(space, id);
-            let mut names = [name].into_iter().chain(object.as_deref());
-            lacks_type(name, &other)
-                || names.any(|it| are_alike(it, &other) || differ_by_domain(it, &other))
-        };
+        let is_wanted = |&(space, id): &End| is_wanted(&state.name(space, id));
         let is_paid = |_: &End| (1..STEPS_PER_COMPARISON).all(|_| state.step());
-        neighbours.take(COMPARED).take_while(is_paid).filter(is_alike).collect()
+        neighbours.take(COMPARED).take_while(is_paid).filter(is_wanted).collect()
     }
 
     /// The facts that there could be from one name to another, at their homes.

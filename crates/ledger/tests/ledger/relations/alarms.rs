@@ -144,6 +144,76 @@ fn a_removal_misses_by_a_type_a_domain_an_accent_or_the_order_of_its_names() {
     }
 }
 
+fn hospital_in_two_cases() -> Node {
+    let tuples = ["user:p7 treats chart:7", "user:Bo treats chart:1", "user:bo treats chart:2"];
+    let facts = [
+        "grant Cy read chart",
+        "grant cy read other",
+        "grant fay read Ward/A",
+        "grant gus read ward/a",
+        "grant Eve read chart",
+        "grant eve read chart",
+        "join ana group/Nurses",
+        "join gus group/nurses",
+    ];
+    hospital(&tuples, &facts)
+}
+
+#[test]
+fn a_change_misses_by_its_case_although_both_cases_are_in_use() {
+    for (sent, meant) in [
+        ("revoke cy read chart", "revoke Cy read chart"),
+        ("revoke fay read ward/a", "revoke fay read Ward/A"),
+        ("leave ana group/nurses", "leave ana group/Nurses"),
+        ("s delete_tuple user:bo treats chart:1", "s delete_tuple user:Bo treats chart:1"),
+        ("revoke_all eve", "revoke_all Eve"),
+        ("revoke_all Eve", "revoke_all eve"),
+        ("revoke_all user:bo", "revoke_all Bo"),
+        ("suspend eve", "suspend Eve"),
+        ("suspend group/nurses", "suspend group/Nurses"),
+        ("s write_tuple user:P7 blocked chart:7", "s write_tuple user:p7 blocked chart:7"),
+    ] {
+        let mut node = hospital_in_two_cases();
+        let receipt = expect(&mut node, sent, Unverified);
+        assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
+        assert_eq!(expect(&mut node, meant, Verified).changed, 1);
+        expect(&mut hospital_in_two_cases(), &format!("{sent}; {meant}"), Verified);
+    }
+}
+
+#[test]
+fn another_case_that_has_nothing_to_lose_spoils_no_verdict() {
+    let mut node = hospital_in_two_cases();
+    node.write(["user:P7 blocked chart:7"]).unwrap();
+    for line in [
+        "revoke cy read other",
+        "revoke gus read ward/a",
+        "leave gus group/nurses",
+        "s write_tuple user:bo treats chart:3",
+        "s write_tuple user:p7 blocked chart:8",
+        "s write_tuple user:newcomer blocked chart:7",
+        "suspend user:p7",
+    ] {
+        assert_eq!([(); 2].map(|()| expect(&mut node, line, Verified).changed), [1, 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "every one of these mistakes is verified")]
+fn known_issue_a_misspelt_removal_can_pass_for_a_repeat() {
+    let facts = ["grant nurses read chart", "join ana nurses", "grant gus.lee read chart"];
+    let verdicts = [
+        "revoke anna read chart",
+        "revoke ana read chrt",
+        "revoke gus.le read chrt",
+        "s write_tuple user:anna blocked chart:1",
+    ]
+    .map(|line| {
+        hospital(&["user:ana treats chart:1"], &facts).receipt(json!([parse(line)])).verdict()
+    });
+    assert_ne!(verdicts, [Verified; 4], "every one of these mistakes is verified");
+}
+
 #[test]
 fn a_removal_from_a_renamed_users_old_name_reaches_nobody() {
     let facts = ["join maiden scim/deactivated", "join married nurses", "grant married read x"];

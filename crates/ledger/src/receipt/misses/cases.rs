@@ -1,0 +1,124 @@
+//! A removal that removed nothing, or a lock-out, has missed if it would still take something
+//! under another letter case. That holds even where both cases are in use.
+
+use foldhash::{HashMap, HashSet};
+use inforce_api::{Change, Name, Receipt};
+use inforce_index::{Id, Relation, Space};
+use inforce_model::{Tuple, spellings};
+
+use super::{Search, Target, leaving};
+use crate::receipt::overlay::Overlay;
+use crate::receipt::paths::Paths;
+use crate::receipt::people::loser;
+use crate::receipt::{MAX_LOOKED_UP, STEPS};
+use crate::stores::Home;
+use crate::{Ledger, Op, TupleKey, also_covered, fold_case};
+
+/// The other cases of one name that are tried.
+const MAX_CASES: usize = 8;
+
+/// For a request's subjects, the subjects that differ from them only in case.
+pub(in crate::receipt) type OtherCases = HashMap<String, Vec<Name>>;
+
+impl Ledger {
+    /// The index of cases cannot be pinned, so this holds the log, and a large request goes without.
+    pub(in crate::receipt) fn other_cases(&self, ops: &[Op<'_>]) -> Option<OtherCases> {
+        let entry = |name: &str| {
+            let subject = also_covered(name).unwrap_or(name.into());
+            let is_other = |other: &Name| spellings(name).all(|it| it != other.as_str());
+            let others = self.other_spellings(&subject).filter(is_other);
+            let others = Vec::from_iter(others.take(MAX_CASES));
+            (!others.is_empty()).then(|| (name.to_owned(), others))
+        };
+        let subjects = ops.iter().filter_map(subject_of);
+        (ops.len() <= MAX_LOOKED_UP).then(|| subjects.filter_map(entry).collect())
+    }
+}
+
+fn subject_of<'a>(op: &Op<'a>) -> Option<&'a str> {
+    loser(op).or_else(|| Some(op.tuple()?.user))
+}
+
+/// Reports the changes that missed by their case, among those that nothing else has spoilt.
+pub(in crate::receipt) fn find_other_cases(
+    [before, state]: [&Overlay<'_>; 2],
+    cases: &OtherCases,
+    ops: &[Op<'_>],
+    receipt: &mut Receipt,
+) {
+    state.allow_steps(STEPS);
+    before.allow_steps(STEPS);
+    let search = Search { state, before };
+    let spoilt = HashSet::from_iter(receipt.unverified.iter().copied());
+    for (change, op) in (0..).zip(ops).filter(|it| !spoilt.contains(&it.0)) {
+        let others = subject_of(op).and_then(|it| cases.get(it)).map_or(&[][..], Vec::as_slice);
+        let meant = match Target::of(op) {
+            Some(_) if receipt.unchanged.binary_search(&change).is_err() => continue,
+            Some(target) => search.removal_in_any_case(target, others),
+            None => others.iter().find_map(|other| search.lock_out_of(op, other)),
+        };
+        if before.was_hurried() || state.was_hurried() {
+            receipt.unchecked.push(change);
+        } else if let Some(meant) = meant {
+            receipt.unverified.push(change);
+            receipt.note_miss(change, meant);
+        }
+    }
+}
+
+impl Search<'_> {
+    /// Resources have no index of cases, so the upper name is sought among the lower's neighbours.
+    fn removal_in_any_case(&self, target: Target<'_>, others: &[Name]) -> Option<Change> {
+        let mut lower = self.called(target.below);
+        lower.extend(others.iter().flat_map(|it| self.called(it)));
+        let mut seen = HashSet::default();
+        lower.retain(|&it| seen.insert(it));
+        let folded = Vec::from_iter(spellings(target.above).map(|it| fold_case(&it).into_owned()));
+        let is_same = |name: &str| folded.iter().any(|it| *it == fold_case(name));
+        let mut upper = self.called(target.above);
+        upper.extend(self.neighbours(&lower, leaving, is_same));
+        self.removal_between(&lower, target.verb, &upper)
+    }
+
+    /// The lock-out `op` for `other` in place of its subject, if that has anything to lose by it.
+    fn lock_out_of(&self, op: &Op<'_>, other: &Name) -> Option<Change> {
+        let meant = match *op {
+            Op::Suspend { .. } => Change::Suspend { subject: other.clone() },
+            Op::RevokeAll { .. } => Change::RevokeAll { subject: other.clone() },
+            Op::WriteTuple { tuple, tombstone: false, .. } => self.block_of(tuple, other)?,
+            _ => return None,
+        };
+        let id = self.state.before.id(Space::Subject, other)?;
+        let has_members = matches!(op, Op::Suspend { .. })
+            && self.state.edges(Relation::Members, id).next().is_some();
+        let has_access = (has_members || self.holds_more_than_blocks(id))
+            && Paths::new(self.state).locking_out(id).is_none();
+        has_access.then_some(meant)
+    }
+
+    /// The same tuple for `other`, if it is a block that the store lacks.
+    fn block_of(&self, key: TupleKey<'_>, other: &str) -> Option<Change> {
+        let state = self.state;
+        let store = state.stores.find(key.store)?;
+        let user = spellings(other).nth(1)?;
+        let tuple = Tuple::parse(&user, key.relation, key.object).ok()?;
+        let label = store.label(state.before, &tuple.label())?;
+        let edge = Home::of(tuple, label).edge(|it| state.known(Space::Subject, it))?;
+        let [user, relation, object] =
+            [&*user, key.relation, key.object].map(|it| Name::new(it).ok());
+        let names = [user?, relation?, object?];
+        (state.stores.labels[&label.0].is_block() && !state.contains(edge))
+            .then(|| Change::write_tuple(state.stores.name_for(store), names, None))
+    }
+
+    /// A block that missed has put its name in use, which must not spoil the one that corrects it.
+    fn holds_more_than_blocks(&self, subject: Id) -> bool {
+        let state = self.state;
+        let has = |relation| state.edges(relation, subject).next().is_some();
+        let can_grant = |label: &Id| state.stores.labels[&label.0].can_grant;
+        let mut tuples = state.tuples_if(Relation::Objects, subject, can_grant);
+        has(Relation::Grants)
+            || has(Relation::Groups)
+            || tuples.any(|it| !state.contains(it.tombstone()))
+    }
+}
