@@ -126,3 +126,18 @@ async fn a_reverted_node_forms_no_majority_with_one_that_has_missed_a_revocation
     write_through_guest(&cluster).await;
     assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
 }
+
+#[tokio::test]
+#[ignore = "needs QEMU: run `cargo xtask test guests`"]
+async fn after_each_long_pause_a_node_is_unready_and_then_comes_back_unaided() {
+    let cluster = Cluster::start(0).await;
+    let mut guest = move_into_guest(&cluster).await;
+    for _ in 0..8 {
+        guest.pause().unwrap();
+        sleep(Duration::from_millis(2_500)).await;
+        guest.resume().unwrap();
+        let ready = cluster.http(2, Method::GET, "/readyz").send().await;
+        assert!(!ready.is_ok_and(|it| it.status() == 200));
+        write_through_guest(&cluster).await;
+    }
+}
