@@ -87,7 +87,8 @@ impl Search<'_> {
             && let Some(named) = verb.map(|it| self.called(it)).filter(|it| !it.is_empty())
             && self.state.before.id(Space::Action, above).is_some()
         {
-            (verb, upper) = (Some(above), named);
+            verb = Some(above);
+            upper = named;
         }
         if lower.is_empty() {
             lower = self.called_alike(below, &upper, arriving);
