@@ -52,14 +52,18 @@ export class Cluster {
   }
 
   /** Asks the second node, so that the console's own can be killed. */
-  async api(path, body) {
+  async api(path, body, resends = 20) {
     const reply = await fetch(`${this.nodes[1].url}/v1/${path}`, {
       method: body ? "POST" : "GET",
       headers: { authorization: `Bearer ${this.token}` },
       body: JSON.stringify(body),
     });
-    if (!reply.ok) throw new Error(await reply.text());
-    return reply.json();
+    if (reply.ok) return reply.json();
+    const problem = await reply.text();
+    // A node that an earlier test froze drops writes for a moment, and asks for them again.
+    if (resends === 0 || !problem.includes("this node was paused")) throw new Error(problem);
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    return this.api(path, body, resends - 1);
   }
 
   write(changes, reason) {

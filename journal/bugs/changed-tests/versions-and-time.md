@@ -18,3 +18,10 @@
 Some change was needed, since such a refusal can now come a request's way early. The cluster test `a_check_that_may_not_wait_is_allowed_until_just_before_a_grants_time` now holds that to 100 ms on a healthy cluster. Under faults only the protocol's tests bound it.
 
 The rest are as strict. The restated test of two pauses keeps both of the old one's moments, 20 s and 22 s. No feature waits for a cluster version now, so the next one that does needs such a test again.
+
+## After the first full run
+
+| test | how it failed | change |
+| --- | --- | --- |
+| `verify`'s rule `Available` | In 3 stages, 8 calls waited 0.4 to 0.9 s, all while the nodes had no working leader. A check that a due expiry decides now waits, where it used to allow for 750 ms. | Each such question adds 1 s to the 300 ms that a round may take. The same test already said which refusals an expiry excuses. Two of the three records were judged again, and passed. |
+| The console's harness | Its first write met a node that the previous test had frozen, and got the 503 of rule N7. | It sends that write again, for up to 2 s, as the SDKs do. Any other error still fails. |

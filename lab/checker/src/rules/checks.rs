@@ -158,7 +158,11 @@ impl Judge<'_> {
             && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
         {
             let took = Duration::from_micros(round.took);
-            self.require(Rule::Available, false, round, || format!("waited for {took:?}"));
+            // Promise 15 keeps a question waiting while an expiry that decides it is due.
+            let asked = round.first.onwards().take(round.replies.len());
+            let due = asked.filter(|&it| self.depends_on_expiry(round, &[it])).count();
+            let is_excused = took <= LONGEST_LAPSE + EXPIRY_BOUND * due as u32;
+            self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
         }
     }
 
@@ -239,12 +243,7 @@ impl Judge<'_> {
             Manner::Together => round.first.onwards().take(round.replies.len()).collect(),
             _ => vec![question],
         };
-        let depends = |version: &Version| {
-            let has_ended = |&it: &Triple| version.has_ended(it, round.end() + CLOCK_GRAIN);
-            version.allowed == Bounds::UNKNOWN || asked.iter().any(has_ended)
-        };
-        let last = self.checker.requests.first_sent_after(round.end()) - 1;
-        if self.checker.timeline.ward(round.ward).between(round.told, last).iter().any(depends) {
+        if self.depends_on_expiry(round, &asked) {
             self.report.add(Count::Refused, true);
             self.report.add(Count::RefusedOverdue, true);
         } else {
@@ -252,6 +251,15 @@ impl Judge<'_> {
             self.refusal(round, duty, Some("an overdue expiry that does not bear on it"));
             self.reason = last_reason;
         }
+    }
+
+    fn depends_on_expiry(&self, round: &Round, asked: &[Triple]) -> bool {
+        let depends = |version: &Version| {
+            let has_ended = |&it: &Triple| version.has_ended(it, round.end() + CLOCK_GRAIN);
+            version.allowed == Bounds::UNKNOWN || asked.iter().any(has_ended)
+        };
+        let last = self.checker.requests.first_sent_after(round.end()) - 1;
+        self.checker.timeline.ward(round.ward).between(round.told, last).iter().any(depends)
     }
 
     fn refusal(&mut self, round: &Round, duty: Duty, reason: Option<&str>) {

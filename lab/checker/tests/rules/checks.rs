@@ -202,6 +202,20 @@ fn an_expiry_may_wait_for_a_leader() {
 }
 
 #[test]
+fn a_check_waits_longer_only_for_an_expiry_that_decides_it() {
+    for (began, told, ms, is_excused) in
+        [(71_000, 109, 1_300, true), (71_000, 109, 1_301, false), (70_550, 104, 301, false)]
+    {
+        let mut history = expiring();
+        history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
+        history.fault(Reach::Minority, span(70_500, 75_000));
+        history.check(0, began, told, Reply::Overdue).took = ms * 1_000;
+        let waited = history.report().to_string().contains("waited for");
+        assert_eq!(!waited, is_excused, "{ms} ms from {began}");
+    }
+}
+
+#[test]
 fn a_renewed_grant_outlives_its_old_expiry() {
     let mut history = expiring();
     history.write(50, span(66_000, 66_010), vec![grant(CHART)]);
