@@ -658,3 +658,80 @@ The cases about time pin their nodes to 4 cores, which the other runs were using
 | `interrupted_starts_slow_replay` | It was stopped after its 120 s, with no verdict. | It passed, in 47 s. |
 
 The failures show what [one large request](../bugs/one_request_holds_the_log.md) costs on a busy machine, and the second runs do not cancel them. `large_requests_queue_up` passed on the shared cores, although lock-outs waited 3.1 s behind one large request.
+
+## Towards 0.2.0: cbe374d8 and 92f9c68d
+
+Somebody who wrote none of the code made these runs. The machine was a KVM guest with no host clock, so default members went by `--clock none`. Builds and other tests shared its 32 cores.
+The scenarios and the cases of known bugs used release builds, and **gave no stale or wrong answer, and lost no write.** They found two bugs in paused nodes, both now mended.
+**The soak did not pass.** It ran only on an overloaded machine, and one of its runs had 8 stale answers from replaced nodes.
+
+### What changed in the checks
+
+A `leave` that would lift a lock-out is now refused, on purpose. The judge took such a refusal for a wrong `Precondition`, in 11 of the first 14 runs. A copy of it now models that safeguard, with a new rule: a request that lifts a lock-out must not apply, and no other may be refused as one.
+The first version of that rule wrongly failed `mixed` with 5 nodes, as it did not count a suspension in the same request. The 11 records pass with the copy, which also judged the later runs. It catches all 30 doctored records of the self-test, and its new rule fails cc27b581, as it must. No limit changed, and nobody else has checked it.
+
+`unknown_outcome_is_retried` no longer sets its scene by default: a guest's leader asks its peers for the time before it proposes, so a write beside frozen followers is never proposed. It passed with `--clock steady`.
+Two attempts to freeze the followers amid many writes set no scene either. A copy that hangs their disks, and freezes them 1 s later, passed on both builds.
+
+### The scenarios
+
+| commit | clock | nodes | seed | load | scenarios | decisions | acknowledged writes | faults | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cbe374d8 | `none` | 3 | 410803 | 95 to 170 | 19 | 2,785,190 | 90,605 | 270 | **failed** `Expiry` in 2 |
+| cbe374d8 | `none` | 5 | 410805 | 95 to 170 | 19 | 2,729,450 | 125,672 | 291 | **failed** `Expiry` in 4, and `Wait` in 1 of those |
+| cbe374d8 | `steady` | 3 | 410813 | 137 to 390 | 5 | 814,744 | 20,900 | 147 | passed; the other 14 were stopped or never begun, to free the machine |
+| 92f9c68d | `none` | 3 | 520613 | 6 to 53 | 5 | 1,035,466 | 25,534 | 126 | passed |
+| 92f9c68d | `none` | 5 | 520615 | 10 to 51 | 5 | 613,462 | 31,026 | 155 | passed |
+
+The runs with `steady` were `mixed`, `chaos`, `overdue`, `amnesia` and `power-cut`. Those of 92f9c68d had only 4 cores: `mixed`, `amnesia`, `overdue`, `flapping` and `fleet` with 3 nodes, and `mixed`, `chaos`, `power-cut`, `roster` and `no-leader` with 5. They include none of the scenarios that had failed.
+
+All the failures came behind requests of 250,000 changes. `Expiry` gives a server 1 s to drop an expired grant, and `Wait` gives a write 2 s. `Overdue`, which forbids an allow by such a grant, held throughout.
+The last two columns ran side by side, at a load of 187 to 361, except for the first row, which ran at 130. The pairs for `large` and `offboard` were cut short.
+
+| scenario | nodes | cbe374d8 | cbe374d8 again | cc27b581 |
+| --- | --- | --- | --- | --- |
+| `mass-expiry` | 3 | 1.16 s | | no rule about time broke |
+| `mass-expiry` | 5 | 1.26 s | 1.48 s | passed, but its last 250,000 tuples arrived after their expiry |
+| `offboard` | 5 | 1.09 s | | |
+| `large` | 3 | 1.04 s | | |
+| `large` | 5 | 1.02 s | | |
+| `replay` | 5 | 1.36 s, and a wait of 2.23 s | 1.56 s, and 2.55 s | 1.69 s, and 2.66 s |
+
+So the load explains `replay`. **`mass-expiry` may have become slower**, which only a quiet machine can settle.
+
+### The known bugs
+
+All 200 cases ran on cbe374d8, at a load of 93 to 180. At the first attempt 191 passed, 2 failed, and 7 set no scene.
+
+| case | first run | later runs |
+| --- | --- | --- |
+| `server_at_85_ms_refuses` | **Failed**, with 1,130 of 1,153 checks refused. That bug is open. | |
+| `one_request_holds_the_log` | **Failed**, at 1.4 s against 1.2 s. | Taken in turn at a load of 160 to 375, it **failed** at 2.0, 1.6 and 1.6 s, and cc27b581 at 1.7, 1.5 and 1.6 s. |
+| 4 cases of the C, Go and Java libraries | Those were not built yet. | They passed. |
+| `mass_expiry_is_late` | Its grants were not in place in time. | It passed, as did cc27b581. |
+| `unknown_outcome_is_retried` | See above. | |
+| `reverted_node_forgets_revocation` | No leader took a write after the snapshot. | It passed. |
+
+That last case led to a new one. Under QEMU, it pauses a node for 2 s, waits until all 3 say that they are ready, and stops another. It **failed in 2 of 11 runs**, which showed two bugs. d85fe58e mends both.
+
+- The paused node died instead of starting again. The one run that recorded its exit status had SIGPIPE. Rust's `Command::exec` restores that signal's default action before it replaces the process, while other threads still write to sockets.
+- In one of those runs, `/readyz` gave 200 just after the pause, although the node was about to start again.
+
+On 92f9c68d, 65 cases ran on 4 cores beside the scenarios: all those of stale answers, lost changes and inputs, and all the others that fail on cc27b581. Of those, 63 passed, and none failed.
+`unknown_outcome_is_retried` set no scene, as above. Nor did `server_at_85_ms_refuses`, on those busy cores. On idle ones it **failed** again, with 1,130 of 1,156 checks refused. The new case passed in all 12 runs, which is little evidence against a bug that showed in 2 of 11.
+
+### The soak
+
+It ran on cbe374d8, with the seed 3893450973, at a load of 160 to 390, much of which came from these checks. **All 7 runs of `verify` that ended failed.** Each broke `Evidence`, mostly because so starved a machine owed no answers.
+`verify-long` and `verify-fixed` were stopped. `properties`, `openapi` and `openfga` were stopped while they were being built, and `simulation` was not begun. No stage ran on 92f9c68d.
+
+| stage | other broken rules |
+| --- | --- |
+| `verify-absences`, `verify-private-fixed`, `verify-adaptive` | `Wait`: 820, 1,381 and 1,437 times |
+| `verify-private` | `Wait` 14 times, and `Progress` 6 times: replacing the leader timed out, while nodes got no connection within 2 s |
+| `verify-no-clock` | `Wait` 5 times, and `Available` 39 times |
+| `verify-restores` | none |
+| `verify-restores-5` | **`Fresh`, 8 times** |
+
+Those 8 answers were stale. The scene restores one backup twice, cuts one server off from both new clusters beforehand, and then starts the replaced nodes again. That breaks [the assumption about old nodes](../../docs/guarantees.md#assumed), so the checker excuses that server for 10 s, in which the old nodes should hear of the restore.
+Here the servers' handshakes, which pass through the harness, kept timing out. The old nodes heard only after about 10.6 s, and the server answered from them for 0.15 s just before. So those 10 s are the test's allowance, and no bound that the product keeps. The run counts as failed.
