@@ -90,6 +90,9 @@ Before, a stage's build time was mostly a wait for cargo's lock, and an SDK's st
 A later run with more tests, at a load of up to 175, took 1,793 s and 15,220 s of CPU, and left a clone of 9 GB where the old runner left 13 GB.
 Its Rust tests had ended after 1,313 s. The rest was the wait for the SDKs' libraries, and their suites. All 6 stages of `verify` passed.
 
+A run of `ba5b9ae3`, cloned on disk, took 1,180 s and about 20,300 s of CPU, with other builds beside its first half. 5 of its 44 stages failed: one house rule, and
+[two tests of earlier behaviour](bugs/changed-tests/versions-and-time.md#after-the-first-full-run). No test began before 453 s.
+
 ## What failed, and wrong guesses
 
 - **No schedule protects a test from other users of the machine.** At a load of 170, 4 stages of `verify` broke `Wait` or `Available`, and so did 1 under the old runner.
