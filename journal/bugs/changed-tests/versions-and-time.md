@@ -23,5 +23,5 @@ The rest are as strict. The restated test of two pauses keeps both of the old on
 
 | test | how it failed | change |
 | --- | --- | --- |
-| `verify`'s rule `Available` | In 3 stages, 8 calls waited 0.4 to 0.9 s, all while the nodes had no working leader. A check that a due expiry decides now waits, where it used to allow for 750 ms. | Each such question adds 1 s to the 300 ms that a round may take. The same test already said which refusals an expiry excuses. Two of the three records were judged again, and passed. |
+| `verify`'s rule `Available` | In 3 stages, 8 calls waited 0.4 to 0.9 s, all while the nodes had no working leader. A check that a due expiry decides now waits, where it used to allow for 750 ms. | The first second after such a grant fell due no longer counts towards the 300 ms. A model's second reading found our first version too loose, since it added 1 s for each question, and proposed this one. All three records pass when judged again. |
 | The console's harness | Its first write met a node that the previous test had frozen, and got the 503 of rule N7. | It sends that write again, for up to 2 s, as the SDKs do. Any other error still fails. |

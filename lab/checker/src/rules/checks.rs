@@ -158,12 +158,25 @@ impl Judge<'_> {
             && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
         {
             let took = Duration::from_micros(round.took);
-            // Promise 15 keeps a question waiting while an expiry that decides it is due.
-            let asked = round.first.onwards().take(round.replies.len());
-            let due = asked.filter(|&it| self.depends_on_expiry(round, &[it])).count();
-            let is_excused = took <= LONGEST_LAPSE + EXPIRY_BOUND * due as u32;
+            let is_excused = took <= LONGEST_LAPSE + self.awaiting_expiries(round);
             self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
         }
+    }
+
+    /// For how much of `round` promise 15 lets a question wait: from when a grant that decides it
+    /// falls due, until 1 s later.
+    fn awaiting_expiries(&self, round: &Round) -> Duration {
+        let last = self.checker.requests.first_sent_after(round.end()) - 1;
+        let versions = self.checker.timeline.ward(round.ward);
+        let is_due = |&ms: &u64| {
+            let now = round.began + Duration::from_millis(ms);
+            versions.between(round.told, last).iter().any(|version| {
+                round.first.onwards().take(round.replies.len()).any(|it| {
+                    version.has_ended(it, now) && !version.has_ended(it, now.less(EXPIRY_BOUND))
+                })
+            })
+        };
+        Duration::from_millis((0..round.took / 1_000).filter(is_due).count() as u64)
     }
 
     /// What the server owed `round` throughout `span`.

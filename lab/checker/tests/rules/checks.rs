@@ -203,9 +203,13 @@ fn an_expiry_may_wait_for_a_leader() {
 
 #[test]
 fn a_check_waits_longer_only_for_an_expiry_that_decides_it() {
-    for (began, told, ms, is_excused) in
-        [(71_000, 109, 1_300, true), (71_000, 109, 1_301, false), (70_550, 104, 301, false)]
-    {
+    for (began, told, ms, is_excused) in [
+        (70_900, 108, 1_300, true),
+        (70_900, 108, 1_301, false),
+        (70_550, 104, 301, false),
+        (70_550, 104, 500, false),
+        (71_900, 118, 500, false),
+    ] {
         let mut history = expiring();
         history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
         history.fault(Reach::Minority, span(70_500, 75_000));
