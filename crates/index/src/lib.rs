@@ -66,7 +66,7 @@ pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
 pub use region::place::{close_abandoned, is_abandoned};
 #[cfg(target_os = "linux")]
-pub use scheduling::{UsualPriority, prefer_long_slices};
+pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices};
 pub use snapshot::{no_room_for, read_snapshot};
 pub use view::{Pinned, View};
 pub use writer::Writer;

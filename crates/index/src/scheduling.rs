@@ -8,19 +8,32 @@ use rustix::process::{getpriority_process, setpriority_process};
 /// The longest time slice that Linux allows, in nanoseconds.
 const LONGEST_SLICE: u64 = 100_000_000;
 
+/// The shortest one.
+const SHORTEST_SLICE: u64 = 100_000;
+
 /// Lets any thread that wakes run ahead of the calling one, which still gets its full share of the
 /// CPU. A higher nice value would cut that share, while every writer waits for the thread's work.
 ///
 /// Kernels before 6.12 ignore the slice, and only keep the thread from preempting others.
-#[expect(unsafe_code, reason = "neither libc nor rustix wraps this call")]
 pub fn prefer_long_slices() -> io::Result<()> {
+    ask_for_slices(libc::SCHED_BATCH, LONGEST_SLICE)
+}
+
+/// Lets the calling thread run soon after it wakes, ahead of those with longer slices. It needs no
+/// privilege, since the thread's share of the CPU stays the same. Kernels before 6.12 ignore it.
+pub fn prefer_short_slices() -> io::Result<()> {
+    ask_for_slices(libc::SCHED_OTHER, SHORTEST_SLICE)
+}
+
+#[expect(unsafe_code, reason = "neither libc nor rustix wraps this call")]
+fn ask_for_slices(policy: libc::c_int, nanoseconds: u64) -> io::Result<()> {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
+        sched_policy: policy as u32,
         sched_flags: 0,
         sched_nice: getpriority_process(None)?,
         sched_priority: 0,
-        sched_runtime: LONGEST_SLICE,
+        sched_runtime: nanoseconds,
         sched_deadline: 0,
         sched_period: 0,
     };
@@ -72,6 +85,8 @@ mod tests {
             let nice = rustix::process::nice(1).unwrap();
             prefer_long_slices().unwrap();
             assert_eq!(nice_and_policy(), [nice, libc::SCHED_BATCH]);
+            prefer_short_slices().unwrap();
+            assert_eq!(nice_and_policy(), [nice, libc::SCHED_OTHER]);
         });
         on_a_thread.join().unwrap();
     }
