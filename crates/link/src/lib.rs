@@ -16,6 +16,7 @@ mod frame;
 mod golden;
 mod handshake;
 mod identity;
+mod inbound;
 mod link;
 mod listener;
 mod pool;
@@ -26,6 +27,7 @@ mod reloader;
 mod sender;
 mod socket;
 mod spool;
+mod wire;
 
 #[cfg(feature = "authority")]
 pub use authority::{
@@ -49,3 +51,4 @@ pub use receiver::Receiver;
 pub use reloader::Reloader;
 pub use sender::Sender;
 pub use spool::{Spool, Spooler};
+pub use wire::Wire;

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::credentials::Admission;
-use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender};
+use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, Wire};
 
 /// The TLS state that a link's halves share. Neither holds it while waiting.
 pub(crate) type Session = Arc<Mutex<Connection>>;
@@ -94,6 +94,11 @@ impl Link {
     /// Splits the link, so that sending and receiving need not wait for each other.
     pub fn split(self) -> (Sender, Receiver) {
         (self.sender, self.receiver)
+    }
+
+    /// Takes the link off its runtime, for a thread that polls the socket itself.
+    pub fn into_wire(self) -> Result<Wire, LinkError> {
+        Wire::of(self.sender, self.receiver)
     }
 
     /// Moves the socket to the caller's runtime, so that the one that accepted it, however busy,

@@ -1,27 +1,19 @@
 //! The receiving half of a link, which decrypts the stream and cuts it into frames.
 
 use std::future::poll_fn;
-use std::io::BufRead;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::task::coop::consume_budget;
 
 use crate::credentials::Admission;
-use crate::frame::HEADER_BYTES;
+use crate::inbound::{Inbound, READ_BYTES};
 use crate::link::Session;
 use crate::{Frame, LinkError};
-
-/// One system call reads this much, into the stack, so that an idle link holds no read buffer.
-const READ_BYTES: usize = 64 << 10;
-
-/// The longest record of TLS. It yields nothing until all of it has come.
-const RECORD_BYTES: usize = 17 << 10;
 
 /// More than a short message, and less than one segment of TCP.
 const PROGRESS_BYTES: usize = 1 << 10;
@@ -30,12 +22,9 @@ const PROGRESS_BYTES: usize = 1 << 10;
 #[derive(Debug)]
 pub struct Receiver {
     pub(crate) socket: OwnedReadHalf,
-    session: Session,
-    limit: usize,
+    pub(crate) session: Session,
     pub(crate) admission: Admission,
-    plaintext: BytesMut,
-    /// The bytes read from the socket that no frame has accounted for yet.
-    unaccounted: usize,
+    pub(crate) inbound: Inbound,
 }
 
 impl Receiver {
@@ -45,11 +34,10 @@ impl Receiver {
         limit: usize,
         admission: Admission,
     ) -> Result<Self, LinkError> {
-        let plaintext = BytesMut::new();
-        let mut receiver = Self { socket, session, limit, admission, plaintext, unaccounted: 0 };
+        let mut inbound = Inbound::new(limit);
         // The handshake may have read past its own end.
-        receiver.decrypt(&[])?;
-        Ok(receiver)
+        inbound.decrypt(&mut session.lock(), &[])?;
+        Ok(Self { socket, session, admission, inbound })
     }
 
     /// Waits for the next message.
@@ -59,7 +47,7 @@ impl Receiver {
 
     /// The next message, if an earlier read has already brought all of it. Makes no system call.
     pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, LinkError> {
-        self.take_frame()?.map(|frame| frame.decode()).transpose()
+        self.inbound.take_frame()?.map(|frame| frame.decode()).transpose()
     }
 
     /// Waits for the next frame, to be decoded elsewhere or without copying.
@@ -67,7 +55,7 @@ impl Receiver {
         // One read can bring thousands of frames, and other links must have their turns meanwhile.
         consume_budget().await;
         loop {
-            if let Some(frame) = self.take_frame()? {
+            if let Some(frame) = self.inbound.take_frame()? {
                 return Ok(frame);
             }
             self.read().await?;
@@ -80,10 +68,10 @@ impl Receiver {
         &mut self,
     ) -> Result<Option<T>, LinkError> {
         consume_budget().await;
-        let before = self.unaccounted;
+        let before = self.inbound.unaccounted;
         loop {
             let message = self.receive_buffered()?;
-            if message.is_some() || self.unaccounted >= before + PROGRESS_BYTES {
+            if message.is_some() || self.inbound.unaccounted >= before + PROGRESS_BYTES {
                 return Ok(message);
             }
             self.read().await?;
@@ -91,36 +79,10 @@ impl Receiver {
     }
 
     async fn read(&mut self) -> Result<(), LinkError> {
-        if self.unaccounted > RECORD_BYTES + self.wire_limit() {
-            return Err(LinkError::Wasteful);
-        }
+        self.inbound.refuse_waste()?;
         let revoked = self.admission.revoked();
         let read = revoked.run_until_cancelled(poll_fn(|context| self.poll_read(context)));
         read.await.ok_or(LinkError::Revoked)?
-    }
-
-    /// The most that one frame may take on the wire. Rate limits count frames, and TLS would let a
-    /// peer make each cost any amount to decrypt, by padding it or by cutting it into tiny records.
-    fn wire_limit(&self) -> usize {
-        2 * self.limit
-    }
-
-    fn take_frame(&mut self) -> Result<Option<Frame>, LinkError> {
-        let Some(header) = self.plaintext.first_chunk() else { return Ok(None) };
-        let bytes = HEADER_BYTES + u32::from_le_bytes(*header) as usize;
-        if bytes > self.limit {
-            return Err(LinkError::TooLarge { bytes, limit: self.limit });
-        }
-        if self.plaintext.len() < bytes {
-            return Ok(None);
-        }
-        let frame = Frame(self.plaintext.split_to(bytes).freeze());
-        self.unaccounted = self.unaccounted.saturating_sub(self.wire_limit());
-        if bytes > READ_BYTES {
-            // Let the large allocation go with the frame.
-            self.plaintext = BytesMut::from(&self.plaintext[..]);
-        }
-        Ok(Some(frame))
     }
 
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
@@ -132,25 +94,7 @@ impl Receiver {
             return Poll::Ready(Err(LinkError::Closed));
         }
         self.admission.confirm()?;
-        self.unaccounted += ciphertext.filled().len();
-        Poll::Ready(self.decrypt(ciphertext.filled()))
-    }
-
-    fn decrypt(&mut self, mut ciphertext: &[u8]) -> Result<(), LinkError> {
-        let mut tls = self.session.lock();
-        loop {
-            let state = tls.process_new_packets()?;
-            let mut reader = tls.reader();
-            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
-                let length = chunk.len();
-                self.plaintext.extend_from_slice(chunk);
-                reader.consume(length);
-            }
-            if ciphertext.is_empty() || state.peer_has_closed() {
-                return Ok(());
-            }
-            tls.read_tls(&mut ciphertext)?;
-        }
+        Poll::Ready(self.inbound.decrypt(&mut self.session.lock(), ciphertext.filled()))
     }
 }
 

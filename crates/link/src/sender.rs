@@ -21,11 +21,11 @@ const MAX_FRAMES_PER_RECORD: usize = 16;
 #[derive(Debug)]
 pub struct Sender {
     pub(crate) socket: OwnedWriteHalf,
-    session: Session,
-    limit: usize,
+    pub(crate) session: Session,
+    pub(crate) limit: usize,
     admission: Admission,
     /// Encrypted a little at a time, so that a frame sent to many slow peers is in memory once.
-    queued: VecDeque<Bytes>,
+    pub(crate) queued: VecDeque<Bytes>,
 }
 
 impl Sender {
@@ -77,7 +77,7 @@ impl Sender {
 }
 
 /// Moves bytes from the front of `queued` into `tls`, until its bounded buffer is full.
-fn encrypt(queued: &mut VecDeque<Bytes>, tls: &mut Connection) -> io::Result<()> {
+pub(crate) fn encrypt(queued: &mut VecDeque<Bytes>, tls: &mut Connection) -> io::Result<()> {
     while !queued.is_empty() {
         let mut slices = [IoSlice::new(&[]); MAX_FRAMES_PER_RECORD];
         for (slice, bytes) in slices.iter_mut().zip(&*queued) {

@@ -4,6 +4,7 @@
 //! does, and Linux's timers are made for the open internet: 200 ms for data, 1 s for a SYN.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
@@ -28,6 +29,8 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 
 sockopt_impl!(LeastResendMicros, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
+sockopt_impl!(MostUnsent, Both, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+
 /// The start of `struct tcp_info`, whose last word is `tcpi_last_data_sent`, in milliseconds.
 type TcpInfoWords = [u32; 12];
 
@@ -50,6 +53,11 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     // An older kernel refuses, and the link is then only slower to get over a loss.
     setsockopt(socket, LeastResendMicros, &(RESEND_AFTER.as_micros() as usize)).ok();
     socket.set_nodelay(true)
+}
+
+/// Has the kernel take no more data while it holds about `bytes` that it has yet to send.
+pub(crate) fn limit_unsent(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
+    Ok(setsockopt(socket, MostUnsent, &bytes)?)
 }
 
 /// How long ago a connection was made on which this end has sent nothing yet.

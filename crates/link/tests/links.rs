@@ -80,6 +80,28 @@ async fn frames_of_every_size_arrive_in_order() {
 }
 
 #[tokio::test]
+async fn wires_carry_what_links_do_and_lose_nothing_that_was_read_before() {
+    let (mut cache, mut node) = feed(&World::new()).await;
+    let messages = [0, 1, 3_000, 5, 16_384, 3 << 20, 1].map(|size| "x".repeat(size));
+    node.send_frames(&[&messages[0], &messages[1]].map(Frame::encode)).await.unwrap();
+    let mut received = vec![cache.receive::<String>().await.unwrap()];
+    let [mut cache, mut node] = [cache, node].map(|link| link.into_wire().unwrap());
+    for (nth, message) in messages.iter().enumerate().skip(2) {
+        if nth % 3 == 0 { node.push(message) } else { node.push_frame(&Frame::encode(message)) }
+    }
+    while received.len() < messages.len() {
+        node.flush().unwrap();
+        match cache.next_message().unwrap() {
+            Some(message) => received.push(message),
+            None => _ = cache.fill().unwrap(),
+        }
+    }
+    assert!(received == messages && node.is_flushed());
+    cache.push(&"x".repeat(1 << 20));
+    assert!(matches!(cache.flush(), Err(LinkError::TooLarge { .. })));
+}
+
+#[tokio::test]
 async fn chunked_messages_arrive_whole_up_to_the_limit() {
     let (mut cache, mut node) = feed(&World::new()).await;
     for size in [0, 1, 128 << 10, 300_000, 300_001] {
