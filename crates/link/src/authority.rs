@@ -1,6 +1,7 @@
 //! A small certificate authority, for operators who have none of their own.
 
 mod issuer;
+mod register;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -21,6 +22,7 @@ use x509_parser::extensions::ParsedExtension;
 use x509_parser::parse_x509_certificate;
 
 pub use self::issuer::{ISSUER_FILE, ISSUER_KEY_FILE, Issuer};
+pub use self::register::Issued;
 use crate::{CA_FILE, CERT_FILE, CRL_FILE, Identity, KEY_FILE};
 
 const CA_KEY_FILE: &str = "ca-key.pem";
@@ -117,6 +119,7 @@ impl Authority {
         let key = new_key()?;
         let certificate =
             member_params(identity, hosts, lifetime)?.signed_by(&key, &self.issuer)?;
+        self.register(&certificate.pem())?;
         if let Identity::Node(node) = identity {
             self.delegate(*node, dir)?;
         }
@@ -136,8 +139,13 @@ impl Authority {
         if self.serials(&pem).next().is_none() {
             return Err(AuthorityError::Foreign(certificate.to_owned()));
         }
+        self.revoke_pem(&pem)
+    }
+
+    /// The same for one of those that it has [issued](Self::issued).
+    pub fn revoke_pem(&self, pem: &str) -> Result<(), AuthorityError> {
         let _lock = lock(&self.dir)?;
-        let revoked = read_if_there(&self.dir.join(REVOKED_FILE))?.unwrap_or_default() + &pem;
+        let revoked = read_if_there(&self.dir.join(REVOKED_FILE))?.unwrap_or_default() + pem;
         let now = OffsetDateTime::now_utc();
         let entry = |serial_number| RevokedCertParams {
             serial_number,
@@ -208,7 +216,7 @@ fn member_params(
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    if matches!(identity, Identity::Node(_) | Identity::Cache(_)) {
+    if matches!(identity, Identity::Node(_) | Identity::Relay { .. } | Identity::Cache(_)) {
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     }
     Ok(params)

@@ -32,7 +32,7 @@ pub enum LinkError {
     #[error("{identity} may not open a {purpose} link: use a certificate of the right role")]
     Forbidden {
         /// The dialer.
-        identity: Identity,
+        identity: Box<Identity>,
         /// What it asked for.
         purpose: Purpose,
     },

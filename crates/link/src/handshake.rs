@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::sharing::Source;
+use inforce_protocol::{RelayName, SiteName};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -96,6 +97,17 @@ impl Dialer {
         }
     }
 
+    /// Connects to a relay, which has proven its name and its site when this returns.
+    pub async fn dial_relay(
+        &self,
+        name: RelayName,
+        site: SiteName,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Link, LinkError> {
+        self.open(Identity::Relay { name, site }, address, purpose).await
+    }
+
     /// Connects to a cache that passes a snapshot on, which has proven its name when this returns.
     pub async fn dial_source(&self, source: &Source) -> Result<Link, LinkError> {
         self.open(Identity::Cache(source.name), &source.address, Purpose::Share).await
@@ -138,7 +150,7 @@ impl Dialer {
             Verdict::OverLimit => Err(LinkError::OverLimit),
             Verdict::Outdated => Err(LinkError::WireVersion),
             Verdict::Forbidden => {
-                Err(LinkError::Forbidden { identity: self.identity().clone(), purpose })
+                Err(LinkError::Forbidden { identity: self.identity().clone().into(), purpose })
             }
         }
     }
@@ -234,7 +246,10 @@ impl Acceptor {
     fn admit(&self, tls: &rustls::CommonState, purpose: Purpose) -> Result<Admission, LinkError> {
         let admission = self.credentials.admit(tls)?;
         if !purpose.admits(admission.peer()) {
-            return Err(LinkError::Forbidden { identity: admission.peer().clone(), purpose });
+            return Err(LinkError::Forbidden {
+                identity: admission.peer().clone().into(),
+                purpose,
+            });
         }
         let slot = self.quota.take(admission.peer(), purpose).ok_or(LinkError::OverLimit)?;
         Ok(admission.holding(slot))

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use inforce_protocol::{CacheName, NodeName};
+use inforce_protocol::{CacheName, NodeName, RelayName, SiteName};
 
 /// A role and a name, carried as a certificate's DNS name: `NAME.ROLE.inforce`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -12,6 +12,14 @@ pub enum Identity {
     Node(NodeName),
     /// A server that holds caches.
     Cache(CacheName),
+    /// A relay apart from the nodes: `NAME.SITE.relay.inforce`. No node's issuer can sign that name,
+    /// so no enrolment token leads to it.
+    Relay {
+        /// Its name within the site.
+        name: RelayName,
+        /// The only site whose servers accept it.
+        site: SiteName,
+    },
     /// A person or tool that creates and repairs the cluster.
     Operator(String),
     /// A server that has only an enrolment token, which it may trade for a certificate.
@@ -24,8 +32,8 @@ pub enum Identity {
 /// A DNS name that is no [`Identity`].
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{0:?} is not NAME.node.inforce, NAME.cache.inforce or NAME.operator.inforce, with a NAME of \
-     lowercase letters, digits and inner hyphens"
+    "{0:?} is not NAME.node.inforce, NAME.cache.inforce, NAME.operator.inforce or \
+     NAME.SITE.relay.inforce, with a NAME of lowercase letters, digits and inner hyphens"
 )]
 pub struct BadIdentity(String);
 
@@ -34,8 +42,13 @@ impl Identity {
     pub fn server(&self) -> Option<CacheName> {
         match self {
             Self::Cache(name) | Self::Enrolling(name) => Some(*name),
-            Self::Node(_) | Self::Operator(_) | Self::Issuer(_) => None,
+            Self::Node(_) | Self::Relay { .. } | Self::Operator(_) | Self::Issuer(_) => None,
         }
+    }
+
+    /// The site that it proves, as only a relay does.
+    pub fn site(&self) -> Option<SiteName> {
+        if let Self::Relay { site, .. } = self { Some(*site) } else { None }
     }
 
     /// The one identity that `certificate` carries. Other DNS names may stand beside it, but with
@@ -51,6 +64,7 @@ impl fmt::Display for Identity {
         match self {
             Self::Node(name) => write!(f, "{name}.node.inforce"),
             Self::Cache(name) => write!(f, "{name}.cache.inforce"),
+            Self::Relay { name, site } => write!(f, "{name}.{site}.relay.inforce"),
             Self::Operator(name) => write!(f, "{name}.operator.inforce"),
             Self::Enrolling(name) => write!(f, "{name}.enrolling.cache.inforce"),
             Self::Issuer(name) => write!(f, "{name}.issuer.cache.inforce"),
@@ -70,7 +84,11 @@ impl FromStr for Identity {
             Some((name, "operator.inforce")) => {
                 name.parse::<NodeName>().map(|_| Self::Operator(name.to_owned())).ok()
             }
-            _ => None,
+            Some((name, rest)) => {
+                let site = rest.strip_suffix(".relay.inforce").and_then(|site| site.parse().ok());
+                name.parse().ok().zip(site).map(|(name, site)| Self::Relay { name, site })
+            }
+            None => None,
         };
         identity.ok_or_else(|| BadIdentity(text.to_owned()))
     }

@@ -31,7 +31,7 @@ mod wire;
 
 #[cfg(feature = "authority")]
 pub use authority::{
-    Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, new_key,
+    Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issued, Issuer, new_key,
 };
 pub use budget::FileBudget;
 pub use certificate::{Certificate, Generation};

@@ -46,7 +46,10 @@ fn only_a_node_of_the_authority_is_believed_until_its_certificate_is_revoked() {
     let mut signers = Signers::trusted_by(&own).unwrap();
     assert_eq!(signers.verify(&HASH, &node), Ok(()));
     assert_eq!(signers.verify(&[8; 32], &node), Err(BadSignature::Altered));
-    assert_eq!(signers.verify(&HASH, &server), Err(BadSignature::NotANode(identity("b.cache"))));
+    assert_eq!(
+        signers.verify(&HASH, &server),
+        Err(BadSignature::NotANode(identity("b.cache").into()))
+    );
     assert!(signers.verify(&HASH, &operator).is_err());
     let stranger = Cluster::new().signature("a.node", Authority::DEFAULT_LIFETIME);
     for signature in [&stranger, &Signature::default()] {
@@ -57,7 +60,7 @@ fn only_a_node_of_the_authority_is_believed_until_its_certificate_is_revoked() {
 
     cluster.authority.revoke(&cluster.place("a.node").join(CERT_FILE)).unwrap();
     cluster.authority.publish_revocations(&own).unwrap();
-    let refusal = BadSignature::Revoked(identity("a.node"));
+    let refusal = BadSignature::Revoked(identity("a.node").into());
     assert_eq!(Signers::trusted_by(&own).unwrap().verify(&HASH, &node), Err(refusal));
     assert_eq!(Signers::under(&own.join(CA_FILE)).unwrap().verify(&HASH, &node), Ok(()));
 }

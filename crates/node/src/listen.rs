@@ -73,7 +73,7 @@ async fn greet(
         }
         (Purpose::Share, Identity::Cache(name)) => node.caches.share_snapshot(name, link).await?,
         (Purpose::Lease | Purpose::Feed | Purpose::Share | Purpose::Vouch, identity) => {
-            return Err(LinkError::Forbidden { identity, purpose });
+            return Err(LinkError::Forbidden { identity: identity.into(), purpose });
         }
     }
     Ok(())

@@ -42,7 +42,7 @@ pub use message::{
     Census, FromFeeder, FromGrantor, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause,
     RecordRequest, Renewal, Report, RequestId, Round, ToFeeder, ToGrantor, Vouch, Withheld,
 };
-pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName};
+pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName, RelayName, SiteName};
 pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};

@@ -78,6 +78,16 @@ name! {
     CacheName
 }
 
+name! {
+    /// A relay that runs apart from the nodes. The name is unique within its site.
+    RelayName
+}
+
+name! {
+    /// A place whose servers share their relays, such as one hospital.
+    SiteName
+}
+
 /// The customary name of a numbered node, such as `node-1`.
 impl From<u64> for NodeName {
     fn from(number: u64) -> Self {

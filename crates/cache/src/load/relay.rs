@@ -94,7 +94,7 @@ pub(super) async fn pass_on(
     let has_ticket = shown.map_err(|_| LinkError::TimedOut)??.digest()
         == Frame::encode(&offered.ticket).digest();
     if purpose != Purpose::Share || !has_ticket {
-        return Err(LinkError::Forbidden { identity, purpose });
+        return Err(LinkError::Forbidden { identity: identity.into(), purpose });
     }
     offered.spool.send(&mut link, 0).await
 }

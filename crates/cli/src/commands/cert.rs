@@ -1,6 +1,7 @@
-//! `inforce cert`: issuing, renewing and revoking the certificates of nodes, caches and operators.
+//! `inforce cert`: issuing, renewing and revoking the certificates of every kind of member.
 
 pub(super) mod enrolment;
+mod revocation;
 
 use std::fmt;
 use std::net::IpAddr;
@@ -8,25 +9,25 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_api::{Reason, RevokeCertificateRequest};
-use inforce_link::{Authority, CERT_FILE, CRL_FILE, Certificate, Credentials, Identity};
+use inforce_link::{Authority, CERT_FILE, Credentials, Identity};
+use inforce_protocol::SiteName;
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 use x509_parser::extensions::GeneralName;
 
-use crate::connection::Connection;
+use self::revocation::{Revoke, RevokeRelay};
 use crate::failure::BadInput;
-use crate::output::{Output, count, word};
+use crate::output::{Output, word};
 use crate::runtime::block_on;
 
 /// Issue, renew and revoke certificates, and enrol servers
 ///
 /// Your own authority works as well. Give each member a directory with ca.pem, cert.pem and
 /// key.pem, and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
-/// NAME.cache.inforce or NAME.operator.inforce, and must allow client authentication; a node's, and
-/// that of an agent that shares, server authentication too. Running members notice changed files
-/// within 2 s.
+/// NAME.SITE.relay.inforce, NAME.cache.inforce or NAME.operator.inforce, and must allow client
+/// authentication; a node's, a relay's and that of an agent that shares, server authentication too.
+/// Running members notice changed files within 2 s.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Make a new certificate authority
@@ -39,12 +40,16 @@ pub(crate) enum Command {
     /// Make the credentials of a new member
     #[command(after_help = "Examples:
   inforce cert issue node node-1 --host node-1.example --ca ca --out tls/node-1
+  inforce cert issue relay east-1 --site east --ca ca --out tls/east-1
   inforce cert issue cache web-17 --ca ca --out tls/web-17 --valid-for 90days")]
     Issue {
         /// What the member may do.
         role: Role,
         /// Its name: lowercase letters, digits and inner hyphens.
         name: String,
+        /// For a relay, the site whose servers it serves.
+        #[arg(long, value_name = "SITE", required_if_eq("role", "relay"))]
+        site: Option<SiteName>,
         /// The directory to fill, which the member takes as --tls.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -72,6 +77,17 @@ pub(crate) enum Command {
   inforce cert revoke tls/web-17/cert.pem --reason stolen --ca ca --cluster demo
   inforce cert revoke tls/node-3/cert.pem --ca ca --publish tls/node-1 tls/node-2")]
     Revoke(Box<Revoke>),
+    /// Revoke every certificate that a relay has had, in the log and on the authority's list
+    #[command(after_help = "Example:
+  inforce cert revoke-relay east-1 --site east --reason stolen --ca ca --cluster demo")]
+    RevokeRelay(Box<RevokeRelay>),
+    /// List the certificates that the authority has issued. Those of enrolled servers are not among them
+    #[command(after_help = "Example:\n  inforce cert list --ca ca")]
+    List {
+        /// The authority's directory.
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+    },
     #[command(flatten)]
     Enrolment(Box<enrolment::Command>),
     /// Say whose credentials a directory holds, and until when
@@ -87,6 +103,8 @@ pub(crate) enum Command {
 pub(crate) enum Role {
     /// Keep the log, grant leases and vouch.
     Node,
+    /// Pass changes and leases on to the servers of one site.
+    Relay,
     /// Read the grants and hold leases, under its own name only.
     Cache,
     /// Create and repair the cluster.
@@ -104,23 +122,6 @@ pub(crate) struct Issuer {
     valid_for: Duration,
 }
 
-#[derive(clap::Args)]
-pub(crate) struct Revoke {
-    /// The certificate.
-    certificate: PathBuf,
-    /// The authority's directory, to add the certificate to its revocation list.
-    #[arg(long, value_name = "DIR")]
-    ca: Option<PathBuf>,
-    /// Members' directories to put that list in.
-    #[arg(long, value_name = "TLS", num_args = 1.., requires = "ca")]
-    publish: Vec<PathBuf>,
-    /// Why, for the audit trail.
-    #[arg(long)]
-    reason: Option<Reason>,
-    #[command(flatten)]
-    connection: Connection,
-}
-
 /// What a member's directory holds.
 #[derive(Serialize)]
 pub(super) struct Summary {
@@ -134,17 +135,28 @@ pub(crate) fn run(command: Command, output: Output) -> Result<()> {
             Authority::create(&ca)?;
             output.show(&json!({"ca": ca}), format!("made an authority in {}", ca.display()))
         }
-        Command::Issue { role, name, out, hosts, issuer } => {
-            let identity = format!("{name}.{}.inforce", word(role)).parse::<Identity>();
-            issuer.issue(&identity.context(BadInput)?, &hosts, &out, output)
+        Command::Issue { role, name, site, out, hosts, issuer } => {
+            issuer.issue(&identity(role, &name, site).context(BadInput)?, &hosts, &out, output)
         }
         Command::Renew { members, issuer } => members.iter().try_for_each(|tls| {
             let old = Credentials::load(tls)?;
             issuer.issue(old.identity(), &hosts_of(&old.certificate())?, tls, output)
         }),
-        Command::Revoke(args) => revoke(*args, output),
+        Command::Revoke(args) => revocation::revoke(*args, output),
+        Command::RevokeRelay(args) => revocation::revoke_relay(*args, output),
+        Command::List { ca } => revocation::list(&ca, output),
         Command::Enrolment(command) => block_on(enrolment::run(*command, output)),
         Command::Show { tls } => show(&tls, output),
+    }
+}
+
+fn identity(role: Role, name: &str, site: Option<SiteName>) -> Result<Identity> {
+    match (role, site) {
+        (Role::Relay, Some(site)) => Ok(Identity::Relay { name: name.parse()?, site }),
+        (_, None) => Ok(format!("{name}.{}.inforce", word(role)).parse()?),
+        (_, Some(_)) => {
+            Err(anyhow!("only a relay's certificate names a site: give a server's to its agent"))
+        }
     }
 }
 
@@ -178,40 +190,6 @@ pub(super) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
 
 fn open(ca: &Path) -> Result<Authority> {
     Authority::open(ca).context("cannot open the authority; `inforce cert init` makes one")
-}
-
-fn revoke(args: Revoke, output: Output) -> Result<()> {
-    let Revoke { certificate: file, ca, publish, reason, connection } = args;
-    let certificate = std::fs::read_to_string(&file).unwrap_or_default();
-    let Certificate { id, holder, generation, .. } = Certificate::from_pem(&certificate)
-        .ok_or_else(|| anyhow!("{} holds no certificate of a member", file.display()))
-        .context(BadInput)?;
-    let client =
-        (connection.is_given() || ca.is_none()).then(|| connection.client()).transpose()?;
-    let mut text = format!("revoked {holder}'s certificate {id}");
-    // The authority's list cannot name what a node has issued.
-    let ca = ca.filter(|_| generation.is_none() || client.is_none());
-    if let Some(ca) = &ca {
-        let authority = open(ca)?;
-        authority.revoke(&file)?;
-        publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
-        text += &format!("\nthe authority's new list went to {}", count(publish.len(), "member"));
-    }
-    let request = RevokeCertificateRequest { certificate, reason };
-    let position = client
-        .map(|client| block_on(async { Ok(client.revoke_certificate(&request).await?.position) }))
-        .transpose()
-        .context("the log may not have the revocation; it is safe to repeat this")?;
-    text += &match position {
-        Some(position) => format!("\nin force in the whole cluster (position {position})"),
-        None => "\nall others still accept it: repeat this with --cluster or --url".to_owned(),
-    };
-    let list = ca.map(|ca| ca.join(CRL_FILE));
-    output.confirm(
-        &json!({"id": id.to_string(), "list": list, "published": publish, "position": position}),
-        text,
-    );
-    Ok(())
 }
 
 fn show(tls: &Path, output: Output) -> Result<()> {

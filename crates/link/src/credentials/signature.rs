@@ -58,10 +58,10 @@ pub enum BadSignature {
     Stranger,
     /// Only a node has seen the log.
     #[error("it was signed by {0}, which is no node")]
-    NotANode(Identity),
+    NotANode(Box<Identity>),
     /// The key may have been stolen.
     #[error("it was signed by {0}, whose certificate has been revoked")]
-    Revoked(Identity),
+    Revoked(Box<Identity>),
     /// The signature is of something else.
     #[error("it has been altered since it was signed")]
     Altered,
@@ -108,10 +108,10 @@ impl Signers {
         let holder = holder.ok_or(BadSignature::Stranger)?;
         match holder {
             Identity::Node(_) if ids(chain).any(|id| self.revoked.contains(&id)) => {
-                Err(BadSignature::Revoked(holder))
+                Err(BadSignature::Revoked(holder.into()))
             }
             Identity::Node(_) => Ok(()),
-            _ => Err(BadSignature::NotANode(holder)),
+            _ => Err(BadSignature::NotANode(holder.into())),
         }
     }
 

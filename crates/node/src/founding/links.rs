@@ -40,7 +40,10 @@ impl Records {
                     return link.send(&true).await;
                 }
                 (RecordRequest::Carry(_), None) | (_, Some(_)) => {
-                    return Err(LinkError::Forbidden { identity: peer, purpose: Purpose::Records });
+                    return Err(LinkError::Forbidden {
+                        identity: peer.into(),
+                        purpose: Purpose::Records,
+                    });
                 }
                 (RecordRequest::Show, None) => link.send(&self.granting.shown()).await?,
                 (RecordRequest::List, None) => {
