@@ -9,7 +9,7 @@ use inforce_api::Problem;
 use inforce_cache::Progress;
 use inforce_http::Bodies;
 use inforce_link::Credentials;
-use inforce_worker::{Cache, Decisions, Refusal};
+use inforce_worker::{Cache, Decisions, Reason, Refusal};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::sync::{Semaphore, watch};
@@ -68,8 +68,12 @@ impl Api {
 
     /// Why a worker would refuse: one with the region open, or one that has yet to open it.
     /// A lapse that checks still wait out is none, or a load balancer would drop a healthy server.
+    /// A restart is one, so that a rolling upgrade goes on only once this agent answers.
     pub(crate) fn refusal(&self) -> Option<Refusal> {
-        let of = |cache: &Cache| cache.status().err().filter(|&it| cache.grace_left(it).is_zero());
+        let is_restart = |it| matches!(it, Refusal::Lapsed(Reason::Starting | Reason::Closed));
+        let of = |cache: &Cache| {
+            cache.status().err().filter(|&it| is_restart(it) || cache.grace_left(it).is_zero())
+        };
         of(&self.cache).or_else(|| of(&Cache::open(&self.place)))
     }
 }

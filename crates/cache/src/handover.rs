@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use inforce_index::machine::HostWatch;
+use inforce_index::{Predecessor, RESTART_WAIT, boottime};
 use inforce_protocol::{Moment, NodeAddress};
 
 use crate::Config;
@@ -16,6 +17,8 @@ pub(crate) struct Handover {
     /// The host's clock as it was before the next incarnation began to load.
     pub(crate) host_watch: HostWatch,
     pub(crate) records: Records,
+    /// The last region, if its checks wait for the next.
+    pub(crate) predecessor: Option<Predecessor>,
 }
 
 impl Handover {
@@ -27,6 +30,14 @@ impl Handover {
             last_pause: None,
             host_watch: HostWatch::default(),
             records,
+            predecessor: None,
         }
+    }
+
+    /// Has the checks of a `closed` region wait for the next one, if it answered until just now.
+    pub(crate) fn succeed(&mut self, closed: Option<Predecessor>) {
+        let is_recent = |lapse| lapse != Moment::ZERO && boottime() < lapse + RESTART_WAIT;
+        self.predecessor = closed.filter(|it| is_recent(it.lapse()));
+        self.predecessor.iter().for_each(Predecessor::announce_successor);
     }
 }

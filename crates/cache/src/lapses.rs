@@ -1,5 +1,6 @@
-//! Logs one line when a cache starts to refuse checks, and one when it answers them again.
+//! Tells checks why a cache refuses, and logs one line when it starts to and one when it stops.
 
+use inforce_index::Gate;
 use inforce_protocol::{GRACE_PERIOD, Moment, Reason};
 
 /// Follows the region's deadline, from one incarnation to the next. It goes by the deadline, and
@@ -11,11 +12,13 @@ pub(crate) struct Lapses {
     expected: Reason,
     /// Why the present lapse began, once it has been logged.
     logged: Option<Reason>,
+    /// After a restart, checks wait until then, for as long as they are told that the cache is starting.
+    starting_until: Option<Moment>,
 }
 
 impl Lapses {
     pub(crate) fn new(now: Moment) -> Self {
-        Self { deadline: now, expected: Reason::Starting, logged: None }
+        Self { deadline: now, expected: Reason::Starting, logged: None, starting_until: None }
     }
 
     /// The state is about to be loaded, which can take any time.
@@ -25,12 +28,22 @@ impl Lapses {
         self.begin();
     }
 
-    pub(crate) fn explain(&mut self, reason: Reason) {
-        self.expected = reason;
+    /// The next region's checks are to wait until `end` for its first lease.
+    pub(crate) fn wait_until(&mut self, end: Moment) {
+        self.starting_until = Some(end);
     }
 
-    pub(crate) fn set_deadline(&mut self, now: Moment, deadline: Moment) {
-        self.tick(now);
+    pub(crate) fn explain(&mut self, gate: &Gate, reason: Reason) {
+        self.expected = reason;
+        self.starting_until.take_if(|_| reason == Reason::Held);
+        if self.starting_until.is_none() {
+            gate.explain(reason);
+        }
+    }
+
+    pub(crate) fn set_deadline(&mut self, gate: &Gate, now: Moment, deadline: Moment) {
+        gate.set_deadline(deadline);
+        self.tick(gate, now);
         if deadline <= now {
             self.deadline = self.deadline.min(now);
             return;
@@ -40,9 +53,15 @@ impl Lapses {
             tracing::info!(refused_ms, %reason, "stopped refusing checks");
         }
         self.deadline = deadline;
+        if self.starting_until.take().is_some() {
+            gate.explain(self.expected);
+        }
     }
 
-    pub(crate) fn tick(&mut self, now: Moment) {
+    pub(crate) fn tick(&mut self, gate: &Gate, now: Moment) {
+        if self.starting_until.take_if(|end| now >= *end).is_some() {
+            gate.explain(self.expected);
+        }
         if now >= self.deadline + GRACE_PERIOD {
             self.begin();
         }

@@ -64,7 +64,8 @@ pub use reader::Reader;
 pub use region::custody::check_place;
 pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
-pub use region::place::{close_abandoned, is_abandoned};
+pub use region::place::{Predecessor, RESTART_WAIT, close_abandoned, is_abandoned};
+pub use region::seal::Seal;
 #[cfg(target_os = "linux")]
 pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices};
 pub use snapshot::{no_room_for, read_snapshot};

@@ -13,6 +13,7 @@ pub(crate) mod mapping;
 #[cfg_attr(test, expect(dead_code, reason = "loom's mapping needs no system"))]
 pub(crate) mod os;
 pub(crate) mod place;
+pub(crate) mod seal;
 pub(crate) mod word;
 
 use std::fs::File;

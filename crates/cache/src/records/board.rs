@@ -4,8 +4,9 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
+use inforce_index::Seal;
 use inforce_protocol::notice;
 
 /// As the region's.
@@ -14,15 +15,17 @@ const MODE: u32 = 0o640;
 /// Posts a notice in the place of the last, which may be the same.
 pub type Board = Arc<dyn Fn(&str) -> io::Result<()> + Send + Sync>;
 
-/// A file beside the `region`, and so in memory. It is made again if a cleaner deletes it.
+/// A file beside the `region`, and so in memory. It is made again if a cleaner deletes it. While it
+/// is missing or out of date, its [`Seal`] has workers believe no neighbour.
 pub(crate) fn beside(region: &Path) -> Board {
-    let path = notice::path_beside(region);
+    let path = notice::path_beside(&std::path::absolute(region).unwrap_or(region.to_owned()));
+    let seal = Mutex::new(None);
     Arc::new(move |notice| {
-        if fs::read(&path).is_ok_and(|posted| posted == notice.as_bytes()) {
-            return Ok(());
-        }
-        // An empty file takes no room, and lets workers believe no neighbour.
-        replace(&path, notice).inspect_err(|_| drop(File::create(&path)))
+        let is_posted = fs::read(&path).is_ok_and(|posted| posted == notice.as_bytes());
+        let posted = if is_posted { Ok(()) } else { replace(&path, notice) };
+        seal.lock().unwrap_or_else(PoisonError::into_inner).replace(Seal::on(&path, notice));
+        // An empty file takes no room, and outlasts the agent.
+        posted.inspect_err(|_| drop(File::create(&path)))
     })
 }
 
@@ -32,4 +35,40 @@ fn replace(path: &Path, notice: &str) -> io::Result<()> {
     file.set_permissions(Permissions::from_mode(MODE))?;
     file.write_all(notice.as_bytes())?;
     fs::rename(draft, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_protocol::{FoundingRecord, Foundings, Origin, SignedRecord};
+
+    use super::*;
+
+    /// A file in the place of its directory stops even root from posting.
+    #[test]
+    fn a_notice_that_cannot_be_written_is_seen_to_be_missing_for_as_long_as_its_agent_runs() {
+        let above = tempfile::tempdir().unwrap();
+        let directory = above.path().join("memory");
+        let path = notice::path_beside(&directory.join("cache"));
+        let is_doubted = || Seal::is_broken(&path, fs::read_to_string(&path).ok().as_deref());
+        let mut known = Foundings::default();
+        let board = beside(&directory.join("cache"));
+        fs::write(&directory, "").unwrap();
+        assert!(!is_doubted());
+        board(&known.notice()).unwrap_err();
+        assert!(is_doubted());
+
+        fs::remove_file(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+        board(&known.notice()).unwrap();
+        assert!(!is_doubted());
+        let old = known.notice();
+        let record = FoundingRecord { history: Origin(2), replaces: vec![Origin(1)] };
+        known.learn(SignedRecord::unsigned(record));
+        board(&known.notice()).unwrap();
+        assert!(!is_doubted() && Seal::is_broken(&path, Some(&old)));
+
+        fs::remove_dir_all(&directory).unwrap();
+        assert!(is_doubted());
+        drop(board);
+        assert!(!is_doubted());
+    }
 }

@@ -1,10 +1,12 @@
 //! Agents that stop, die, come late or are cut off; and workers that do without one.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use inforce_faults::{Flow, Wipe};
 use inforce_local::Process;
 use inforce_protocol::MAX_LEASE;
+use inforce_worker::{Cache, Reason, Refusal};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -21,10 +23,40 @@ async fn a_stopping_agent_gives_up_its_leases() {
 
     let stopping = Instant::now();
     assert!(cluster.server(0).stop().await.unwrap().success());
-    assert_eq!(worker.check(&ana).await, Refused);
-    let reply = cluster.write([ana.revoke()]).await;
+    let hasty = Cache::open(&cluster.server(0).cache).with_grace(Duration::ZERO);
+    assert_eq!(hasty.check("ana", "read", "ward/4"), Err(Refusal::Lapsed(Reason::Closed).into()));
+    let reply = cluster.write([ana.clone().revoke()]).await;
     assert_eq!((reply.caches, reply.fenced), (1, 0));
     assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
+    assert_eq!(worker.check(&ana).await, Refused);
+}
+
+#[tokio::test]
+async fn a_planned_restart_of_an_agent_refuses_no_check() {
+    let cluster = Cluster::start(1).await;
+    let server = cluster.server(0);
+    let mut worker = Worker::with_grace(&server.cache);
+    let ana = reader("ana");
+    for (restart, expected) in [Allow, Deny].into_iter().cycle().take(4).enumerate() {
+        let has_restarted = Cell::new(false);
+        let change = if expected == Allow { ana.clone().grant() } else { ana.clone().revoke() };
+        cluster.write([change]).await;
+        let restarting = async {
+            server.stop().await;
+            if restart == 3 {
+                server.wipe().unwrap();
+            }
+            server.start().unwrap();
+            cluster.wait_for_servers(&cluster.servers()).await.unwrap();
+            has_restarted.set(true);
+        };
+        let checking = async {
+            while !has_restarted.get() {
+                assert_eq!(worker.check(&ana).await, expected, "restart {restart}");
+            }
+        };
+        tokio::join!(restarting, checking);
+    }
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 
 use std::fs::{File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU32;
@@ -32,6 +33,18 @@ impl Clock {
 }
 
 pub(crate) fn new_file(_: Option<&Path>) -> io::Result<File> {
+    unsupported()
+}
+
+pub(crate) fn lock(_: &File) -> io::Result<()> {
+    unsupported()
+}
+
+pub(crate) fn mark(_: &File, _: i64) -> io::Result<()> {
+    unsupported()
+}
+
+pub(crate) fn find_mark(_: &File, _: Range<i64>) -> io::Result<Option<i64>> {
     unsupported()
 }
 

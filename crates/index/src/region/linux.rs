@@ -3,6 +3,7 @@
 use std::ffi::{OsString, c_int};
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
@@ -70,31 +71,55 @@ pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
     file.set_permissions(Permissions::from_mode(MODE))?;
-    lock_command(&file, libc::F_OFD_SETLK, libc::F_WRLCK)?;
-    Ok(file)
+    lock(&file).map(|()| file)
+}
+
+/// Takes a writer's lock, without waiting for it.
+pub(crate) fn lock(file: &File) -> io::Result<()> {
+    lock_command(file, libc::F_OFD_SETLK, libc::F_WRLCK, WHOLE_FILE).map(drop)
 }
 
 /// Gives up the lock of a file from [`new_file`], although it stays open.
 pub(crate) fn unlock(file: &File) {
-    lock_command(file, libc::F_OFD_SETLK, libc::F_UNLCK).ok();
+    lock_command(file, libc::F_OFD_SETLK, libc::F_UNLCK, WHOLE_FILE).ok();
 }
 
 /// Whether a writer holds the file's lock. It is a write lock, which unlike `flock` takes a descriptor
 /// that may write, and only such a lock stands in the way of a read lock. So no worker can feign it.
 pub(crate) fn is_locked(file: &File) -> io::Result<bool> {
-    Ok(lock_command(file, libc::F_OFD_GETLK, libc::F_RDLCK)? != libc::F_UNLCK)
+    Ok(lock_command(file, libc::F_OFD_GETLK, libc::F_RDLCK, WHOLE_FILE)?.is_some())
 }
 
-/// Runs a `command` about a lock of this `kind` on the whole file, and returns the kind that it reports.
+/// Takes a read lock on one byte of a file or a directory, which takes no right to write.
+pub(crate) fn mark(file: &File, byte: i64) -> io::Result<()> {
+    lock_command(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte..byte + 1).map(drop)
+}
+
+/// One of these `bytes` that has a [`mark`], if any has.
+pub(crate) fn find_mark(file: &File, bytes: Range<i64>) -> io::Result<Option<i64>> {
+    lock_command(file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes)
+}
+
+/// A lock of no length reaches to the end of the file.
+const WHOLE_FILE: Range<i64> = 0..0;
+
+/// Runs a `command` about a lock of this `kind`, and returns the start of any lock that it reports.
 #[expect(unsafe_code, reason = "rustix has no locks that belong to an open file")]
-fn lock_command(file: &File, command: c_int, kind: c_int) -> io::Result<c_int> {
-    // SAFETY: the structure has only integers. Zeroes mean the whole file, and no process.
+fn lock_command(
+    file: &File,
+    command: c_int,
+    kind: c_int,
+    bytes: Range<i64>,
+) -> io::Result<Option<i64>> {
+    // SAFETY: the structure has only integers. Zeroes mean from the start, and no process.
     let mut lock: libc::flock = unsafe { std::mem::zeroed() };
     lock.l_type = kind as _;
+    lock.l_start = bytes.start;
+    lock.l_len = bytes.end - bytes.start;
     // SAFETY: the descriptor is open, and each of these commands takes a pointer to that structure.
     match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
         -1 => Err(io::Error::last_os_error()),
-        _ => Ok(lock.l_type.into()),
+        _ => Ok((c_int::from(lock.l_type) != libc::F_UNLCK).then_some(lock.l_start)),
     }
 }
 

@@ -3,28 +3,71 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
-use inforce_protocol::Incarnation;
+use inforce_protocol::{Incarnation, Moment, Reason};
 
 use super::clock::Clock;
 use super::mapping::Access;
-use super::{Region, os};
-use crate::{OpenError, WriteError, gate};
+use super::{FileId, Region, os};
+use crate::{OpenError, WriteError, boottime, gate};
 
-/// Whether the writer of the region at `place` has died. A stalled writer still holds its lock.
+/// How long after a region's lapse its checks wait for a successor that is loading.
+pub const RESTART_WAIT: Duration = Duration::from_secs(5);
+
+/// Whether the writer of the region at `place` has died, and nobody is taking over. A stalled writer
+/// still holds its lock.
 pub fn is_abandoned(place: &Path) -> bool {
-    os::open_any(place).is_ok_and(|file| os::is_locked(&file).is_ok_and(|locked| !locked))
+    let is_unlocked = |file: File| -> io::Result<bool> {
+        // A successor lets go of the lock only once it has replaced the file.
+        Ok(!os::is_locked(&file)? && FileId::of(&file)? == os::file_id(&place.metadata()?))
+    };
+    os::open_any(place).and_then(is_unlocked).unwrap_or(false)
 }
 
-/// Closes and frees the region that a dead writer left at `place`, and names that writer.
-///
-/// Once this returns an incarnation, no check answers under its leases any more, so its successor
-/// may leave on its behalf (C5). That is only known if the header proves that this very file was
-/// that writer's region in this boot: the original of a copy could still be answering somewhere.
+/// A closed region at a place where another is about to be installed.
+pub struct Predecessor {
+    region: Region,
+    is_of_this_boot: bool,
+}
+
+impl Predecessor {
+    /// Its writer, under whose leases no check answers any more, so that a successor may leave on
+    /// its behalf (C5). That is only known if the header proves that this very file was that
+    /// writer's region in this boot: the original of a copy could still be answering somewhere.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.is_of_this_boot.then_some(self.region.label.incarnation)
+    }
+
+    /// Since when its checks wait, or zero if they do not.
+    pub fn lapse(&self) -> Moment {
+        let header = self.region.header().ok().filter(|_| self.is_of_this_boot);
+        header.map_or(Moment::ZERO, |header| gate::lapse_by(header, boottime()))
+    }
+
+    /// Tells its checks that the cache is starting, until this is dropped or the process dies.
+    pub fn announce_successor(&self) {
+        let is_locked = self.region.mapping.file().is_some_and(|file| os::lock(file).is_ok());
+        if let Some(header) = self.region.header().ok().filter(|_| is_locked) {
+            header.reason().set(Reason::Starting as u64);
+        }
+    }
+}
+
+/// Wakes the checks that wait, so that they look for the next region.
+impl Drop for Predecessor {
+    fn drop(&mut self) {
+        if let Ok(header) = self.region.header() {
+            gate::shut(header, self.lapse());
+        }
+    }
+}
+
+/// Closes and frees the region that a writer has left at `place`, if there is one.
 ///
 /// # Errors
 /// [`WriteError::Busy`] if the writer is alive.
-pub fn close_abandoned(place: &Path) -> Result<Option<Incarnation>, WriteError> {
+pub fn close_abandoned(place: &Path) -> Result<Option<Predecessor>, WriteError> {
     let file = match File::options().read(true).write(true).open(place) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
@@ -37,8 +80,9 @@ pub fn close_abandoned(place: &Path) -> Result<Option<Incarnation>, WriteError> 
         Err(OpenError::Io(kind)) => return Err(WriteError::Io(kind.into())),
         Err(_) => return Ok(None),
     };
-    gate::shut(region.header()?);
-    region.free();
-    let same_boot = region.label.clock.boot == Clock::of_this_process()?.boot;
-    Ok(same_boot.then_some(region.label.incarnation))
+    let is_of_this_boot = region.label.clock.boot == Clock::of_this_process()?.boot;
+    let closed = Predecessor { region, is_of_this_boot };
+    gate::shut(closed.region.header()?, closed.lapse());
+    closed.region.free();
+    Ok(Some(closed))
 }

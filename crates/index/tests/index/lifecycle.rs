@@ -13,6 +13,11 @@ use crate::{
     ANA_READS_CHART, FOREVER, INCARNATION, ana_reads_chart, apply, check, open_writer, snapshot,
 };
 
+/// The writer for which a successor at `place` may leave.
+fn take_over(place: &std::path::Path) -> Option<inforce_protocol::Incarnation> {
+    close_abandoned(place).unwrap()?.incarnation()
+}
+
 #[test]
 fn a_new_region_refuses_and_says_why() {
     let writer = Writer::create(None, Origin(1), INCARNATION).unwrap();
@@ -94,7 +99,7 @@ fn a_region_appears_only_when_installed_and_only_to_its_group() {
 fn a_region_is_abandoned_only_when_its_writer_and_gates_are_gone() {
     let folder = crate::region_dir();
     let place = folder.path().join("cache");
-    assert_eq!(close_abandoned(&place).unwrap(), None);
+    assert_eq!(take_over(&place), None);
     let writer = open_writer(Some(&place));
     let gate = writer.gate();
     let reader = writer.reader();
@@ -103,7 +108,7 @@ fn a_region_is_abandoned_only_when_its_writer_and_gates_are_gone() {
     assert_eq!(check(&reader, ANA_READS_CHART), Ok(false));
     drop(gate);
     assert_eq!(check(&reader, ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Closed)));
-    assert_eq!(close_abandoned(&place).unwrap(), Some(INCARNATION));
+    assert_eq!(take_over(&place), Some(INCARNATION));
 }
 
 #[test]
@@ -114,7 +119,7 @@ fn a_copy_of_a_region_neither_answers_nor_speaks_for_its_writer() {
     std::fs::copy(&place, &copy).unwrap();
     writer.gate().set_deadline(Moment::ZERO);
     assert_eq!(Reader::open(&copy).err(), Some(OpenError::Copy));
-    assert_eq!(close_abandoned(&copy).unwrap(), None);
+    assert_eq!(take_over(&copy), None);
 }
 
 #[test]
@@ -154,5 +159,5 @@ fn no_lock_that_a_worker_can_take_keeps_the_next_writer_out() {
     worker.lock().unwrap();
     fcntl_lock(&worker, FlockOperation::NonBlockingLockShared).unwrap();
     fcntl_lock(&worker, FlockOperation::NonBlockingLockExclusive).unwrap_err();
-    assert_eq!(close_abandoned(&place).unwrap(), Some(INCARNATION));
+    assert_eq!(take_over(&place), Some(INCARNATION));
 }

@@ -260,6 +260,20 @@ fn a_handle_with_no_region_holds_its_neighbours_to_its_agents_notice() {
 }
 
 #[test]
+fn no_neighbour_is_believed_while_a_running_agent_has_failed_to_post_its_notice() {
+    let (path, _directory) = temp_path();
+    let posted = inforce_protocol::notice::path_beside(&path);
+    let neighbour = Fake::at(1, 9, true);
+    let cache = beside(Cache::open(&path), &[&neighbour]);
+    let seal = inforce_index::Seal::on(&posted, &format!("{};{}\n", Origin(2), Origin(1)));
+    assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "there is none");
+    std::fs::write(&posted, format!("{};\n", Origin(1))).unwrap();
+    assert_eq!(ask(&cache, NO_WAIT), Err(Refusal::OtherOrigin.into()), "there is an old one");
+    drop(seal);
+    assert_eq!(ask(&cache, NO_WAIT), Ok((true, 9, Via::Neighbour)));
+}
+
+#[test]
 fn an_unreachable_neighbour_is_backed_off_and_then_tried_again() {
     let dead = Fake::default();
     let cache = beside(Cache::detached(), &[&dead]);

@@ -218,7 +218,10 @@ fn every_answer_is_right_while_writers_die_and_readers_freeze() {
         ask_and_judge(&cache, &board, &mut random).expect("a dead writer's lease still runs");
         kills_in_mid_batch +=
             usize::from(cache.status().unwrap().position.0 < board.get(Entry::Begun));
-        assert_eq!(close_abandoned(&path).unwrap(), Some(Incarnation([1; 16])));
+        assert_eq!(
+            close_abandoned(&path).unwrap().unwrap().incarnation(),
+            Some(Incarnation([1; 16]))
+        );
         assert_eq!(cache.status(), Err(Refusal::Lapsed(Reason::Closed)), "C6");
     }
     board.set(Entry::Stop, 1);
