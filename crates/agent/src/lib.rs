@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use inforce_cache::Site;
 use inforce_cache::{CacheError, Layout, MachineClock, RunningCache};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
@@ -34,6 +35,8 @@ pub struct Config {
     pub dialer: Dialer,
     /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
+    /// The server's site, with the relays there.
+    pub site: Option<Site>,
     /// The longest that this server can delay a write by falling silent.
     pub lease: Option<LeaseLength>,
     /// Whether to trust the machine's clock.
@@ -81,14 +84,14 @@ pub enum Error {
 /// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
 /// The process should end after that, since the decision log stays open.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
-    let Config { dialer, nodes, lease, clock, cache: place, data, share, http } = config;
+    let Config { dialer, nodes, site, lease, clock, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
     let credentials = dialer.credentials().clone();
     let layout = Layout::Shared(place.clone());
     let data = Some(data);
     let clock = MachineClock::of(clock);
     let trust = clock.trust();
-    let config = inforce_cache::Config { dialer, nodes, lease, clock, layout, data, share };
+    let config = inforce_cache::Config { dialer, nodes, site, lease, clock, layout, data, share };
     let cache = RunningCache::start(config)?;
     tracing::info!(cache = %place.display(), clock = trust.as_str(), "the agent has started");
     let serve = async {

@@ -1,11 +1,13 @@
-//! Dialing a node that may be down, without a fleet of caches doing so in step.
+//! Dialing a relay or a node that may be down, without a fleet of caches doing so in step.
 
 use std::time::Duration;
 
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{ASKS_WITHIN, Backoff, NodeAddress};
+use inforce_protocol::{ASKS_WITHIN, Backoff};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::Upstream;
 
 /// One node being down is no reason to wait before trying the next.
 pub(crate) const FAILURES_BEFORE_BACKOFF: u32 = 2;
@@ -25,14 +27,14 @@ const _: () = assert!(
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 
 /// Dials after a backoff that grows with the number of `failures` in a row.
-pub(crate) async fn dial(
+pub async fn dial(
     dialer: &Dialer,
-    node: &NodeAddress,
+    to: &Upstream,
     purpose: Purpose,
     failures: u32,
 ) -> Result<Link, LinkError> {
     pause(failures).await;
-    let dialing = timeout(jittered(DIAL_TIMEOUT), dialer.dial(node, purpose));
+    let dialing = timeout(jittered(DIAL_TIMEOUT), to.dial(dialer, purpose));
     dialing.await.unwrap_or(Err(LinkError::TimedOut))
 }
 
@@ -46,14 +48,14 @@ impl HedgedDials {
     pub(crate) async fn dial(
         &mut self,
         dialer: &Dialer,
-        node: &NodeAddress,
+        to: &Upstream,
         purpose: Purpose,
         failures: u32,
     ) -> Option<Result<Link, LinkError>> {
         pause(failures).await;
         let dialer = dialer.clone();
-        let node = node.clone();
-        self.0.spawn(async move { dial(&dialer, &node, purpose, 0).await });
+        let to = to.clone();
+        self.0.spawn(async move { dial(&dialer, &to, purpose, 0).await });
         let deadline = Instant::now() + HEDGE_AFTER;
         let mut last = None;
         while !matches!(last, Some(Ok(_)))
@@ -66,7 +68,7 @@ impl HedgedDials {
 }
 
 /// Waits for a time that grows with the number of `failures` in a row.
-pub(crate) async fn pause(failures: u32) {
+pub async fn pause(failures: u32) {
     if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
         sleep(jittered(BACKOFF.delay(doublings))).await;
     }
@@ -90,11 +92,11 @@ mod tests {
         let listen = async |name: &str| {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let node = format!("{name}={}", listener.local_addr().unwrap());
-            (node.parse::<NodeAddress>().unwrap(), listener)
+            (Upstream::from(node.parse::<inforce_protocol::NodeAddress>().unwrap()), listener)
         };
         let (slow, listener) = listen("slow").await;
         let (silent, _silence) = listen("silent").await;
-        let acceptor = Acceptor::new(authority.issue(Identity::Node(slow.name)));
+        let acceptor = Acceptor::new(authority.issue(Identity::Node(slow.at.name)));
         let dialer =
             Dialer::new(authority.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
 
@@ -102,6 +104,6 @@ mod tests {
         assert!(dials.dial(&dialer, &slow, Purpose::Feed, 0).await.is_none());
         let _link = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
         let link = dials.dial(&dialer, &silent, Purpose::Feed, 1).await.unwrap().unwrap();
-        assert_eq!(link.peer_certificate().holder, Identity::Node(slow.name));
+        assert_eq!(link.peer_certificate().holder, Identity::Node(slow.at.name));
     }
 }

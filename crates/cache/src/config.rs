@@ -8,9 +8,11 @@ use futures_util::future::join_all;
 use inforce_index::Reader;
 use inforce_index::machine::MachineClock;
 use inforce_link::Dialer;
-use inforce_protocol::{LeaseLength, NodeAddress};
+use inforce_protocol::{LeaseLength, NodeAddress, SiteName};
 use tokio::net::lookup_host;
 use tokio::time::timeout;
+
+use crate::Upstream;
 
 /// How long a start waits to learn where the seeds' host names lead.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,6 +23,8 @@ pub struct Config {
     pub dialer: Dialer,
     /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
+    /// The server's site. Without relays there, the cache takes its leases from the nodes' own.
+    pub site: Option<Site>,
     /// A fixed length for its leases. Without one, the length adapts.
     pub lease: Option<LeaseLength>,
     /// The clock that its checks go by.
@@ -34,13 +38,29 @@ pub struct Config {
     pub share: Option<SocketAddr>,
 }
 
+/// A place whose servers share their relays.
+#[derive(Clone, Debug)]
+pub struct Site {
+    /// What each of its relays must prove.
+    pub name: SiteName,
+    /// Its relays, in any order.
+    pub relays: Vec<NodeAddress>,
+}
+
 impl Config {
-    /// The seed nodes, each at the address where it is dialed, and at each that this stands for now.
+    /// The site's relays.
+    pub(crate) fn relays(&self) -> impl Iterator<Item = Upstream> {
+        self.site.iter().flat_map(|Site { name, relays }| {
+            relays.iter().map(|at| Upstream { site: Some(*name), at: at.clone() })
+        })
+    }
+
+    /// The site's relays and the seed nodes, each at the address where it is dialed, and at each that this stands for now.
     /// They say which cluster is meant. Only a checkpoint has any use for them.
     pub(crate) async fn seeds(&self) -> Vec<NodeAddress> {
-        let nodes = self.nodes.iter().filter(|_| self.data.is_some());
-        let dialed = nodes.map(|node| self.dialer.route_to(node).unwrap_or(node));
-        locate(dialed).await
+        let nodes = self.nodes.iter().map(|node| self.dialer.route_to(node).unwrap_or(node));
+        let relays = self.site.iter().flat_map(|site| &site.relays);
+        locate(nodes.chain(relays).filter(|_| self.data.is_some())).await
     }
 }
 

@@ -100,7 +100,9 @@ async fn keep_open(
 ) {
     let mut failures = 0;
     while !events.is_closed() {
-        let error = match backoff::dial(&dialer, &node, Purpose::Lease, failures).await {
+        let error = match backoff::dial(&dialer, &node.clone().into(), Purpose::Lease, failures)
+            .await
+        {
             Ok(link) => {
                 events.send((node.name, Event::Opened)).await.ok();
                 let Err(error) = carry(link, node.name, &mut queue, &events, &mut failures).await;

@@ -25,8 +25,18 @@ mod supervisor;
 #[cfg(test)]
 mod test_authority;
 mod timer;
+mod upstream;
 
-pub use config::{Config, Layout};
+/// What a relay does just as a cache does.
+pub mod parts {
+    pub use crate::backoff::{dial, pause};
+    pub use crate::load::Download;
+    pub use crate::records::Records;
+    pub use crate::state::{State, new_incarnation};
+}
+
+pub use config::{Config, Layout, Site};
 pub use inforce_index::machine::MachineClock;
 pub use records::board::Board;
 pub use running::{CacheError, Progress, RunningCache};
+pub use upstream::Upstream;

@@ -1,30 +1,31 @@
 //! Downloading a snapshot. A cache that is loading holds no lease and delays nobody.
 
 mod pace;
-mod relay;
+mod sharer;
 mod stream;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
+use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_protocol::{FromFeeder, Head, Origin, ToFeeder};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use self::relay::Relay;
+use self::sharer::Sharer;
 use self::stream::SnapshotStream;
 use crate::backoff::HedgedDials;
-use crate::handover::Handover;
 use crate::records::Records;
 use crate::state::State;
-use crate::{CacheError, Config};
+use crate::{CacheError, Upstream};
 
 /// Parts that may wait between the socket and the region.
 const PARTS_AHEAD: usize = 16;
@@ -32,15 +33,22 @@ const PARTS_AHEAD: usize = 16;
 /// While the nodes are out of reach, 1 failure in this many is logged.
 const LOG_ONE_IN: u32 = 32;
 
+/// A cache turns to the nodes once none of its site's relays has taken a link for this long.
+const SITE_GONE_AFTER: Duration = Duration::from_secs(2);
+
+/// Or once they have sent no snapshot for this long. Before that they may be loading their own, over a
+/// line that the site's servers would only fill with further copies.
+const SITE_STUCK_AFTER: Duration = Duration::from_secs(60);
+
 #[derive(Debug, thiserror::Error)]
 enum Failure {
     #[error(transparent)]
     Link(#[from] LinkError),
-    #[error("the node has not answered yet")]
+    #[error("it has not answered yet")]
     Silent,
-    #[error("the node stalled or sent something else")]
+    #[error("it stalled or sent something else")]
     NoSnapshot,
-    #[error("the node holds the history {0}, which {1} has replaced")]
+    #[error("it holds the history {0}, which {1} has replaced")]
     Replaced(Origin, Origin),
     #[error(
         "this cache knows of two histories, {0} and {1}, and neither has replaced the other. Stop \
@@ -51,84 +59,108 @@ enum Failure {
     Cache(#[from] CacheError),
 }
 
-/// Tries the nodes in turn until a whole snapshot has come, of a history that may be followed (H1).
-pub(crate) async fn download(
-    config: &Config,
-    handover: &mut Handover,
-) -> Result<State, CacheError> {
-    let mut relay = open_relay(config);
-    let mut dials = HedgedDials::default();
-    let mut contested = BTreeSet::new();
-    let mut nodes = handover.nodes.clone();
-    nodes.shuffle(&mut rand::rng());
-    for (failures, node) in (0..).zip(nodes.iter().cycle()) {
-        handover.records.post();
-        let attempt = async {
-            let purpose = if relay.is_some() { Purpose::Share } else { Purpose::Feed };
-            let link = dials.dial(&config.dialer, node, purpose, failures).await;
-            let link = link.ok_or(Failure::Silent)??;
-            let frames = ask(link, &config.dialer, relay.as_ref(), handover).await?;
-            dials = HedgedDials::default();
-            let loaded = load(frames, config, &mut handover.records).await;
-            // A peer may have caused a failure, so any retry downloads straight from a node.
-            relay = None;
-            loaded
-        };
-        match attempt.await {
-            Ok(state) => return Ok(state),
-            Err(Failure::Cache(error)) => return Err(error),
-            Err(error @ Failure::Contested(..)) if contested.insert(node.name) => {
-                tracing::error!(%node, %error, "refusing checks")
+/// Where a snapshot comes from, and where it goes.
+#[derive(Clone, Copy)]
+pub struct Download<'a> {
+    /// Holds the certificate of whoever asks.
+    pub dialer: &'a Dialer,
+    /// Those that may be asked. Nodes are spared for as long as a site's relay may yet answer.
+    pub from: &'a [Upstream],
+    /// Where the region is to be installed, unless it is private.
+    pub path: Option<&'a Path>,
+    /// Where to pass the snapshot on to caches that load at the same time, if at all.
+    pub share: Option<SocketAddr>,
+}
+
+impl Download<'_> {
+    /// Asks each in turn until a whole snapshot has come, of a history that may be followed (H1).
+    pub async fn run(self, records: &mut Records) -> Result<State, CacheError> {
+        let mut sharer = self.open_sharer();
+        let mut dials = HedgedDials::default();
+        let mut contested = BTreeSet::new();
+        let mut from = self.from.to_vec();
+        from.shuffle(&mut rand::rng());
+        let began = Instant::now();
+        let has_site = from.iter().any(|it| it.site.is_some());
+        let mut nodes_spared_until = if has_site { began + SITE_GONE_AFTER } else { began };
+        let mut failures = 0u32;
+        for upstream in from.iter().cycle() {
+            if upstream.site.is_none() && Instant::now() < nodes_spared_until {
+                continue;
             }
-            Err(error) if failures % LOG_ONE_IN == 0 => {
-                tracing::warn!(%node, %error, "no snapshot yet")
+            records.post();
+            let attempt = async {
+                let purpose = if sharer.is_some() { Purpose::Share } else { Purpose::Feed };
+                let link = dials.dial(self.dialer, upstream, purpose, failures).await;
+                let link = link.ok_or(Failure::Silent)??;
+                if link.peer_certificate().holder.site().is_some() {
+                    nodes_spared_until =
+                        (Instant::now() + SITE_GONE_AFTER).min(began + SITE_STUCK_AFTER);
+                }
+                let frames = self.ask(link, sharer.as_ref(), records).await?;
+                dials = HedgedDials::default();
+                let loaded = load(frames, self, records).await;
+                // A peer may have caused a failure, so any retry downloads without one.
+                sharer = None;
+                loaded
+            };
+            let error = match attempt.await {
+                Ok(state) => return Ok(state),
+                Err(Failure::Cache(error)) => return Err(error),
+                Err(error) => error,
+            };
+            if matches!(error, Failure::Contested(..) | Failure::Replaced(..)) {
+                nodes_spared_until = began;
             }
-            Err(_) => {}
+            if matches!(error, Failure::Contested(..)) && contested.insert(upstream) {
+                tracing::error!(%upstream, %error, "refusing checks");
+            } else if failures.is_multiple_of(LOG_ONE_IN) {
+                tracing::warn!(%upstream, %error, "no snapshot yet");
+            }
+            failures = failures.saturating_add(1);
         }
+        Err(io::Error::new(io::ErrorKind::InvalidInput, "no node's address was given").into())
     }
-    Err(io::Error::new(io::ErrorKind::InvalidInput, "no node's address was given").into())
-}
 
-/// If the port is taken, the cache loads without sharing rather than go on refusing checks.
-fn open_relay(config: &Config) -> Option<Relay> {
-    let address = config.share?;
-    Relay::open(address, config.dialer.credentials().clone())
-        .inspect_err(|error| tracing::warn!(%address, %error, "cannot share the snapshot"))
-        .ok()
-}
+    /// If the port is taken, the cache loads without sharing rather than go on refusing checks.
+    fn open_sharer(self) -> Option<Sharer> {
+        let address = self.share?;
+        Sharer::open(address, self.dialer.credentials().clone())
+            .inspect_err(|error| tracing::warn!(%address, %error, "cannot share the snapshot"))
+            .ok()
+    }
 
-async fn ask(
-    mut link: Link,
-    dialer: &Dialer,
-    relay: Option<&Relay>,
-    handover: &mut Handover,
-) -> Result<SnapshotStream, Failure> {
-    let Some(relay) = relay else {
-        link.send(&ToFeeder::Load).await?;
-        hear_records(&mut link, handover).await?;
-        return Ok(SnapshotStream::direct(link));
-    };
-    let (offer, spooler) = relay.begin();
-    link.send(&offer).await?;
-    hear_records(&mut link, handover).await?;
-    SnapshotStream::shared(link, dialer, spooler).await
-}
+    async fn ask(
+        self,
+        mut link: Link,
+        sharer: Option<&Sharer>,
+        records: &mut Records,
+    ) -> Result<SnapshotStream, Failure> {
+        let Some(sharer) = sharer else {
+            link.send(&ToFeeder::Load).await?;
+            self.hear_records(&mut link, records).await?;
+            return Ok(SnapshotStream::direct(link));
+        };
+        let (offer, spooler) = sharer.begin();
+        link.send(&offer).await?;
+        self.hear_records(&mut link, records).await?;
+        SnapshotStream::shared(link, self.dialer, spooler).await
+    }
 
-/// H1: even a node that sends no snapshot shows its records.
-async fn hear_records(link: &mut Link, handover: &mut Handover) -> Result<(), Failure> {
-    let FromFeeder::Records(shown) = stream::receive_frame(link).await?.decode()? else {
-        return Err(Failure::NoSnapshot);
-    };
-    let holder = &link.peer_certificate().holder;
-    handover
-        .records
-        .hear(handover.nodes.iter().find(|it| Identity::Node(it.name) == *holder), shown);
-    Ok(())
+    /// H1: even one that sends no snapshot shows its records.
+    async fn hear_records(self, link: &mut Link, records: &mut Records) -> Result<(), Failure> {
+        let FromFeeder::Records(shown) = stream::receive_frame(link).await?.decode()? else {
+            return Err(Failure::NoSnapshot);
+        };
+        let holder = &link.peer_certificate().holder;
+        records.hear(self.from.iter().find(|it| it.identity() == *holder), shown);
+        Ok(())
+    }
 }
 
 async fn load(
     mut frames: SnapshotStream,
-    config: &Config,
+    download: Download<'_>,
     records: &mut Records,
 ) -> Result<State, Failure> {
     let FromFeeder::Snapshot(head) = frames.next().await? else {
@@ -142,13 +174,11 @@ async fn load(
             replacer.map_or(Failure::Contested(own, rival), |it| Failure::Replaced(own, it))
         );
     }
-    // The relay's port is already open, so revoked certificates must be refused from now on.
-    config.dialer.credentials().revoke(&head.membership.revoked);
+    // The sharer's port is already open, so revoked certificates must be refused from now on.
+    download.dialer.credentials().revoke(&head.membership.revoked);
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);
-    let (received, loaded) = tokio::join!(
-        receive_parts(frames, parts),
-        load_parts(config.layout.path(), head, arriving)
-    );
+    let (received, loaded) =
+        tokio::join!(receive_parts(frames, parts), load_parts(download.path, head, arriving));
     // A load that was cut short fails too, but the link's error says why.
     received?;
     Ok(loaded?)

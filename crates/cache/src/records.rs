@@ -5,6 +5,7 @@
 //! left to other tasks, so that neither can come between a record and the zeroing of the deadline.
 
 pub(crate) mod board;
+mod first_release;
 mod store;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use self::board::Board;
 use self::store::Store;
-use crate::backoff;
+use crate::{Upstream, backoff};
 
 /// The pause after each trip to a node. A cache that cannot load has a reason to go all the time.
 const CARRY_EVERY: Duration = Duration::from_secs(1);
@@ -27,10 +28,11 @@ const CARRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that is gone shows its records again when it returns, and is then tried again.
 const CARRY_ATTEMPTS: usize = 5;
 
-pub(crate) struct Records {
+/// The founding records that a cache or a relay has seen.
+pub struct Records {
     foundings: Foundings,
     dialer: Dialer,
-    nodes: BTreeMap<NodeAddress, HeardNode>,
+    nodes: BTreeMap<Upstream, HeardNode>,
     store: Option<Store>,
     board: Option<Board>,
 }
@@ -44,7 +46,7 @@ struct HeardNode {
 
 impl Records {
     /// An empty set, which is kept in memory only.
-    pub(crate) fn new(dialer: Dialer) -> Self {
+    pub fn new(dialer: Dialer) -> Self {
         Self {
             foundings: Foundings::default(),
             dialer,
@@ -55,7 +57,7 @@ impl Records {
     }
 
     /// Goes on from the records in `directory`, and keeps them there. Call it first.
-    pub(crate) async fn keep_in(&mut self, directory: PathBuf, seeds: Vec<NodeAddress>) {
+    pub async fn keep_in(&mut self, directory: PathBuf, seeds: Vec<NodeAddress>) {
         let (store, foundings) = Store::open(directory, seeds).await;
         self.foundings = foundings;
         self.foundings.drop_foreign(|it| self.dialer.credentials().is_foreign(it));
@@ -76,18 +78,19 @@ impl Records {
     }
 
     /// Gives the disk a moment to take the last records.
-    pub(crate) async fn close(self) {
+    pub async fn close(self) {
         if let Some(store) = self.store {
             store.close().await;
         }
     }
 
-    pub(crate) fn foundings(&self) -> &Foundings {
+    /// All of them.
+    pub fn foundings(&self) -> &Foundings {
         &self.foundings
     }
 
-    /// Takes in what a node has `shown`, and carries it the rest if its address is still known.
-    pub(crate) fn hear(&mut self, node: Option<&NodeAddress>, shown: Vec<SignedRecord>) {
+    /// Takes in what a relay or a `node` has `shown`, and carries it the rest if its address is still known.
+    pub fn hear(&mut self, node: Option<&Upstream>, shown: Vec<SignedRecord>) {
         shown.iter().for_each(|it| self.learn(it.clone()));
         let Some(node) = node else { return };
         let heard = self.nodes.entry(node.clone()).or_insert_with(|| {
@@ -100,7 +103,7 @@ impl Records {
     }
 
     /// Whether the state at `head` may be loaded. A state names its history as a record does.
-    pub(crate) fn admit(&mut self, head: &Head) -> bool {
+    pub fn admit(&mut self, head: &Head) -> bool {
         self.learn(SignedRecord::unsigned(FoundingRecord::of(head)));
         self.foundings.allows(head.history.origin())
     }
@@ -120,7 +123,7 @@ impl Records {
 
 async fn keep_carrying(
     dialer: Dialer,
-    node: NodeAddress,
+    node: Upstream,
     mut lacks: watch::Receiver<Vec<SignedRecord>>,
 ) {
     while lacks.changed().await.is_ok() {
@@ -140,7 +143,7 @@ async fn keep_carrying(
 
 async fn carry(
     dialer: &Dialer,
-    node: &NodeAddress,
+    node: &Upstream,
     records: Vec<SignedRecord>,
 ) -> Result<(), LinkError> {
     let mut link = backoff::dial(dialer, node, Purpose::Records, 0).await?;

@@ -12,15 +12,18 @@ use inforce_protocol::{Head, Incarnation};
 const TIME_FOR_A_CALL: Duration = Duration::from_secs(1);
 
 /// A name that the machine does not choose again, even if it is put back to a snapshot.
-pub(crate) fn new_incarnation() -> Incarnation {
+pub fn new_incarnation() -> Incarnation {
     Incarnation((u128::from(fresh_nonce()) << 64 | u128::from(fresh_nonce())).to_le_bytes())
 }
 
 /// A new region that holds a snapshot, with no deadline and no path for workers yet.
-pub(crate) struct State {
-    pub(crate) incarnation: Incarnation,
-    pub(crate) head: Head,
-    pub(crate) writer: Writer,
+pub struct State {
+    /// The name in the region's label.
+    pub incarnation: Incarnation,
+    /// What the region holds.
+    pub head: Head,
+    /// The region's one writer.
+    pub writer: Writer,
     /// Whether it was reached from other seeds than the present ones, and so may be another cluster's.
     pub(crate) is_doubtful: bool,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_index::machine::HostWatch;
-use inforce_index::{Reader, WriteError, boottime};
+use inforce_index::{Predecessor, RESTART_WAIT, Reader, WriteError, boottime, close_abandoned};
 use inforce_protocol::Moment;
 use inforce_protocol::cache::Reload;
 use tokio::sync::watch;
@@ -17,10 +17,11 @@ use crate::checkpoint::Checkpoints;
 use crate::driver::Driver;
 use crate::handover::Handover;
 use crate::lapses::Lapses;
+use crate::load::Download;
 use crate::region_dir::RegionDir;
 use crate::rounds::read_host;
 use crate::state::State;
-use crate::{Board, CacheError, Config, Layout, Progress, lease_links, load};
+use crate::{Board, CacheError, Config, Layout, Progress, lease_links};
 
 /// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
 const LOCK_ATTEMPTS: u32 = 100;
@@ -50,12 +51,12 @@ impl Supervisor {
         let _tell_owner = self.stop.drop_guard_ref();
         let started = boottime();
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
+        let mut handover = Handover::new(&self.config);
         if let Some(path) = self.config.layout.path() {
-            self.leave_for_predecessor(path).await?;
+            handover.succeed(self.leave_for_predecessor(path).await?);
         }
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds.clone()).await?;
-        let mut handover = Handover::new(&self.config);
         if let Some(directory) = checkpoints.directory() {
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
@@ -78,12 +79,14 @@ impl Supervisor {
                 tracing::error!(%error, "refusing checks, and trying again in about {pause:?}");
                 // The log since the checkpoint leads through the state that did not fit.
                 checkpoints.discard();
+                handover.predecessor = None;
                 self.wait_for_room(pause, needed_mb * 1_000_000).await?;
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
             }
             match (ended?, self.config.layout.path()) {
-                (Some(reload), _) => {
+                (Some(reload), path) => {
+                    handover.succeed(path.and_then(|path| close_abandoned(path).ok()?));
                     tracing::warn!("loading the state again: {reload}");
                     let is_foreign = u64::from(reload == Reload::Foreign);
                     self.progress.send_modify(|progress| progress.foreign_histories += is_foreign);
@@ -92,7 +95,7 @@ impl Supervisor {
                 (None, Some(path)) if !self.stop.is_cancelled() => {
                     tracing::warn!(?path, "the region was deleted or replaced: making a new one");
                     // Fails if another agent owns the path, so the two never alternate.
-                    self.leave_for_predecessor(path).await?;
+                    handover.succeed(self.leave_for_predecessor(path).await?);
                 }
                 (None, _) => {
                     handover.records.close().await;
@@ -117,7 +120,12 @@ impl Supervisor {
         let Some(mut state) = loading.await.transpose()? else { return Ok(None) };
         state.writer.set_clock(&self.config.clock);
         let end = self.stop.child_token();
+        if let Some(predecessor) = &handover.predecessor {
+            state.writer.gate().succeed(predecessor.lapse());
+            lapses.wait_until(predecessor.lapse() + RESTART_WAIT);
+        }
         let _watch = self.publish(&state, &end)?;
+        handover.predecessor = None;
         Driver::new(&self.config, &end, &self.progress, started, state, checkpoints, lapses)
             .run(handover)
             .await
@@ -158,16 +166,17 @@ impl Supervisor {
 
     /// A dead agent's workers would go on answering, and writes waiting, until its leases ran out.
     /// The successor takes the region's lock, zeroes the deadline and leaves in its name (C5, C6).
-    async fn leave_for_predecessor(&self, path: &Path) -> Result<(), CacheError> {
-        let mut closed = inforce_index::close_abandoned(path);
+    async fn leave_for_predecessor(&self, path: &Path) -> Result<Option<Predecessor>, CacheError> {
+        let mut closed = close_abandoned(path);
         for _ in 1..LOCK_ATTEMPTS {
             if !matches!(closed, Err(WriteError::Busy)) {
                 break;
             }
             sleep(LOCK_BACKOFF).await;
-            closed = inforce_index::close_abandoned(path);
+            closed = close_abandoned(path);
         }
-        if let Some(predecessor) = closed? {
+        let closed = closed?;
+        if let Some(predecessor) = closed.as_ref().and_then(Predecessor::incarnation) {
             for node in &self.config.nodes {
                 tokio::spawn(lease_links::tell_left(
                     self.config.dialer.clone(),
@@ -176,7 +185,7 @@ impl Supervisor {
                 ));
             }
         }
-        Ok(())
+        Ok(closed)
     }
 
     async fn load(
@@ -203,7 +212,12 @@ impl Supervisor {
             }
             return Ok(state);
         }
-        let state = load::download(&self.config, handover).await?;
+        let from = Vec::from_iter(
+            self.config.relays().chain(handover.nodes.iter().cloned().map(Into::into)),
+        );
+        let download =
+            Download { dialer: &self.config.dialer, from: &from, path, share: self.config.share };
+        let state = download.run(&mut handover.records).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)

@@ -23,6 +23,7 @@ impl TestAuthority {
         Config {
             dialer,
             nodes: Vec::new(),
+            site: None,
             lease: None,
             clock: crate::MachineClock::Steady,
             layout,

@@ -19,6 +19,7 @@ mod output;
 mod repeats;
 mod runtime;
 mod settings;
+mod site;
 mod startup;
 mod stderr;
 mod times;

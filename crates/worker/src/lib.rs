@@ -38,6 +38,8 @@ pub use demand::{Answered, Decision, Demand, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 #[cfg(feature = "fallback")]
 pub use fallback::{BadFallback, Fallback};
+#[cfg(feature = "private")]
+pub use inforce_cache::Site;
 pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
 pub use inforce_index::{Began, MAX_NAME_BYTES, OpenError, Question, Reason};

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use inforce_cache::{Board, CacheError, Config, Layout, MachineClock, RunningCache};
+use inforce_cache::{Board, CacheError, Config, Layout, MachineClock, RunningCache, Site};
 use inforce_link::{Credentials, CredentialsError, Dialer};
 use inforce_protocol::{BadClockSetting, ClockSetting, LeaseLength, NodeAddress};
 
@@ -18,6 +18,8 @@ pub struct PrivateConfig {
     pub tls: PathBuf,
     /// Seed nodes. The log names the rest.
     pub nodes: Vec<NodeAddress>,
+    /// The server's site. Without relays there, the cache takes its leases from the nodes' own.
+    pub site: Option<Site>,
     /// Addresses to use instead of those that the log gives.
     pub routes: Vec<NodeAddress>,
     /// The longest that this worker can delay a write by being paused or cut off.
@@ -73,6 +75,7 @@ impl PrivateCache {
         let config = Config {
             dialer: Dialer::new(Credentials::load(config.tls)?, config.routes),
             nodes: config.nodes,
+            site: config.site,
             lease: config.lease,
             clock: MachineClock::of(clock),
             layout: layout(Arc::clone(&mailbox), Arc::clone(&cache)),

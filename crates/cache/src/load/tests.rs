@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, advance};
 
-use super::relay::{Offered, pass_on, serve};
+use super::sharer::{Offered, pass_on, serve};
 use super::stream::{Peer, PeerError, SnapshotStream};
 use crate::test_authority::TestAuthority;
 

@@ -13,6 +13,7 @@ use super::cert::enrolment::Nodes;
 use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
+use crate::site::SiteFlags;
 use crate::startup::{become_member, told_to_stop, wait_for_port};
 use crate::times::lease_length;
 
@@ -34,7 +35,9 @@ pub(crate) struct Args {
     cache: PathBuf,
     #[command(flatten)]
     nodes: Nodes,
-    /// Fix the length of leases [default: it adapts, from 100ms up]
+    #[command(flatten)]
+    site: SiteFlags,
+    /// Fix the length of leases [default: it adapts, from 25ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
     /// Share the download with servers that start without a checkpoint at the same time, by
@@ -84,6 +87,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         decision_log: args.decision_log,
         probe_report: args.probe_report,
     });
-    let config = Config { dialer, nodes, lease, clock: member.clock, cache, data, share, http };
+    let site = args.site.site();
+    let config =
+        Config { dialer, nodes, site, lease, clock: member.clock, cache, data, share, http };
     Ok(inforce_agent::run(config, stop).await?)
 }

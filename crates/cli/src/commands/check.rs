@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::connection;
 use crate::failure::{BadInput, TRY_AGAIN};
 use crate::output::{Output, word};
+use crate::site::SiteFlags;
 use crate::times::lease_length;
 
 const DENIED: u8 = 1;
@@ -86,12 +87,14 @@ pub(crate) struct Args {
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',', help_heading = PRIVATE)]
     routes: Vec<NodeAddress>,
-    /// Fix the length of leases [default: it adapts, from 100ms up]
+    /// Fix the length of leases [default: it adapts, from 25ms up]
     #[arg(long, value_name = "TIME", value_parser = lease_length, help_heading = PRIVATE)]
     lease: Option<LeaseLength>,
     /// Whether to trust this machine's clock, as for `inforce agent`.
     #[arg(long, value_name = "auto|steady|none", default_value_t, help_heading = PRIVATE)]
     clock: ClockSetting,
+    #[command(flatten, next_help_heading = PRIVATE)]
+    site: SiteFlags,
     #[command(flatten)]
     neighbours: Neighbours,
 }
@@ -155,7 +158,8 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
             let tls = tls.clone();
             let nodes = args.nodes.clone();
             let routes = args.routes.clone();
-            let config = PrivateConfig { tls, nodes, routes, lease: args.lease };
+            let site = args.site.clone().site();
+            let config = PrivateConfig { tls, nodes, site, routes, lease: args.lease };
             let cache = PrivateCache::serve_with_clock(cache, config, args.clock);
             ask(&*cache.context(BadInput)?, args, output)
         }

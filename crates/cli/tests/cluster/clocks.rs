@@ -154,6 +154,7 @@ async fn after_each_pause_a_cache_on_its_hosts_clock_gets_back_to_local_checks()
     let cache = Arc::new(Cache::detached());
     let handle = Arc::clone(&cache);
     let config = inforce_cache::Config {
+        site: None,
         dialer: Dialer::new(Credentials::load(&server.tls).unwrap(), Vec::new()),
         nodes: cluster.node_addresses(),
         lease: cluster.config().server.lease,

@@ -100,7 +100,13 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
     let tls = args.tls.clone().context("--tls is missing")?;
     let nodes = args.node.clone();
     let routes = args.route.clone();
-    Ok(PrivateConfig { tls, nodes, routes, lease: args.lease.map(TryInto::try_into).transpose()? })
+    Ok(PrivateConfig {
+        tls,
+        nodes,
+        site: None,
+        routes,
+        lease: args.lease.map(TryInto::try_into).transpose()?,
+    })
 }
 
 fn ask(cache: &Cache, names: &Names) -> Reply {

@@ -1,4 +1,4 @@
-//! Relays a snapshot to other caches while it is still arriving (peer-to-peer distribution).
+//! Passes a snapshot on to other caches while it is still arriving (peer-to-peer distribution).
 //!
 //! The port is open only around a download, and has its own thread, so that no lease waits for it.
 
@@ -16,12 +16,12 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-/// A node directs 2 caches to each relay. The rest is room for caches from an earlier attempt,
+/// A node directs 2 caches to each sharer. The rest is room for caches from an earlier attempt,
 /// and for servers that come without a ticket.
 const LIMITS: Limits = Limits { handshakes: 128, links: 32, links_each: 2 };
 
-/// The relay's port. After a drop, the port stays open while a node may still direct caches to it.
-pub(super) struct Relay {
+/// The sharer's port. After a drop, the port stays open while a node may still direct caches to it.
+pub(super) struct Sharer {
     port: u16,
     latest: watch::Sender<Option<Offered>>,
 }
@@ -32,7 +32,7 @@ pub(super) struct Offered {
     pub(super) spool: Spool,
 }
 
-impl Relay {
+impl Sharer {
     pub(super) fn open(address: SocketAddr, credentials: Credentials) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
