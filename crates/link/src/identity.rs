@@ -15,7 +15,7 @@ pub enum Identity {
     /// A relay apart from the nodes: `NAME.SITE.relay.inforce`. No node's issuer can sign that name,
     /// so no enrolment token leads to it.
     Relay {
-        /// Its name within the site.
+        /// Its name.
         name: RelayName,
         /// The only site whose servers accept it.
         site: SiteName,

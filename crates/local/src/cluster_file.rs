@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
+use inforce_protocol::SiteName;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::write_private;
@@ -16,11 +17,14 @@ pub struct ClusterFile {
     pub token: String,
     /// The log nodes.
     pub nodes: Vec<MemberEntry>,
+    /// The relays that run apart from the nodes.
+    #[serde(default)]
+    pub relays: Vec<MemberEntry>,
     /// The servers.
     pub servers: Vec<MemberEntry>,
 }
 
-/// A node or a server in `cluster.json`.
+/// A node, a relay or a server in `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MemberEntry {
     /// The name in its certificate.
@@ -38,12 +42,15 @@ pub struct MemberEntry {
     /// Its HTTP API.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub url: Option<String>,
-    /// Where nodes and caches reach a node.
+    /// Where other members reach a node or a relay.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
     /// Where a server's workers find the region.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cache: Option<PathBuf>,
+    /// The site of a relay, or of a server that uses such relays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<SiteName>,
 }
 
 impl ClusterFile {
@@ -77,6 +84,7 @@ impl MemberEntry {
             url: None,
             address: None,
             cache: None,
+            site: None,
         }
     }
 }
@@ -89,13 +97,25 @@ impl Fleet {
             address: Some(node.address.address.clone()),
             ..MemberEntry::new(&node.name, node, &node.data, &node.tls)
         });
+        let relays = self.relays().iter().map(|relay| MemberEntry {
+            url: Some(relay.url.clone()),
+            address: Some(relay.address.to_string()),
+            site: Some(relay.site),
+            ..MemberEntry::new(&relay.name, relay, &relay.data, &relay.tls)
+        });
         let servers = self.servers().into_iter().map(|server| MemberEntry {
             url: server.url.clone(),
             cache: Some(server.cache.clone()),
+            site: server.site,
             ..MemberEntry::new(&server.name, &server, &server.data, &server.tls)
         });
         let token = self.token().to_owned();
-        let file = ClusterFile { token, nodes: nodes.collect(), servers: servers.collect() };
+        let file = ClusterFile {
+            token,
+            nodes: nodes.collect(),
+            relays: relays.collect(),
+            servers: servers.collect(),
+        };
         write_private(&self.dir().join(ClusterFile::NAME), &serde_json::to_vec_pretty(&file)?)?;
         Ok(file)
     }

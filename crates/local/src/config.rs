@@ -5,13 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_link::NodeAddress;
-use inforce_protocol::{ClockSetting, LeaseLength, NodeName};
+use inforce_protocol::{ClockSetting, LeaseLength};
 
 /// Lets a fault test put a proxy into a link.
 pub trait Router: std::fmt::Debug + Send + Sync {
-    /// The address that `dialer` must dial to reach `node`, which listens at `to`.
-    fn route(&self, dialer: &str, node: NodeName, to: SocketAddr) -> std::io::Result<NodeAddress>;
+    /// The address that `dialer` must dial to reach `listener`, which is at `to`.
+    fn route(&self, dialer: &str, listener: &str, to: SocketAddr) -> std::io::Result<SocketAddr>;
 }
 
 /// The shape of a fleet.
@@ -29,11 +28,21 @@ pub struct Config {
     pub node_args: Vec<String>,
     /// The `--clock` of every member. Without it, they take that of any [`Process`](crate::Process).
     pub clock: Option<ClockSetting>,
+    /// The `--longest-lease` of nodes and relays. Without it, that is the lease of [`server`](Self::server).
+    pub longest_lease: Option<LeaseLength>,
     /// Required if any member is proxied.
     pub router: Option<Arc<dyn Router>>,
     /// Whether the links between nodes run through the [`Router`].
     pub proxied_nodes: bool,
-    /// The servers to start at once. More can be added later.
+    /// Sites with relays of their own.
+    pub sites: usize,
+    /// How many relays each site has.
+    pub relays_per_site: usize,
+    /// Appended to each of those relays' command lines.
+    pub relay_args: Vec<String>,
+    /// Whether their links to the nodes run through the [`Router`].
+    pub proxied_relays: bool,
+    /// The servers to start at once, which are dealt among the sites. More can be added later.
     pub servers: usize,
     /// What those servers are like.
     pub server: ServerConfig,
@@ -42,6 +51,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn longest_lease(&self) -> Option<humantime::FormattedDuration> {
+        self.longest_lease.or(self.server.lease).map(|it| humantime::format_duration(it.get()))
+    }
+
     /// Three nodes and no server.
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
@@ -51,8 +64,13 @@ impl Config {
             spare_nodes: 0,
             node_args: Vec::new(),
             clock: None,
+            longest_lease: None,
             router: None,
             proxied_nodes: false,
+            sites: 0,
+            relays_per_site: 2,
+            relay_args: Vec::new(),
+            proxied_relays: false,
             servers: 0,
             server: ServerConfig::default(),
             timeout: Duration::from_secs(120),
@@ -65,6 +83,8 @@ impl Config {
 pub struct ServerConfig {
     /// The lease that its agent asks for.
     pub lease: Option<LeaseLength>,
+    /// The site whose relays it uses, counting from 0. Without one, it uses those of the nodes.
+    pub site: Option<usize>,
     /// Whether its agent answers checks over HTTP as well.
     pub http: bool,
     /// Whether its links run through the [`Router`].
@@ -75,6 +95,6 @@ pub struct ServerConfig {
 
 impl Default for ServerConfig {
     fn default() -> Self {
-        Self { lease: None, http: true, proxied: false, args: Vec::new() }
+        Self { lease: None, site: None, http: true, proxied: false, args: Vec::new() }
     }
 }

@@ -107,7 +107,8 @@ impl Directory {
         &self.memory.regions
     }
 
-    /// A node's own address is in the log, so it must be the same as before.
+    /// A node's own address is in the log, and a relay's in its servers' command lines, so each must be
+    /// the same as before.
     pub(crate) fn link_port(&mut self, name: &str) -> Result<SocketAddr> {
         let port = match self.memory.ports.get(name) {
             Some(&number) => with_timeout(|| Port::claim(number))

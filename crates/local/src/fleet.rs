@@ -13,14 +13,15 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use crate::directory::Directory;
-use crate::{Config, Node, Process, Server, ServerConfig};
+use crate::{Config, Node, Process, Relay, Router, Server, ServerConfig, site_name};
 
 /// A running cluster. Dropping it kills every member and removes their regions.
 pub struct Fleet {
     // The members come first, so that they are dead before the directory gives up their ports.
     servers: Mutex<Vec<Arc<Server>>>,
+    relays: Vec<Arc<Relay>>,
     nodes: Vec<Arc<Node>>,
-    directory: Mutex<Directory>,
+    pub(crate) directory: Mutex<Directory>,
     config: Config,
     operator_tls: PathBuf,
     token: String,
@@ -35,6 +36,7 @@ impl Fleet {
         let directory = Directory::open(&config.dir, config.nodes)?;
         let mut fleet = Self {
             servers: Mutex::default(),
+            relays: Vec::new(),
             nodes: Vec::new(),
             operator_tls: directory.tls("operator", &Identity::Operator("operator".into()))?,
             token: directory.token()?,
@@ -42,6 +44,7 @@ impl Fleet {
             config,
         };
         fleet.nodes = fleet.plan_nodes()?;
+        fleet.relays = fleet.plan_relays()?;
         let is_new = !fleet.directory.lock().is_created();
         ensure!(
             is_new || fleet.founders().iter().any(|node| has_files(&node.data)),
@@ -53,14 +56,20 @@ impl Fleet {
         if is_new {
             fleet.init().await?;
         }
+        fleet.relays.iter().try_for_each(|relay| relay.start())?;
         fleet.wait_for_nodes().await?;
+        fleet.wait_for_relays(&fleet.relays).await?;
         fleet.add_servers(fleet.config.servers).await?;
         Ok(fleet)
     }
 
     /// Starts more servers like the configured ones, and returns once their caches answer.
     pub async fn add_servers(&self, count: usize) -> Result<Vec<Arc<Server>>> {
-        let plans = (0..count).map(|_| self.plan_server(&self.config.server));
+        let first = self.servers.lock().len();
+        let plans = (first..first + count).map(|index| {
+            let site = self.config.server.site.or(index.checked_rem(self.config.sites));
+            self.plan_server(&ServerConfig { site, ..self.config.server.clone() })
+        });
         let servers = plans.collect::<Result<Vec<_>>>()?;
         self.directory.lock().save()?;
         servers.iter().try_for_each(|server| server.start())?;
@@ -79,6 +88,9 @@ impl Fleet {
         let http = config.http.then(|| directory.http_port(&name)).transpose()?;
         let nodes = self.node_addresses();
         let routes = if config.proxied { self.routes(&name, &nodes)? } else { Vec::new() };
+        let site = config.site.map(site_name);
+        let relays = config.site.map(|site| self.relays_for(&name, site, config.proxied));
+        let relays = relays.transpose()?.unwrap_or_default();
         let argv = self
             .command("agent", &tls)
             .flag("--data", [data.display()])
@@ -87,19 +99,23 @@ impl Fleet {
             .flag("--http", http)
             .flag("--node", &nodes)
             .flag("--route", &routes)
+            .flag("--site", site)
+            .flag("--relay", &relays)
             .flag("--lease", config.lease.map(|it| humantime::format_duration(it.get())))
             .finish(&config.args);
         let process = Process::new(argv, directory.log(&name));
+        let url = http.map(url);
         let server =
-            Arc::new(Server { name, url: http.map(url), tls, data, cache, routes, process });
+            Arc::new(Server { name, url, tls, data, cache, routes, site, relays, process });
         servers.push(server.clone());
         Ok(server)
     }
 
-    /// Stops the servers, so that they can give up their leases, and then the nodes.
+    /// Stops the servers, and then the relays, so that they can give up their leases. The nodes are last.
     pub async fn stop(&self) {
         let servers = self.servers();
         Process::stop_all(servers.iter().map(|server| &server.process).collect::<Vec<_>>()).await;
+        Process::stop_all(self.relays.iter().map(|relay| &relay.process).collect::<Vec<_>>()).await;
         Process::stop_all(self.nodes.iter().map(|node| &node.process).collect::<Vec<_>>()).await;
     }
 
@@ -111,6 +127,11 @@ impl Fleet {
     /// Where every node listens, spare ones last.
     pub fn node_addresses(&self) -> Vec<NodeAddress> {
         self.nodes.iter().map(|node| node.address.clone()).collect()
+    }
+
+    /// Every relay that runs apart from the nodes, site by site.
+    pub fn relays(&self) -> &[Arc<Relay>] {
+        &self.relays
     }
 
     /// Every server, in the order that they were added in.
@@ -186,6 +207,7 @@ impl Fleet {
             .flag("--listen", [&address.address])
             .flag("--http", [http])
             .flag("--token-file", [directory.token_file().display()])
+            .flag("--longest-lease", self.config.longest_lease())
             .flag("--peer", peers)
             .flag("--route", routes)
             .finish(&self.config.node_args);
@@ -193,10 +215,17 @@ impl Fleet {
         Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
     }
 
-    fn routes(&self, dialer: &str, nodes: &[NodeAddress]) -> Result<Vec<NodeAddress>> {
+    pub(crate) fn routes(&self, dialer: &str, nodes: &[NodeAddress]) -> Result<Vec<NodeAddress>> {
         let others = nodes.iter().filter(|node| node.name.as_str() != dialer);
-        let router = self.config.router.as_ref().context("a proxied member needs a router")?;
-        others.map(|node| Ok(router.route(dialer, node.name, node.address.parse()?)?)).collect()
+        let route = |&NodeAddress { name, ref address }: &NodeAddress| {
+            let proxy = self.router()?.route(dialer, name.as_str(), address.parse()?)?;
+            Ok(NodeAddress { name, address: proxy.to_string() })
+        };
+        others.map(route).collect()
+    }
+
+    pub(crate) fn router(&self) -> Result<&dyn Router> {
+        self.config.router.as_deref().context("a proxied member needs a router")
     }
 
     async fn init(&self) -> Result<()> {
@@ -214,7 +243,7 @@ impl Fleet {
         self.directory.lock().note_created()
     }
 
-    fn command(&self, name: &str, tls: &Path) -> Argv {
+    pub(crate) fn command(&self, name: &str, tls: &Path) -> Argv {
         Argv(vec![self.config.binary.display().to_string(), name.to_owned()])
             .flag("--tls", [tls.display()])
     }
@@ -224,21 +253,22 @@ impl Drop for Fleet {
     /// Lets a thousand agents die side by side, before each is waited for in turn.
     fn drop(&mut self) {
         self.servers.get_mut().iter().for_each(|server| server.signal(Signal::KILL));
+        self.relays.iter().for_each(|relay| relay.kill());
         self.nodes.iter().for_each(|node| node.kill());
         self.servers.get_mut().iter().for_each(|server| server.kill());
     }
 }
 
-struct Argv(Vec<String>);
+pub(crate) struct Argv(Vec<String>);
 
 impl Argv {
     /// Repeats the flag for each of `values`.
-    fn flag(mut self, flag: &str, values: impl IntoIterator<Item: Display>) -> Self {
+    pub(crate) fn flag(mut self, flag: &str, values: impl IntoIterator<Item: Display>) -> Self {
         self.0.extend(values.into_iter().flat_map(|value| [flag.to_owned(), value.to_string()]));
         self
     }
 
-    fn finish(mut self, rest: &[String]) -> Vec<String> {
+    pub(crate) fn finish(mut self, rest: &[String]) -> Vec<String> {
         self.0.extend_from_slice(rest);
         self.0
     }
@@ -248,6 +278,6 @@ fn has_files(dir: &Path) -> bool {
     dir.read_dir().is_ok_and(|mut files| files.next().is_some())
 }
 
-fn url(address: SocketAddr) -> String {
+pub(crate) fn url(address: SocketAddr) -> String {
     format!("http://{address}")
 }

@@ -13,14 +13,16 @@ mod member;
 mod port;
 mod process;
 mod ready;
+mod sites;
 
 pub use cleanup::{Scratch, tether};
 pub use cluster_file::{ClusterFile, MemberEntry};
 pub use config::{Config, Router, ServerConfig};
 pub use fleet::Fleet;
-pub use member::{Node, Server};
+pub use member::{Node, Relay, Server};
 pub use port::Port;
 pub use process::Process;
+pub use sites::site_name;
 
 /// A note among an operator's credentials, by which a fleet tells the `init` that it runs that the
 /// authority is new. No old node can then exist, so that one `init` neither listens nor waits (H4).

@@ -1,5 +1,7 @@
 //! Waiting for members to be ready, and saying why when they never are.
 
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +12,7 @@ use inforce_api::{NodeState, Status};
 use inforce_worker::{Cache, OpenError, Refusal};
 use tokio::time::sleep;
 
-use crate::{Fleet, Node, Process, Server};
+use crate::{Fleet, Node, Process, Relay, Server};
 
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -37,6 +39,19 @@ impl Fleet {
             let waited = wait(&node.name, node, deadline).await;
             waited.with_context(|| format!("its last status was {state:?}"))?;
         }
+    }
+
+    /// Waits until each of these relays can grant leases.
+    pub async fn wait_for_relays(&self, relays: &[Arc<Relay>]) -> Result<()> {
+        let deadline = Instant::now() + self.config().timeout;
+        for relay in relays {
+            let url = relay.url.clone();
+            let look = move || is_ready(&url).unwrap_or(false);
+            while !tokio::task::spawn_blocking(look.clone()).await? {
+                wait(&relay.name, relay, deadline).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits until each of these servers' caches answers checks.
@@ -81,6 +96,15 @@ impl Fleet {
     fn status_client(&self) -> Client {
         self.client().with_timeout(STATUS_TIMEOUT)
     }
+}
+
+fn is_ready(url: &str) -> io::Result<bool> {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://"))?;
+    stream.set_read_timeout(Some(STATUS_TIMEOUT))?;
+    stream.write_all(b"GET /readyz HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n")?;
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply)?;
+    Ok(reply.starts_with("HTTP/1.1 200"))
 }
 
 /// Fails if a member that should run has ended.

@@ -5,6 +5,7 @@
 pub mod disk;
 mod guest;
 mod hoarder;
+mod line;
 mod network;
 mod process;
 mod proxy;
@@ -13,6 +14,7 @@ mod throttle;
 pub use disk::{DiskFault, Wipe};
 pub use guest::{Guest, GuestConfig};
 pub use hoarder::{Hoarder, Unread};
+pub use line::Line;
 pub use network::Network;
 pub use process::ProcessFault;
 pub use proxy::{Flow, Proxy};

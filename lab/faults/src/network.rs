@@ -1,40 +1,67 @@
 //! The proxies between a fleet's members, addressed by the members' names.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use inforce_link::NodeAddress;
+use inforce_link::Purpose;
 use inforce_local::Router;
-use inforce_protocol::NodeName;
 use parking_lot::Mutex;
 
-use crate::{Flow, Proxy};
+use crate::{Flow, Line, Proxy};
 
 /// The links of those members that were configured as proxied.
 ///
 /// Its methods panic if they match no proxy, since a fault that silently does not fire would let
 /// a test pass that proves nothing.
 #[derive(Debug, Default)]
-pub struct Network(Mutex<Vec<Path>>);
+pub struct Network {
+    paths: Mutex<Vec<Path>>,
+    lines: Mutex<HashMap<String, Arc<Line>>>,
+}
 
-/// The connections that one member dials to one node.
+/// The connections that one member dials to another.
 #[derive(Debug)]
 struct Path {
     dialer: String,
-    node: NodeName,
+    listener: String,
     proxy: Proxy,
 }
 
 impl Router for Network {
-    fn route(&self, dialer: &str, node: NodeName, to: SocketAddr) -> io::Result<NodeAddress> {
-        let proxy = Proxy::start(to)?;
-        let route = NodeAddress { name: node, address: proxy.address().to_string() };
-        self.0.lock().push(Path { dialer: dialer.to_owned(), node, proxy });
-        Ok(route)
+    fn route(&self, dialer: &str, listener: &str, to: SocketAddr) -> io::Result<SocketAddr> {
+        let lines = self.lines.lock();
+        let is_shared = |line| lines.get(listener).is_some_and(|it| Arc::ptr_eq(it, line));
+        let line = lines.get(dialer).filter(|line| !is_shared(line)).cloned();
+        let proxy = Proxy::over(line.unwrap_or_default(), to)?;
+        let address = proxy.address();
+        self.paths.lock().push(Path { dialer: dialer.into(), listener: listener.into(), proxy });
+        Ok(address)
     }
 }
 
 impl Network {
+    /// Puts `members` behind one line, which they cross when they dial anybody else. It applies to
+    /// the routes that are made from now on.
+    pub fn lay(&self, line: Line, members: impl IntoIterator<Item = String>) {
+        let line = Arc::new(line);
+        self.lines.lock().extend(members.into_iter().map(|member| (member, line.clone())));
+    }
+
+    /// Whether a proxy stands between these two, whichever of them dials.
+    pub fn joins(&self, one: &str, other: &str) -> bool {
+        let ends = |path: &Path| {
+            [(one, other), (other, one)].contains(&(path.dialer.as_str(), path.listener.as_str()))
+        };
+        self.paths.lock().iter().any(ends)
+    }
+
+    /// Cuts the links of these `purposes` everywhere, and heals those of all others.
+    pub fn block(&self, purposes: &[Purpose]) {
+        self.paths.lock().iter().for_each(|path| path.proxy.block(purposes));
+    }
+
     /// Sets what becomes of the bytes that `from` sends to `to`, whichever of them dialed.
     pub fn set(&self, from: &str, to: &str, flow: Flow) {
         self.set_where(|sender, receiver| (sender, receiver) == (from, to), flow);
@@ -63,12 +90,12 @@ impl Network {
     /// Sets every direction whose sender and receiver are `chosen`.
     pub fn set_where(&self, chosen: impl Fn(&str, &str) -> bool, flow: Flow) {
         let mut matched = false;
-        for Path { dialer, node, proxy } in &*self.0.lock() {
-            if chosen(dialer, node.as_str()) {
+        for Path { dialer, listener, proxy } in &*self.paths.lock() {
+            if chosen(dialer, listener) {
                 proxy.set_forward(flow);
                 matched = true;
             }
-            if chosen(node.as_str(), dialer) {
+            if chosen(listener, dialer) {
                 proxy.set_back(flow);
                 matched = true;
             }
@@ -78,8 +105,8 @@ impl Network {
 
     /// Breaks every open connection of `member`.
     pub fn reset(&self, member: &str) {
-        let paths = self.0.lock();
-        let touches = |path: &&Path| path.dialer == member || path.node.as_str() == member;
+        let paths = self.paths.lock();
+        let touches = |path: &&Path| path.dialer == member || path.listener == member;
         assert!(paths.iter().any(|path| touches(&path)), "no link of {member} is proxied");
         paths.iter().filter(touches).for_each(|path| path.proxy.reset());
     }

@@ -2,16 +2,22 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_faults::{Flow, Proxy};
+use inforce_faults::{Flow, Line, Proxy};
+use inforce_link::Purpose;
 use inforce_local::Process;
 
 const QUIET: Duration = Duration::from_millis(200);
 
 fn proxied_pair() -> (Proxy, TcpStream, TcpStream) {
+    pair_over(Arc::default())
+}
+
+fn pair_over(line: Arc<Line>) -> (Proxy, TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let proxy = Proxy::start(listener.local_addr().unwrap()).unwrap();
+    let proxy = Proxy::over(line, listener.local_addr().unwrap()).unwrap();
     let dialer = TcpStream::connect(proxy.address()).unwrap();
     (proxy, dialer, listener.accept().unwrap().0)
 }
@@ -59,6 +65,31 @@ fn a_choke_lets_only_so_much_through_and_a_refusal_turns_a_dialer_away() {
     assert_eq!(read(&mut dialer, QUIET * 50), Ok(1));
     proxy.set_forward(Flow::Refused);
     assert_eq!(read(&mut TcpStream::connect(proxy.address()).unwrap(), QUIET * 50), Ok(0));
+}
+
+#[test]
+fn a_line_delays_and_its_connections_share_its_bandwidth() {
+    // 8 Mbit/s carry both messages in 200 ms.
+    let line = Arc::new(Line::new(QUIET, Some(8)));
+    let mut pairs = [pair_over(line.clone()), pair_over(line)];
+    let sent = Instant::now();
+    pairs.iter_mut().for_each(|(_, _, target)| target.write_all(&vec![0; 100_000]).unwrap());
+    pairs.iter_mut().for_each(|(_, dialer, _)| dialer.read_exact(&mut vec![0; 100_000]).unwrap());
+    assert!(sent.elapsed() >= QUIET + QUIET / 2);
+}
+
+#[test]
+fn a_block_cuts_only_the_links_of_its_purpose() {
+    for (offered, arrives) in [("inforce/2/audit", false), ("inforce/2/audit-upload", true)] {
+        let (proxy, mut dialer, mut target) = proxied_pair();
+        proxy.block(&[Purpose::Audit]);
+        dialer.write_all(offered.as_bytes()).unwrap();
+        if !arrives {
+            assert_eq!(read(&mut target, QUIET), Err(ErrorKind::WouldBlock));
+            proxy.block(&[]);
+        }
+        assert_eq!(read(&mut target, QUIET * 50), Ok(1));
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod rows;
 mod scale;
 mod scenario;
 mod servers;
+mod sites;
 mod size;
 mod slow_node;
 mod starvation;
@@ -49,7 +50,7 @@ const LOAD_THREADS: usize = 8;
 
 /// Measure how long changes take to be in force, on a fleet under load and faults.
 ///
-/// Starts nodes, agents and workers as real processes, and verifies every answer. Exits with 1 if
+/// Starts nodes, relays, agents and workers as real processes, and verifies every answer. Exits with 1 if
 /// one was stale or wrong.
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]

@@ -1,8 +1,10 @@
 //! Finds the programs of the build under test.
 
 use std::path::{self, Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Result, ensure};
+use inforce_protocol::LeaseLength;
 
 /// The programs of one build of inforce.
 #[derive(Clone, Debug)]
@@ -32,5 +34,12 @@ impl Build {
             this
         };
         Ok(Self { inforce, worker })
+    }
+
+    /// What its relays must allow for caches to get a `fixed` lease. A build may have no relays.
+    pub(crate) fn longest_lease(&self, fixed: Option<LeaseLength>) -> Result<Option<LeaseLength>> {
+        let Some(fixed) = fixed else { return Ok(None) };
+        let help = Command::new(&self.inforce).args(["relay", "--help"]).output()?;
+        Ok(help.status.success().then_some(fixed))
     }
 }

@@ -79,7 +79,7 @@ pub(crate) enum Command {
     Revoke(Box<Revoke>),
     /// Revoke every certificate that a relay has had, in the log and on the authority's list
     #[command(after_help = "Example:
-  inforce cert revoke-relay east-1 --site east --reason stolen --ca ca --cluster demo")]
+  inforce cert revoke-relay east-1 --reason stolen --ca ca --cluster demo")]
     RevokeRelay(Box<RevokeRelay>),
     /// List the certificates that the authority has issued. Those of enrolled servers are not among them
     #[command(after_help = "Example:\n  inforce cert list --ca ca")]
@@ -168,9 +168,25 @@ impl Issuer {
         tls: &Path,
         output: Output,
     ) -> Result<()> {
-        open(&self.ca)?.issue_for_hosts(identity, hosts, self.valid_for, tls)?;
+        let authority = open(&self.ca)?;
+        ensure_one_site(&authority, identity)?;
+        authority.issue_for_hosts(identity, hosts, self.valid_for, tls)?;
         show(tls, output)
     }
+}
+
+/// `status`, the metrics and `revoke-relay` know a relay by its name alone.
+pub(super) fn ensure_one_site(authority: &Authority, identity: &Identity) -> Result<()> {
+    let &Identity::Relay { name, site } = identity else { return Ok(()) };
+    for issued in authority.issued()?.iter().filter(|it| !it.revoked) {
+        if let Identity::Relay { name: other, site: elsewhere } = issued.certificate.holder
+            && (other == name && elsewhere != site)
+        {
+            let advice = "choose another name, or run `inforce cert revoke-relay` first";
+            return Err(anyhow!("the site {elsewhere} has a relay {name}: {advice}").context(BadInput));
+        }
+    }
+    Ok(())
 }
 
 /// The names in a certificate that are not inforce's own.

@@ -23,18 +23,22 @@ use crate::times::lease_length;
 
 const SHAPE_FILE: &str = "up.json";
 
+/// Each takes two processes, and both link to every node.
+const MAX_SITES: i64 = 100;
+
 /// Stands for the demo hospital among the digests of imported files.
 const HOSPITAL: &str = "the demo hospital and its store";
 
 /// Start a whole cluster on this machine, or resume one
 ///
-/// Each node and each server is a process of its own, on free ports. Once all are ready, `up`
+/// Each node, relay and server is a process of its own, on free ports. Once all are ready, `up`
 /// describes them in DIR/cluster.json and stays in the foreground. It restarts nothing that dies,
 /// and stops everything at SIGINT or SIGTERM.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   inforce up
   inforce up --demo
+  inforce up --sites 3 --servers 12
   inforce up --dir ward --nodes 5 --servers 20 --lease 2s --import grants.csv")]
 pub(crate) struct Args {
     /// The directory for data, certificates and logs.
@@ -46,7 +50,10 @@ pub(crate) struct Args {
     /// Servers, each with an agent [default: 4, or as before]
     #[arg(long, value_name = "N")]
     servers: Option<u16>,
-    /// Fix the length of leases [default: it adapts, from 100ms up; or as before]
+    /// Sites of 2 relays each, among which the servers are dealt [default: none, or as before]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=MAX_SITES))]
+    sites: Option<u16>,
+    /// Fix the length of leases [default: it adapts; or as before]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
     /// The --clock of every member. They are only ever paused together, so they can trust theirs.
@@ -65,6 +72,8 @@ pub(crate) struct Args {
 struct Shape {
     nodes: u16,
     servers: u16,
+    #[serde(default)]
+    sites: u16,
     lease: Option<LeaseLength>,
     /// Importing one of these again would grant what has since been revoked.
     imported: Vec<String>,
@@ -96,6 +105,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     let mut shape = Shape::read(args).context(BadInput)?;
     let fleet = Fleet::start(Config {
         nodes: shape.nodes.into(),
+        sites: shape.sites.into(),
         clock: Some(args.clock),
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
         ..Config::new(std::env::current_exe()?, &args.dir)
@@ -123,12 +133,15 @@ impl Shape {
         let path = args.dir.join(SHAPE_FILE);
         let before = match fs::read(&path) {
             Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
-            Err(_) if args.demo => Self { nodes: 3, servers: 12, lease: None, imported: vec![] },
-            Err(_) => Self { nodes: 3, servers: 4, lease: None, imported: vec![] },
+            Err(_) => {
+                let servers = if args.demo { 12 } else { 4 };
+                Self { nodes: 3, servers, sites: 0, lease: None, imported: vec![] }
+            }
         };
         Ok(Self {
             nodes: args.nodes.unwrap_or(before.nodes),
             servers: args.servers.unwrap_or(before.servers),
+            sites: args.sites.unwrap_or(before.sites),
             lease: args.lease.or(before.lease),
             imported: before.imported,
         })
@@ -139,8 +152,9 @@ impl Shape {
 async fn mourn(fleet: &Fleet) -> Result<()> {
     let servers = fleet.servers();
     let nodes = fleet.nodes().iter().map(|node| (&node.name, &***node));
-    let mut living: Vec<(&String, &Process)> =
-        nodes.chain(servers.iter().map(|server| (&server.name, &***server))).collect();
+    let relays = fleet.relays().iter().map(|relay| (&relay.name, &***relay));
+    let agents = servers.iter().map(|server| (&server.name, &***server));
+    let mut living: Vec<(&String, &Process)> = nodes.chain(relays).chain(agents).collect();
     let mut deaths = signal(SignalKind::child())?;
     loop {
         living.retain(|(name, process)| {

@@ -1,7 +1,7 @@
-//! Raises the nodes' CPU priority, so that thousands of caches on one machine do not starve them.
+//! Raises the CPU priority of nodes and relays, so that thousands of caches on one machine do not starve them.
 //!
 //! The scheduler shares a machine among threads, so the more caches there are, the less is left for
-//! the few threads that serve them all. Real nodes have machines of their own. Here they are
+//! the few threads that serve them all. Real nodes and relays have machines of their own. Here they are
 //! given a priority that keeps their share what it is among 1,200 caches.
 
 use anyhow::Result;
@@ -18,13 +18,10 @@ const SHARE_A_STEP: f64 = 1.25;
 pub(crate) fn make_room_for_nodes(fleet: &Fleet, size: &Size) {
     let steps = (size.caches() as f64 / FULL_SERVERS as f64).log(SHARE_A_STEP).round() as i32;
     if steps > 0 {
-        match fleet
-            .nodes()
-            .iter()
-            .filter_map(|node| node.pid())
-            .try_for_each(|pid| raise(pid, steps))
-        {
-            Ok(()) => eprintln!("the nodes' priority is raised by {steps} steps"),
+        let nodes = fleet.nodes().iter().filter_map(|node| node.pid());
+        let relays = fleet.relays().iter().filter_map(|relay| relay.pid());
+        match nodes.chain(relays).try_for_each(|pid| raise(pid, steps)) {
+            Ok(()) => eprintln!("the priority of nodes and relays is raised by {steps} steps"),
             Err(error) => eprintln!("the caches may starve the nodes of CPU time: {error}"),
         }
     }

@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use crate::bench::load::Load;
 use crate::bench::report::{Format, Output, Report};
 use crate::bench::scenario::{Scenario, Victim};
-use crate::bench::servers::{Servers, Site};
+use crate::bench::servers::{Home, Servers, Upstream};
 use crate::bench::size::Size;
 use crate::bench::slow_node::{Role, SlowNode};
 use crate::bench::traffic::Traffic;
@@ -40,6 +40,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let size = args.plan.size_flags.size()?;
+    args.plan.scenarios.iter().try_for_each(|it| it.ensure_playable(&size, args.nodes))?;
     let started = Instant::now();
     let mut report = Report::new(args.output.clone(), format, size.clone())?;
     eprintln!("starting {size}");
@@ -52,17 +53,14 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     }
     let runtime = crate::bench::runtime()?;
     let build = args.machine.build()?;
-    let delays = args.plan.scenarios.contains(&Scenario::StormNodeDelayed);
-    let network = delays.then(Arc::<Network>::default);
-    let fleet = runtime.block_on(Fleet::start(Config {
-        nodes: args.nodes,
-        router: network.clone().map(|it| it as _),
-        proxied_nodes: delays,
-        ..Config::new(&build.inforce, disk.path())
-    }))?;
-    let slow_node = SlowNode::choose(args.slow_node, &leader_first(&runtime, &fleet)?, network);
-    let site = Site { route: slow_node.route()?, ..site(&fleet, &size, build) };
-    let servers = Servers::plan(&site, &size, &args.plan.scenarios)?;
+    let (fleet, network) = runtime.block_on(start_fleet(args, &size, &build, disk.path()))?;
+    let delayed =
+        args.plan.scenarios.contains(&Scenario::StormNodeDelayed).then(|| network.clone());
+    let slow_node = SlowNode::choose(args.slow_node, &leader_first(&runtime, &fleet)?, delayed);
+    let lines = size.geography.has_lines(&size, &args.plan.scenarios).then_some(&*network);
+    let sites = size.geography.sites_of(&fleet, lines)?;
+    let home = Home { route: slow_node.route()?, sites, ..home(&fleet, &size, build) };
+    let servers = Servers::plan(&home, &size, &args.plan.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
     let urls = fleet.nodes().iter().map(|it| slow_node.url_of(it)).collect::<Result<Vec<_>>>()?;
     let connect = || Ok(Client::new(&urls, fleet.token())?);
@@ -77,6 +75,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     eprintln!("every worker answers after {:.1?}", started.elapsed());
     for &scenario in &args.plan.scenarios {
         let nodes = leader_first(&runtime, &fleet)?;
+        runtime.block_on(fleet.wait_for_relays(fleet.relays()))?;
         if scenario.harm_to_slow_node().is_some() {
             slow_node.ensure_role(&nodes[0])?;
         }
@@ -84,13 +83,18 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
             scenario.faults(&size).iter().try_for_each(|fault| match fault.victim {
                 Victim::AllNodes => starvation::inject(fault, &nodes, begin),
                 Victim::SlowNode => slow_node.inject(fault, begin),
+                Victim::Site(site) => {
+                    size.geography.cut(&network, site, fault, begin);
+                    Ok(())
+                }
                 _ => Ok(()),
             })
         };
         let play = || {
             thread::scope(|scope| {
                 let writes = scope.spawn(|| load.play(scenario));
-                let checks = servers.play(scenario, &cues, &nodes, throttle);
+                let upstream = Upstream { nodes: &nodes, relays: fleet.relays() };
+                let checks = servers.play(scenario, &cues, upstream, throttle);
                 (writes.join().expect("the load does not panic"), checks)
             })
         };
@@ -100,8 +104,32 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
             _ => play(),
         };
         report.add(scenario, &writes?, &checks?)?;
+        eprintln!("{scenario} has ended after {:.1?}", started.elapsed());
     }
     report.finish()
+}
+
+async fn start_fleet(
+    args: &Args,
+    size: &Size,
+    build: &Build,
+    dir: &Path,
+) -> Result<(Fleet, Arc<Network>)> {
+    let Size { geography, .. } = size;
+    let network = Arc::<Network>::default();
+    geography.lay(&network, args.nodes);
+    let delays_a_node = args.plan.scenarios.contains(&Scenario::StormNodeDelayed);
+    let config = Config {
+        nodes: args.nodes,
+        sites: geography.sites,
+        relays_per_site: geography.relays,
+        longest_lease: build.longest_lease(size.lease.map(TryInto::try_into).transpose()?)?,
+        router: Some(network.clone()),
+        proxied_nodes: delays_a_node || geography.node_distance.is_some(),
+        proxied_relays: delays_a_node || geography.has_lines(size, &args.plan.scenarios),
+        ..Config::new(&build.inforce, dir)
+    };
+    Ok((Fleet::start(config).await?, network))
 }
 
 /// Has the fleet write its logs where they outlast it.
@@ -111,13 +139,14 @@ fn keep_logs(fleet: &Path, out: &Path) -> Result<()> {
     Ok(std::os::unix::fs::symlink(logs, fleet.join("logs"))?)
 }
 
-fn site(fleet: &Fleet, size: &Size, build: Build) -> Site {
-    Site {
+fn home(fleet: &Fleet, size: &Size, build: Build) -> Home {
+    Home {
         servers: 0..size.servers,
         build,
         authority: fleet.dir().join("ca"),
         nodes: fleet.node_addresses(),
         route: None,
+        sites: Vec::new(),
         disk: fleet.dir().to_owned(),
         memory: fleet.regions(),
         logs: fleet.dir().join("logs"),

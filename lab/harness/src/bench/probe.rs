@@ -48,6 +48,11 @@ impl<'a> Probe<'a> {
         }
     }
 
+    /// Puts its latencies into another histogram than its own.
+    pub(crate) fn time_in(&mut self, shard: usize) {
+        self.tally.shard = shard;
+    }
+
     /// Makes one check, which was due at `due`.
     pub(crate) fn check(&mut self, due: Moment, ask: impl FnOnce(&Names) -> Reply) {
         let question = draw(&self.data, self.history, &mut self.rng);

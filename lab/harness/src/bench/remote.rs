@@ -1,4 +1,4 @@
-//! A benchmark spread over machines, against nodes that are running already.
+//! A benchmark spread over machines, against nodes and relays that are running already.
 //!
 //! Each machine of servers runs `servers`, and one more runs `load`, all with the same scenarios
 //! and size. Each writes a file, and `merge` makes one report of them. If a machine of servers is
@@ -89,7 +89,12 @@ impl Run {
         for scenario in &plan.scenarios {
             ensure!(!scenario.needs_one_machine(), "{scenario} can be played only on one machine");
         }
-        Ok(Self { size: plan.size_flags.size()?, scenarios: plan.scenarios.clone() })
+        let size = plan.size_flags.size()?;
+        ensure!(
+            !size.geography.has_lines(&size, &[]) && size.geography.node_distance.is_none(),
+            "on several machines, the distances and the lines are those of their network"
+        );
+        Ok(Self { size, scenarios: plan.scenarios.clone() })
     }
 
     fn ensure_same(&self, other: &Self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Turns what was measured into tables, JSON and plots.
 
+mod breakdown;
 mod figures;
 mod incident;
 mod loss;

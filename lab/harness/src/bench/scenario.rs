@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::index;
@@ -20,6 +21,9 @@ const SLOW_SERVERS: usize = 10;
 const RACKS: usize = 30;
 const AGENT_PAUSE: Duration = Duration::from_millis(400);
 const ONSET: Duration = Duration::from_secs(6);
+
+/// A site that returns is watched for this long, after 2 s before it was cut off.
+const AROUND_A_RETURN: Duration = Duration::from_secs(12);
 
 /// Long enough to measure how much CPU time the node uses.
 const BEFORE_A_NODE_SLOWS: Duration = Duration::from_secs(2);
@@ -84,6 +88,20 @@ pub(crate) enum Scenario {
     StormNodeStarved,
     /// The same storm, with that node killed
     StormNodeOff,
+    /// A relay of the last site is killed, and started again 3 s later
+    RelayKilled,
+    /// That relay is frozen for 3 s
+    RelayFrozen,
+    /// Each relay of that site is stopped cleanly and started again, one after the other
+    RelayUpgrade,
+    /// The last site is cut off for 3 s
+    SiteCut,
+    /// The last site is cut off for --seconds, and then returns
+    SiteReturns,
+    /// The leader and another node are killed together, and started again 3 s later. Needs 5 nodes
+    NodeSiteKilled,
+    /// The same two are frozen for 3 s, as when their site loses its power
+    NodeSiteFrozen,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -121,8 +139,12 @@ pub(crate) enum Victim {
     /// The processes that hold the server's leases. Workers of an agent go on checking.
     Server(usize),
     Worker(usize),
+    /// Numbered from 0, site by site.
+    Relay(usize),
+    /// The line between a site and the nodes.
+    Site(usize),
     Leader,
-    /// A node that is not the leader. Like every node, it feeds its share of the caches.
+    /// A node that is not the leader. Like every node, it has a relay inside it.
     Follower,
     AllNodes,
     /// The leader or a follower, as `--slow-node` says.
@@ -157,6 +179,7 @@ impl Scenario {
         match self {
             // With the default of 20 s: 5 s to learn what is usual, and 35 s to get back to it.
             Self::NodesStarved | Self::LinksStarved => 3 * size.length,
+            Self::SiteReturns => size.length + AROUND_A_RETURN,
             _ => self.onset() + size.length,
         }
     }
@@ -183,7 +206,31 @@ impl Scenario {
                 | Self::FeederFrozen
                 | Self::NodesStarved
                 | Self::LinksStarved
+                | Self::RelayKilled
+                | Self::RelayFrozen
+                | Self::RelayUpgrade
+                | Self::SiteCut
+                | Self::SiteReturns
+                | Self::NodeSiteKilled
+                | Self::NodeSiteFrozen
         ) || self.harm_to_slow_node().is_some()
+    }
+
+    /// Fails if a fleet of this shape lacks the victim, or would lose its majority.
+    pub(crate) fn ensure_playable(self, size: &Size, nodes: usize) -> Result<()> {
+        match self {
+            Self::RelayKilled | Self::RelayFrozen | Self::RelayUpgrade => {
+                ensure!(size.geography.has_relays(), "{self} needs --sites, with relays");
+            }
+            Self::SiteCut | Self::SiteReturns => {
+                ensure!(size.geography.sites > 0, "{self} needs --sites");
+            }
+            Self::NodeSiteKilled | Self::NodeSiteFrozen => {
+                ensure!(nodes >= 5, "{self} needs --nodes 5");
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// The same size gives the same faults, so each machine can work out its own share.
@@ -193,6 +240,8 @@ impl Scenario {
         let drawn_as = if self.harm_to_slow_node().is_some() { Self::Storm } else { self };
         let rng = StdRng::seed_from_u64(size.seed ^ drawn_as as u64);
         let mut plan = Plan { size, length, rng };
+        let last_site = size.geography.sites.saturating_sub(1);
+        let relay = Victim::Relay(last_site * size.geography.relays);
         let mut faults = match drawn_as {
             Self::FrozenWorkers => plan.frozen_workers(),
             Self::Storm => plan.storm(),
@@ -209,6 +258,13 @@ impl Scenario {
             Self::RackCut => plan.rack_cut(),
             Self::AgentPaused => plan.first_pauses(),
             Self::RollingUpgrade => plan.rolling_upgrade(),
+            Self::RelayKilled => plan.node(FaultKind::Kill, relay),
+            Self::RelayFrozen => plan.node(FaultKind::Freeze, relay),
+            Self::RelayUpgrade => plan.relay_upgrade(last_site),
+            Self::SiteCut => plan.node(FaultKind::CutOff, Victim::Site(last_site)),
+            Self::SiteReturns => plan.long_cut(Victim::Site(last_site)),
+            Self::NodeSiteKilled => plan.two_nodes(FaultKind::Kill),
+            Self::NodeSiteFrozen => plan.two_nodes(FaultKind::Freeze),
             _ => Vec::new(),
         };
         faults.extend(self.harm_to_slow_node().map(|harm| plan.slow_node(harm)));
@@ -303,7 +359,7 @@ impl Plan<'_> {
         rack.into_iter().map(|victim| Fault { at, lasts, harm, victim }).collect()
     }
 
-    /// No server is paused twice, since a repeated pause is penalised.
+    /// No server is paused twice, so each pause is a surprise.
     fn first_pauses(&mut self) -> Vec<Fault> {
         let times = self.every(2 * SECOND, SECOND);
         let servers = self.some_servers(times.len().min(self.size.servers));
@@ -314,6 +370,25 @@ impl Plan<'_> {
 
     fn node(&self, harm: FaultKind, victim: Victim) -> Vec<Fault> {
         vec![Fault { at: self.length / 4, lasts: 3 * SECOND, harm, victim }]
+    }
+
+    fn two_nodes(&self, harm: FaultKind) -> Vec<Fault> {
+        [Victim::Leader, Victim::Follower].map(|victim| self.node(harm, victim)).concat()
+    }
+
+    fn long_cut(&self, victim: Victim) -> Vec<Fault> {
+        vec![Fault { at: 2 * SECOND, lasts: self.size.length, harm: FaultKind::CutOff, victim }]
+    }
+
+    fn relay_upgrade(&self, site: usize) -> Vec<Fault> {
+        let relays = self.size.geography.relays;
+        let restart = |nth: usize| Fault {
+            at: self.length * (nth as u32 + 1) / (relays as u32 + 2),
+            lasts: Duration::ZERO,
+            harm: FaultKind::Stop,
+            victim: Victim::Relay(site * relays + nth),
+        };
+        (0..relays).map(restart).collect()
     }
 
     fn slow_node(&self, harm: FaultKind) -> Fault {

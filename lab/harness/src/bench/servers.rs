@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use inforce_link::{Authority, NodeAddress};
-use inforce_local::{Node, Port, Process};
-use inforce_protocol::Moment;
+use inforce_local::{Node, Port, Process, Relay};
+use inforce_protocol::{ClockSetting, Moment};
 use rustix::process::Signal;
 
 use self::recorder::record;
@@ -24,6 +24,7 @@ use crate::bench::board::{Board, Count, Mark, Tally};
 use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{FaultKind, Scenario, Victim};
+use crate::bench::sites::Site;
 use crate::bench::size::Size;
 use crate::bench::usage::{Meter, Pids, Role};
 use crate::binaries::Build;
@@ -42,7 +43,7 @@ const STARTING_THREADS: usize = 8;
 const FINE_TICK: Duration = Duration::from_millis(5);
 
 /// Where the servers of one machine live.
-pub(crate) struct Site {
+pub(crate) struct Home {
     /// Which of the fleet's servers these are.
     pub servers: Range<usize>,
     pub build: Build,
@@ -50,17 +51,36 @@ pub(crate) struct Site {
     pub nodes: Vec<NodeAddress>,
     /// A node that must be dialled through a proxy, and the proxy's address.
     pub route: Option<NodeAddress>,
+    /// Those of the whole fleet.
+    pub sites: Vec<Site>,
     pub disk: PathBuf,
     /// A directory in shared memory, for the regions and the board.
     pub memory: PathBuf,
     pub logs: PathBuf,
 }
 
-impl Site {
-    fn process(&self, program: &Path, log: &str, args: impl Iterator<Item = String>) -> Process {
-        let argv = std::iter::once(program.display().to_string()).chain(args).collect();
+impl Home {
+    fn process(
+        &self,
+        size: &Size,
+        program: &Path,
+        log: &str,
+        args: impl Iterator<Item = String>,
+    ) -> Process {
+        // Not a flag, which a private cache's worker does not have.
+        let clock = size.server_clock.iter().map(|it| format!("{}={it}", ClockSetting::VARIABLE));
+        let environment = clock.flat_map(|clock| ["/usr/bin/env".to_owned(), clock]);
+        let argv = environment.chain([program.display().to_string()]).chain(args).collect();
         Process::new(argv, self.logs.join(format!("{log}.log")))
     }
+}
+
+/// The nodes and relays that run on this machine.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Upstream<'a> {
+    /// The leader comes first.
+    pub nodes: &'a [Arc<Node>],
+    pub relays: &'a [Arc<Relay>],
 }
 
 /// Dropping it kills every agent and worker.
@@ -92,27 +112,27 @@ impl Audience for Noticeboard {
 
 impl Servers {
     /// Prepares servers that can play `scenarios`, and starts nothing.
-    pub(crate) fn plan(site: &Site, size: &Size, scenarios: &[Scenario]) -> Result<Self> {
-        let board = Board::create(&site.memory, size, site.servers.len() * size.workers)?;
+    pub(crate) fn plan(home: &Home, size: &Size, scenarios: &[Scenario]) -> Result<Self> {
+        let board = Board::create(&home.memory, size, home.servers.len() * size.workers)?;
         let faults = scenarios.iter().flat_map(|scenario| scenario.faults(size));
         let cut_off: Vec<_> =
             faults.filter(|f| f.harm == FaultKind::CutOff).map(|f| f.victim).collect();
         let pauses = scenarios.iter().filter(|scenario| **scenario == Scenario::AgentPaused);
         let paused: Vec<_> = pauses.flat_map(|scenario| scenario.faults(size)).collect();
-        let authority = Authority::open(&site.authority)?;
-        std::fs::create_dir_all(&site.logs)?;
-        let ports = site.servers.clone().filter(|_| size.fallback).map(|_| Port::any());
+        let authority = Authority::open(&home.authority)?;
+        std::fs::create_dir_all(&home.logs)?;
+        let ports = home.servers.clone().filter(|_| size.fallback).map(|_| Port::any());
         let ports = ports.collect::<Result<Vec<_>>>()?;
-        let servers = site.servers.clone().map(|number| {
+        let servers = home.servers.clone().map(|number| {
             let victim = Victim::Server(number);
             let tick =
                 if paused.iter().any(|it| it.victim == victim) { FINE_TICK } else { size.tick };
             let size = Size { tick, ..size.clone() };
-            Server::plan(site, &size, &authority, number, cut_off.contains(&victim), &ports)
+            Server::plan(home, &size, &authority, number, cut_off.contains(&victim), &ports)
         });
         let servers = servers.collect::<Result<_>>()?;
         let size = size.clone();
-        let first = site.servers.start;
+        let first = home.servers.start;
         let board = Arc::new(board);
         Ok(Self { size, first, servers, board, _ports: ports })
     }
@@ -139,32 +159,32 @@ impl Servers {
     }
 
     /// Plays this machine's part in a scenario, and returns once the servers are well again.
-    /// `nodes` are those on this machine, the leader first. `throttle` is told when the scenario
-    /// begins, and injects the faults that slow them down.
+    /// `throttle` is told when the scenario begins, and injects the faults that slow the nodes
+    /// down or cut a site off.
     pub(crate) fn play(
         &self,
         scenario: Scenario,
         cues: &Receiver<Cue>,
-        nodes: &[Arc<Node>],
+        upstream: Upstream<'_>,
         throttle: impl FnOnce(Instant) -> Result<()> + Send,
     ) -> Result<Checks> {
         let faults = scenario.faults(&self.size);
-        let local_faults = self.aim(&faults, nodes);
+        let local_faults = self.aim(&faults, upstream);
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
         let begin = Instant::now();
         let began = clock::now();
         let (mut checks, answered, meter) = thread::scope(|scope| {
-            let meter = scope.spawn(|| Meter::start(&self.pids(nodes)));
+            let meter = scope.spawn(|| Meter::start(&self.pids(upstream)));
             let faults = scope.spawn(|| self.inject(&local_faults, begin));
             let throttle = scope.spawn(|| throttle(begin));
-            let checks = record(&self.board.tallies, cues, begin)?;
+            let checks = record(&self.board.tallies, &self.tallies_by_site(), cues, begin)?;
             let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
             throttle.join().expect("throttling does not panic")?;
             anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))
         })?;
         checks.servers = self.servers.len();
-        checks.usage = meter.read(&self.pids(nodes));
+        checks.usage = meter.read(&self.pids(upstream));
         let unjudged = self.await_verdicts(&answered);
         self.answering_since(clock::now())?;
         self.calm_down();
@@ -218,17 +238,26 @@ impl Servers {
         Ok(())
     }
 
-    fn pids(&self, nodes: &[Arc<Node>]) -> Pids {
+    fn pids(&self, Upstream { nodes, relays }: Upstream<'_>) -> Pids {
         let agents = self.servers.iter().flat_map(|server| &server.agent);
         let workers = self.servers.iter().flat_map(|server| &server.workers);
         let mut pids = Pids::from([
             (Role::Nodes, nodes.iter().filter_map(|node| node.pid()).collect()),
+            (Role::Relays, relays.iter().filter_map(|relay| relay.pid()).collect()),
             (Role::Agents, agents.filter_map(Process::pid).collect()),
             (Role::Workers, workers.filter_map(Process::pid).collect()),
             (Role::Driver, vec![std::process::id()]),
         ]);
         pids.retain(|_, pids| !pids.is_empty());
         pids
+    }
+
+    /// The tallies of each site's workers, as far as those are on this machine.
+    fn tallies_by_site(&self) -> Vec<Range<usize>> {
+        let numbers = Vec::from_iter(self.first..self.first + self.servers.len());
+        let edge = |site| numbers.partition_point(|&it| self.size.site_of(it) < Some(site));
+        let tallies = |site| edge(site) * self.size.workers..edge(site + 1) * self.size.workers;
+        (0..self.size.geography.sites).map(tallies).collect()
     }
 
     fn server(&self, number: usize) -> Option<&Server> {

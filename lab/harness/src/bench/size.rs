@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use inforce_protocol::ClockSetting;
 use procfs::{Current, Meminfo};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::data::Data;
+use crate::bench::sites::Geography;
 use crate::chance;
 
 const FULL_CORES: usize = 32;
@@ -64,6 +66,11 @@ pub(crate) struct SizeFlags {
     /// Have agents that start without a checkpoint share the download, as `inforce agent --share`
     #[arg(long)]
     share: bool,
+    #[command(flatten)]
+    geography: Geography,
+    /// The --clock of the servers alone [default: that of INFORCE_CLOCK, or else steady]
+    #[arg(long, value_name = "auto|steady|none")]
+    server_clock: Option<ClockSetting>,
     /// How long each scenario is measured
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -84,6 +91,8 @@ pub(crate) struct Size {
     pub lease: Option<Duration>,
     pub fallback: bool,
     pub share: bool,
+    pub geography: Geography,
+    pub server_clock: Option<String>,
     /// Of each scenario.
     pub length: Duration,
     pub seed: u64,
@@ -97,6 +106,7 @@ impl SizeFlags {
         ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
         ensure!(!self.fallback || self.shape != Shape::Private, "--fallback needs agents to ask");
         ensure!(!self.share || self.shape != Shape::Private, "--share needs agents");
+        self.geography.check(servers)?;
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
         let seed = chance::seed(self.seed);
@@ -110,6 +120,8 @@ impl SizeFlags {
             lease: self.lease,
             fallback: self.fallback,
             share: self.share,
+            geography: self.geography.clone(),
+            server_clock: self.server_clock.map(|it| it.to_string()),
             length: Duration::from_secs(self.seconds),
             seed,
         })
@@ -153,6 +165,10 @@ impl Size {
         self.servers * self.workers
     }
 
+    pub(crate) fn site_of(&self, server: usize) -> Option<usize> {
+        self.geography.site_of(server, self.servers)
+    }
+
     pub(crate) fn caches(&self) -> usize {
         if self.shape == Shape::Private { self.all_workers() } else { self.servers }
     }
@@ -169,6 +185,8 @@ impl Size {
             lease: None,
             fallback: false,
             share: false,
+            geography: Geography::default(),
+            server_clock: None,
             length: Duration::from_secs(60),
             seed: 1,
         }
@@ -190,6 +208,9 @@ impl fmt::Display for Size {
             } else {
                 write!(f, "{size} {axis} (of {full}), ")?;
             }
+        }
+        if let Geography { sites: sites @ 1.., relays, .. } = self.geography {
+            write!(f, "{sites} sites of {relays} relays, ")?;
         }
         write!(
             f,

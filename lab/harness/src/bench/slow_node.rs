@@ -95,7 +95,8 @@ impl SlowNode {
     }
 
     fn proxy(&self, dialer: &str, to: SocketAddr) -> Result<Option<NodeAddress>> {
-        let route = |network: &Arc<Network>| network.route(dialer, self.node.address.name, to);
-        Ok(self.network.as_ref().map(route).transpose()?)
+        let Some(network) = &self.network else { return Ok(None) };
+        let address = network.route(dialer, &self.node.name, to)?.to_string();
+        Ok(Some(NodeAddress { name: self.node.address.name, address }))
     }
 }

@@ -1,6 +1,6 @@
-//! The bytes that nodes send to caches, by the kernel's count for each connection.
+//! The bytes that nodes send to relays and caches, by the kernel's count for each connection.
 //!
-//! Caches dial nodes, so these are the connections that nodes accepted. What the leader sends to
+//! Those dial the nodes, so these are the connections that nodes accepted. What the leader sends to
 //! other nodes goes over connections that it dialled, and is left out.
 
 use std::collections::HashMap;

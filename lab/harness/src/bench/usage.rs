@@ -15,6 +15,7 @@ const MEMORY_SAMPLES: usize = 24;
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Role {
     Nodes,
+    Relays,
     Agents,
     Workers,
     /// The benchmark itself, with its fault proxies.

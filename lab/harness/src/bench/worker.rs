@@ -31,6 +31,9 @@ pub(crate) struct Args {
     /// This worker's place on the board
     #[arg(long)]
     tally: usize,
+    /// The histogram of its latencies, if the driver tells sites apart
+    #[arg(long)]
+    shard: Option<usize>,
     /// With --grants, decides the data
     #[arg(long)]
     seed: u64,
@@ -78,6 +81,7 @@ fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
     let board = Board::open(&args.board)?;
     board.ring(args.tally).prefault();
     let mut probe = Probe::new(Data::new(args.seed, args.grants), &board, args.tally);
+    args.shard.into_iter().for_each(|shard| probe.time_in(shard));
 
     let phase = args.tick.mul_f64((args.tally as f64 * SPREAD).fract());
     let now = clock::now();

@@ -89,6 +89,23 @@ async fn no_write_is_quicker_than_the_delay_of_the_only_node() {
     assert!(report["scenarios"][0]["wait_ms"]["p50"].as_f64() >= Some(30.0), "{report}");
 }
 
+#[tokio::test]
+async fn no_write_is_quicker_than_the_farthest_site_and_each_site_is_counted_apart() {
+    let lab = Lab::new().await;
+    let scenarios = "steady relay-killed site-cut --sites 2 --distances 0ms,60ms";
+    let report = lab.run(&format!("bench {scenarios} {} --json", tiny())).await.json();
+    assert_all_verified(&report, 3);
+    let [steady, killed, cut] = [0, 1, 2].map(|nth| &report["scenarios"][nth]);
+    assert!(steady["wait_ms"]["p50"].as_f64() >= Some(60.0), "{steady}");
+    assert!(steady["usage"]["relays"]["memory_bytes"].as_u64() > Some(0), "{steady}");
+    for site in [0, 1] {
+        assert!(steady["sites"][site]["check_call_ms"]["max"].as_f64() > Some(0.0), "{steady}");
+    }
+    assert!(killed["worst_wait_at"]["crash_ms"].is_object(), "{killed}");
+    let healthy = |site: usize| cut["sites"][site]["checks"]["healthy"].as_u64().unwrap();
+    assert!(healthy(1) < healthy(0), "{cut}");
+}
+
 /// The command lines of a run that is spread over machines.
 struct Parts {
     load: String,

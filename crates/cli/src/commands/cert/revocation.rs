@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use inforce_api::client::Client;
 use inforce_api::{Reason, RevokeCertificateRequest};
 use inforce_link::{CRL_FILE, Certificate, Identity, Issued};
-use inforce_protocol::{Position, RelayName, SiteName};
+use inforce_protocol::{Position, RelayName};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
@@ -39,9 +39,6 @@ pub(crate) struct RevokeRelay {
     /// The relay's name.
     #[arg(value_name = "NAME")]
     name: RelayName,
-    /// Its site.
-    #[arg(long, value_name = "SITE")]
-    site: SiteName,
     /// The authority's directory, which lists the relay's certificates.
     #[arg(long, value_name = "DIR")]
     ca: PathBuf,
@@ -94,14 +91,13 @@ pub(super) fn revoke(args: Revoke, output: Output) -> Result<()> {
 }
 
 pub(super) fn revoke_relay(args: RevokeRelay, output: Output) -> Result<()> {
-    let RevokeRelay { name, site, ca, publish, reason, connection } = args;
-    let relay = Identity::Relay { name, site };
+    let RevokeRelay { name, ca, publish, reason, connection } = args;
     let client = connection.client()?;
     let authority = open(&ca)?;
     // Expired ones too, which a member whose clock is behind would accept. The newest comes first,
     // since it is the one that is likely to be in use.
     let mut issued = authority.issued()?;
-    issued.retain(|it| it.certificate.holder == relay);
+    issued.retain(|it| matches!(it.certificate.holder, Identity::Relay { name: it, .. } if it == name));
     let mut position = None;
     for Issued { pem, revoked, .. } in issued.iter().rev() {
         if !revoked {
@@ -110,14 +106,14 @@ pub(super) fn revoke_relay(args: RevokeRelay, output: Output) -> Result<()> {
         position = Some(record(&client, pem.clone(), reason.clone())?);
     }
     let position = position
-        .ok_or_else(|| anyhow!("`inforce cert list` shows no {relay}, so nothing was revoked"))
+        .ok_or_else(|| anyhow!("`inforce cert list` shows no relay {name}, so nothing was revoked"))
         .context(BadInput)?;
     publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
     let ids = Vec::from_iter(issued.iter().map(|it| it.certificate.id.to_string()));
     let revoked = count(ids.len(), "certificate");
     output.confirm(
         &json!({"ids": ids, "published": publish, "position": position}),
-        format!("revoked {revoked} of {relay}, in force at position {position}"),
+        format!("revoked {revoked} of {name}, in force at position {position}"),
     );
     Ok(())
 }

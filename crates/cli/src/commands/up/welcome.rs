@@ -10,7 +10,8 @@ use super::demo;
 use crate::output::{count, table};
 
 const SHELL_FILE: &str = "env.sh";
-const SERVERS_SHOWN: usize = 8;
+/// Of the relays, and of the servers.
+const SHOWN: usize = 8;
 
 /// Names the binary, the cluster, its first node and its first server. It holds no secret.
 pub(super) fn write_shell_file(fleet: &Fleet) -> Result<()> {
@@ -30,18 +31,22 @@ pub(super) fn write_shell_file(fleet: &Fleet) -> Result<()> {
 
 /// The members, and what to try first.
 pub(super) fn text(cluster: &ClusterFile, dir: &Path, is_demo: bool, console: &str) -> String {
-    let members =
-        cluster.nodes.iter().chain(cluster.servers.iter().take(SERVERS_SHOWN)).map(|member| {
-            let pid = member.pid.unwrap_or_default().to_string();
-            let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
-            [
-                member.name.clone(),
-                pid,
-                member.url.clone().unwrap_or_default(),
-                cache.unwrap_or_default(),
-            ]
-        });
-    let nodes = count(cluster.nodes.len(), "node");
+    let others = cluster.relays.iter().take(SHOWN).chain(cluster.servers.iter().take(SHOWN));
+    let members = cluster.nodes.iter().chain(others).map(|member| {
+        let site = member.site.map(|site| format!(" ({site})")).unwrap_or_default();
+        let pid = member.pid.unwrap_or_default().to_string();
+        let cache = member.cache.as_ref().map(|cache| cache.display().to_string());
+        [
+            format!("{}{site}", member.name),
+            pid,
+            member.url.clone().unwrap_or_default(),
+            cache.unwrap_or_default(),
+        ]
+    });
+    let mut nodes = count(cluster.nodes.len(), "node");
+    if !cluster.relays.is_empty() {
+        nodes += &format!(", {}", count(cluster.relays.len(), "relay"));
+    }
     let servers = cluster.servers.len();
     let (tour, again) = match is_demo {
         true => (format!("\n{}\n", demo::introduction(&quote(dir))), " --demo"),

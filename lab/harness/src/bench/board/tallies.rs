@@ -10,7 +10,7 @@ use super::Words;
 use crate::bench::histogram::{BUCKETS, Histogram, bucket_of};
 
 /// Workers share histograms: enough that they seldom meet, few enough to be read in an instant.
-const SHARDS: usize = 64;
+pub(crate) const SHARDS: usize = 64;
 const SHARD_WORDS: usize = 2 * BUCKETS;
 
 /// After the shards, each worker has two cache lines of its own.
@@ -73,7 +73,7 @@ impl Tallies {
     }
 
     pub(crate) fn of(&self, worker: usize) -> Tally<'_> {
-        Tally { words: &self.words, fallbacks: &self.fallbacks, worker }
+        Tally { words: &self.words, fallbacks: &self.fallbacks, worker, shard: worker % SHARDS }
     }
 
     pub(crate) fn workers(&self) -> usize {
@@ -84,14 +84,26 @@ impl Tallies {
         (0..self.workers()).map(|worker| self.of(worker))
     }
 
-    pub(crate) fn total(&self, count: Count) -> u64 {
-        self.all().map(|tally| tally.count(count)).sum()
-    }
-
     /// The latencies of all checks made so far on healthy servers.
     pub(crate) fn histogram(&self, latency: Latency) -> Histogram {
+        self.histogram_of_site(latency, 0, 1)
+    }
+
+    /// The same for one of so many `sites`, whose workers were told their [shards](Self::shard).
+    pub(crate) fn histogram_of_site(
+        &self,
+        latency: Latency,
+        site: usize,
+        sites: usize,
+    ) -> Histogram {
         let count = |shard, bucket| self.words[bucket_word(shard, latency, bucket)].load(Relaxed);
-        Histogram((0..BUCKETS).map(|at| (0..SHARDS).map(|shard| count(shard, at)).sum()).collect())
+        let sum = |at| (site..SHARDS).step_by(sites).map(|shard| count(shard, at)).sum();
+        Histogram((0..BUCKETS).map(sum).collect())
+    }
+
+    /// A histogram for `worker` that no other site's workers use.
+    pub(crate) fn shard(worker: usize, site: usize, sites: usize) -> usize {
+        site + sites * (worker % (SHARDS / sites))
     }
 
     /// The latencies of all checks that a neighbour has answered so far, on any server.
@@ -110,6 +122,7 @@ pub(crate) struct Tally<'a> {
     words: &'a Words,
     fallbacks: &'a Words,
     worker: usize,
+    pub shard: usize,
 }
 
 impl Tally<'_> {
@@ -134,7 +147,7 @@ impl Tally<'_> {
     }
 
     pub(crate) fn time(&self, latency: Latency, took: Duration) {
-        let word = bucket_word(self.worker % SHARDS, latency, bucket_of(took));
+        let word = bucket_word(self.shard, latency, bucket_of(took));
         self.words[word].fetch_add(1, Relaxed);
     }
 

@@ -14,7 +14,8 @@ use inforce_local::Scratch;
 use super::{ALIVE, FAILED, Hello, Part, READY, Results, Run, Share, receive, send};
 use crate::bench::clock::poll;
 use crate::bench::news::{Audience, Cue};
-use crate::bench::servers::{Servers, Site};
+use crate::bench::servers::{Home, Servers, Upstream};
+use crate::bench::sites::RunningRelay;
 use crate::bench::{Machine, Plan};
 
 /// The load listens only after its import, which may be of 60 million grants.
@@ -34,6 +35,9 @@ pub(crate) struct Args {
     /// A log node; once for each
     #[arg(long, value_name = "NAME=HOST:PORT", required = true)]
     node: Vec<NodeAddress>,
+    /// A relay that is running already; once for each, in the same order on every machine
+    #[arg(long, value_name = "SITE/NAME=HOST:PORT")]
+    relay: Vec<RunningRelay>,
     /// The cluster's certificate authority, with its key, to issue the servers' credentials
     #[arg(long, value_name = "DIR")]
     authority: PathBuf,
@@ -53,17 +57,18 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     );
     let disk = Scratch::new(&args.machine.scratch)?;
     let memory = Scratch::new(Path::new("/dev/shm"))?;
-    let site = Site {
+    let home = Home {
         servers: own,
         build: args.machine.build()?,
         authority: args.authority.clone(),
         nodes: args.node.clone(),
         route: None,
+        sites: run.size.geography.sites_among(&args.relay)?,
         disk: disk.path().to_owned(),
         memory: memory.path().to_owned(),
         logs: args.results.with_extension("logs"),
     };
-    let servers = Servers::plan(&site, &run.size, &run.scenarios)?;
+    let servers = Servers::plan(&home, &run.size, &run.scenarios)?;
     let (noticeboard, cues) = servers.noticeboard();
 
     let mut load = connect(&args.load)?;
@@ -98,7 +103,7 @@ fn play(
     let mut checks = Vec::new();
     for &scenario in &run.scenarios {
         load.write_all(&[READY])?;
-        checks.push(servers.play(scenario, cues, &[], |_| Ok(()))?);
+        checks.push(servers.play(scenario, cues, Upstream::default(), |_| Ok(()))?);
         let part = Part::Servers(args.share, checks.clone());
         Results { run: run.clone(), part }.write(&args.results)?;
     }

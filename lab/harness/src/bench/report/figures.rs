@@ -6,6 +6,7 @@ use std::time::Duration;
 use inforce_api::LeaseLengths;
 use serde::Serialize;
 
+use super::breakdown::{SiteFigures, WorstWaits};
 use super::incident::Incident;
 use crate::bench::histogram::{Histogram, exact_quantile};
 use crate::bench::load::{BurstWait, Writes};
@@ -29,6 +30,9 @@ pub(super) struct Figures {
     pub bursts: Vec<BurstFigures>,
     pub overload: Option<OverloadFigures>,
     pub incident: Option<Incident>,
+    pub worst_wait_at: WorstWaits,
+    pub sites: Vec<SiteFigures>,
+    pub lines_late_ms: f64,
     /// Over the whole scenario, and as a node showed them each second.
     pub leases: Option<LeaseLengths>,
     pub leases_by_second: Vec<LeaseLengths>,
@@ -93,6 +97,9 @@ impl Figures {
                 turned_away: overload.turned_away,
             }),
             incident: Incident::of(&scenario.faults(size), &writes.waits, &checks.timeline),
+            worst_wait_at: WorstWaits::of(&scenario.faults(size), &writes.waits),
+            sites: SiteFigures::all(size, checks),
+            lines_late_ms: milliseconds(checks.lines_late),
             leases: overall(&writes.leases),
             leases_by_second: writes.leases.clone(),
             checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
@@ -139,7 +146,7 @@ impl Spread {
         Self::of(|quantile| exact_quantile(&samples, quantile))
     }
 
-    fn of_histogram(histogram: &Histogram) -> Self {
+    pub(super) fn of_histogram(histogram: &Histogram) -> Self {
         Self::of(|quantile| histogram.quantile(quantile))
     }
 

@@ -4,8 +4,10 @@ use std::fmt::{self, Display, Formatter};
 
 use inforce_api::LeaseLengths;
 
+use super::breakdown::SiteFigures;
 use super::figures::{Figures, OverloadFigures, Spread};
 use super::incident::Incident;
+use crate::bench::servers::Counts;
 
 pub(super) struct Table<'a>(pub &'a Figures);
 
@@ -16,6 +18,7 @@ impl Display for Table<'_> {
         self.spreads(f)?;
         self.writes(f)?;
         self.checks(f)?;
+        self.sites(f)?;
         if let Some(incident) = &self.0.incident {
             writeln!(f, "  fault    {incident}")?;
         }
@@ -28,7 +31,7 @@ impl Display for Table<'_> {
             writeln!(f, "  {role:<9}{:.2} cores, {megabytes} MiB", usage.cores)?;
         }
         if let Some(bytes) = self.0.bytes_sent_per_second {
-            writeln!(f, "  sent     {} MB/s from nodes to caches", Short(bytes / 1e6))?;
+            writeln!(f, "  sent     {} MB/s from nodes to relays and caches", Short(bytes / 1e6))?;
         }
         Ok(())
     }
@@ -45,6 +48,8 @@ impl Table<'_> {
             ("wait, in the onset", figures.wait_in_onset_ms.unwrap_or_default()),
             ("wait, before the fault", incident.map(|it| it.wait_before_ms).unwrap_or_default()),
             ("wait, during the fault", incident.map(|it| it.wait_during_ms).unwrap_or_default()),
+            ("worst wait at a silence", figures.worst_wait_at.silence_ms.unwrap_or_default()),
+            ("worst wait at a crash", figures.worst_wait_at.crash_ms.unwrap_or_default()),
             ("check, the call", figures.check_call_ms),
             ("check, from due", figures.check_from_due_ms),
             ("check, by a neighbour", figures.check_fallback_ms),
@@ -81,6 +86,23 @@ impl Table<'_> {
         Ok(())
     }
 
+    fn sites(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (number, site) in (1..).zip(&self.0.sites) {
+            let SiteFigures { round_trip_ms, checks, check_call_ms } = site;
+            let Counts { waited, refused, healthy, .. } = checks;
+            write!(f, "  site-{number:<4}{round_trip_ms:.0} ms away: ")?;
+            write!(f, "{waited} waited and {refused} refused of {healthy}")?;
+            if let Some(call) = check_call_ms {
+                write!(f, ", p99 {} ms", Short(call.p99))?;
+            }
+            writeln!(f)?;
+        }
+        if self.0.lines_late_ms > 0.0 {
+            writeln!(f, "  lines    their proxies were up to {:.0} ms late", self.0.lines_late_ms)?;
+        }
+        Ok(())
+    }
+
     fn checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { checks, violations, checks_per_second: rate, recovery_ms, .. } = self.0;
         writeln!(f, "  checks   {rate:.0} a second")?;
@@ -108,6 +130,12 @@ impl Display for Line<'_> {
         write!(f, "{}: wait {}/{}/{}", figures.scenario, Short(p50), Short(p99), Short(max))?;
         if let Some(onset) = figures.wait_in_onset_ms {
             write!(f, " (onset p99 {})", Short(onset.p99))?;
+        }
+        let worst = &figures.worst_wait_at;
+        for (kind, waits) in [("silence", worst.silence_ms), ("crash", worst.crash_ms)] {
+            if let Some(waits) = waits {
+                write!(f, " {kind} {}/{}", Short(waits.p50), Short(waits.max))?;
+            }
         }
         if let Some(OverloadFigures { changes_per_second, turned_away }) = figures.overload {
             write!(f, " took {changes_per_second}/s, turned away {turned_away};")?;
@@ -159,7 +187,8 @@ impl Display for Incident {
 }
 
 impl Line<'_> {
-    pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, slowest burst, check p99 \
+    pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, worst wait at a failure p50/max, \
+        slowest burst, check p99 \
         call/from due (within bursts, if any); waited and refused per 100,000 healthy; unanswered \
         on all servers; fallback p99; lease shortest/median/longest; cores by role; bad = stale + wrong";
 }

@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 use std::slice;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use inforce_faults::{Flow, ProcessFault, disk};
-use inforce_local::{Node, Process};
+use inforce_local::Process;
 use inforce_protocol::Moment;
 
 use super::server::Server;
-use super::{Servers, TIMEOUT};
+use super::{Servers, TIMEOUT, Upstream};
 use crate::bench::board::Mark;
 use crate::bench::clock::{self, poll, sleep_until};
 use crate::bench::scenario::{Fault, FaultKind, Victim};
@@ -31,11 +30,11 @@ pub(super) struct LocalFault<'a> {
 }
 
 impl Servers {
-    /// This machine's share of `faults`. The leader comes first in `nodes`.
+    /// This machine's share of `faults`.
     pub(super) fn aim<'a>(
         &'a self,
         faults: &[Fault],
-        nodes: &'a [Arc<Node>],
+        Upstream { nodes, relays }: Upstream<'a>,
     ) -> Vec<LocalFault<'a>> {
         let workers = self.size.workers;
         let local = |&fault: &Fault| match fault.victim {
@@ -50,6 +49,14 @@ impl Servers {
                 let processes = slice::from_ref(&server.workers[number % workers]);
                 LocalFault { fault, server: None, processes, excused_tallies: tally..tally + 1 }
             }),
+            Victim::Relay(number) => {
+                let processes = slice::from_ref(&**relays[number]);
+                Some(LocalFault { fault, server: None, processes, excused_tallies: 0..0 })
+            }
+            Victim::Site(site) => {
+                let excused_tallies = self.tallies_by_site().swap_remove(site);
+                Some(LocalFault { fault, server: None, processes: &[], excused_tallies })
+            }
             Victim::AllNodes | Victim::SlowNode => None,
             Victim::Leader | Victim::Follower => {
                 let node =
@@ -110,13 +117,13 @@ impl LocalFault<'_> {
     fn start(&self) {
         match self.process_fault() {
             Some(fault) => self.processes.iter().for_each(|process| fault.signal(process)),
-            None => self.server().set_flow(Flow::Cut),
+            None => self.set_flow(Flow::Cut),
         }
     }
 
     fn end(&self) -> Result<()> {
         let Some(fault) = self.process_fault() else {
-            self.server().set_flow(Flow::Open);
+            self.set_flow(Flow::Open);
             return Ok(());
         };
         if fault != ProcessFault::Freeze {
@@ -127,6 +134,13 @@ impl LocalFault<'_> {
             disk::wipe(self.processes, &self.server().data)?;
         }
         self.processes.iter().try_for_each(|process| fault.heal(process))
+    }
+
+    /// The line of a site is not the servers' to cut.
+    fn set_flow(&self, flow: Flow) {
+        if !matches!(self.fault.victim, Victim::Site(_)) {
+            self.server().set_flow(flow);
+        }
     }
 
     fn process_fault(&self) -> Option<ProcessFault> {

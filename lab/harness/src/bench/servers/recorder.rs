@@ -1,10 +1,12 @@
 //! Reads the workers' tallies as a scenario goes by.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use inforce_faults::Proxy;
 use serde::{Deserialize, Serialize};
 
 use crate::bench::board::{Count, Latency, Tallies};
@@ -30,6 +32,15 @@ pub(crate) struct Checks {
     /// The longest that a server went on refusing after its fault had ended.
     pub recovery: Duration,
     pub usage: BTreeMap<Role, Usage>,
+    pub sites: Vec<SiteChecks>,
+    /// The longest that the proxies of a line have themselves held bytes up.
+    pub lines_late: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SiteChecks {
+    pub counts: Counts,
+    pub call: Histogram,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +80,11 @@ impl Checks {
         self.latencies_in_bursts.add(&other.latencies_in_bursts);
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), Counts::default());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(slot, more)| slot.add(*more));
+        self.sites.resize(self.sites.len().max(other.sites.len()), SiteChecks::default());
+        for (site, more) in self.sites.iter_mut().zip(&other.sites) {
+            site.counts.add(more.counts);
+            site.call.add(&more.call);
+        }
         self.recovery = self.recovery.max(other.recovery);
         for (role, more) in &other.usage {
             let usage = self.usage.entry(*role).or_default();
@@ -80,12 +96,17 @@ impl Checks {
 
 impl Counts {
     fn read(tallies: &Tallies) -> Self {
+        Self::of(tallies, 0..tallies.workers())
+    }
+
+    fn of(tallies: &Tallies, workers: Range<usize>) -> Self {
+        let total = |count| workers.clone().map(|it| tallies.of(it).count(count)).sum();
         Self {
-            answered: tallies.total(Count::Answered),
-            healthy: tallies.total(Count::Healthy),
-            waited: tallies.total(Count::Waited),
-            refused: tallies.total(Count::Refused),
-            excused: tallies.total(Count::Excused),
+            answered: total(Count::Answered),
+            healthy: total(Count::Healthy),
+            waited: total(Count::Waited),
+            refused: total(Count::Refused),
+            excused: total(Count::Excused),
         }
     }
 
@@ -146,11 +167,32 @@ impl Latencies {
     }
 }
 
-/// Records from `begin` until the cue to end.
-pub(super) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) -> Result<Checks> {
+impl SiteChecks {
+    fn read(tallies: &Tallies, sites: &[Range<usize>]) -> Vec<Self> {
+        let read = |(site, workers): (usize, &Range<usize>)| Self {
+            counts: Counts::of(tallies, workers.clone()),
+            call: tallies.histogram_of_site(Latency::Call, site, sites.len()),
+        };
+        sites.iter().enumerate().map(read).collect()
+    }
+
+    fn since(&self, earlier: &Self) -> Self {
+        Self { counts: self.counts.since(earlier.counts), call: self.call.since(&earlier.call) }
+    }
+}
+
+/// Records from `begin` until the cue to end. `sites` has the tallies of each.
+pub(super) fn record(
+    tallies: &Tallies,
+    sites: &[Range<usize>],
+    cues: &Receiver<Cue>,
+    begin: Instant,
+) -> Result<Checks> {
     let mut checks = Checks::default();
     let first = Counts::read(tallies);
     let at_begin = Latencies::read(tallies);
+    let sites_at_begin = SiteChecks::read(tallies, sites);
+    Proxy::take_worst_lateness();
     let mut previous = first;
     let mut before_burst = Latencies::default();
     loop {
@@ -174,5 +216,8 @@ pub(super) fn record(tallies: &Tallies, cues: &Receiver<Cue>, begin: Instant) ->
     checks.length = begin.elapsed();
     checks.counts = Counts::read(tallies).since(first);
     checks.latencies = Latencies::read(tallies).since(&at_begin);
+    let by_site = SiteChecks::read(tallies, sites).into_iter().zip(&sites_at_begin);
+    checks.sites = by_site.map(|(now, before)| now.since(before)).collect();
+    checks.lines_late = Proxy::take_worst_lateness();
     Ok(checks)
 }

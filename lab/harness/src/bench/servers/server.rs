@@ -9,7 +9,9 @@ use inforce_faults::{Flow, Proxy};
 use inforce_link::{Authority, Identity, NodeAddress};
 use inforce_local::{Port, Process};
 
-use super::Site;
+use super::Home;
+use crate::bench::board::Tallies;
+use crate::bench::sites::Site;
 use crate::bench::size::{Shape, Size};
 
 /// With a quarter of the fleet down at random, 1 server in 65,000 has lost all of these.
@@ -21,7 +23,7 @@ pub(super) struct Server {
     /// The tally of its first worker.
     pub first_tally: usize,
     pub data: PathBuf,
-    /// One for each node, and only on a server that will be cut off.
+    /// One for each node and each of its relays, and only on a server that will be cut off.
     proxies: Vec<Proxy>,
     /// Where its agent shares a download, if it does.
     _share: Option<Port>,
@@ -30,7 +32,7 @@ pub(super) struct Server {
 impl Server {
     /// Makes the credentials and command lines of server `number`, and starts nothing.
     pub(super) fn plan(
-        site: &Site,
+        home: &Home,
         size: &Size,
         authority: &Authority,
         number: usize,
@@ -38,45 +40,48 @@ impl Server {
         ports: &[Port],
     ) -> Result<Self> {
         let name = format!("server-{}", number + 1);
-        let tls = site.disk.join("tls").join(&name);
-        let data = site.disk.join("data").join(&name);
+        let tls = home.disk.join("tls").join(&name);
+        let data = home.disk.join("data").join(&name);
         authority.issue(&Identity::Cache(name.parse()?), Authority::DEFAULT_LIFETIME, &tls)?;
         fs::create_dir_all(&data)?;
-        let dialled = site.nodes.iter().map(|node| {
-            site.route.as_ref().filter(|route| route.name == node.name).unwrap_or(node)
-        });
-        let proxies = dialled.filter(|_| proxied).map(proxy).collect::<Result<Vec<_>>>()?;
-
         let mut leasing = vec![format!("--tls={}", tls.display())];
         leasing.extend(size.lease.map(|it| format!("--lease={}", humantime::format_duration(it))));
-        leasing.extend(site.nodes.iter().map(|node| format!("--node={node}")));
-        let routes = site.nodes.iter().zip(&proxies);
-        leasing
-            .extend(routes.map(|(node, via)| format!("--route={}={}", node.name, via.address())));
-        leasing.extend(site.route.iter().filter(|_| !proxied).map(|it| format!("--route={it}")));
+        let site = size.site_of(number);
+        let proxies = dial(home, site.map(|it| &home.sites[it]), proxied, &mut leasing)?;
 
         let share = size.share.then(Port::any).transpose()?;
         if let Some(port) = &share {
-            let address = SocketAddr::new(own_address(&site.nodes[0])?, port.address().port());
+            let address = SocketAddr::new(own_address(&home.nodes[0])?, port.address().port());
             leasing.push(format!("--share={address}"));
         }
 
-        let here = number - site.servers.start;
+        let here = number - home.servers.start;
         let (agent, cache) = if size.shape == Shape::Private {
             (None, leasing)
         } else {
-            let cache = format!("--cache={}", site.memory.join(&name).display());
+            let cache = format!("--cache={}", home.memory.join(&name).display());
             let own = ["agent".to_owned(), format!("--data={}", data.display()), cache.clone()];
             leasing.extend(ports.get(here).map(|port| format!("--http={}", port.address())));
             (
-                Some(site.process(&site.build.inforce, &name, own.into_iter().chain(leasing))),
+                Some(home.process(
+                    size,
+                    &home.build.inforce,
+                    &name,
+                    own.into_iter().chain(leasing),
+                )),
                 vec![cache],
             )
         };
         let first_tally = here * size.workers;
         let tallies = first_tally..first_tally + size.workers;
-        let flags = |tally| [cache.clone(), neighbours(ports, here, tally)].concat();
-        let workers = tallies.map(|tally| worker(site, size, tally, &flags(tally))).collect();
+        // Only the workers of a build that has relays know this flag.
+        let shard = |tally| {
+            let site = site.filter(|_| size.geography.has_relays());
+            let shard = site.map(|site| Tallies::shard(tally, site, home.sites.len()));
+            Vec::from_iter(shard.map(|shard| format!("--shard={shard}")))
+        };
+        let flags = |tally| [cache.clone(), neighbours(ports, here, tally), shard(tally)].concat();
+        let workers = tallies.map(|tally| worker(home, size, tally, &flags(tally))).collect();
         Ok(Self { agent, workers, first_tally, data, proxies, _share: share })
     }
 
@@ -97,6 +102,38 @@ impl Server {
     }
 }
 
+/// Adds the `flags` that say whom a server dials, and returns the proxies if it is `proxied`.
+fn dial(
+    home: &Home,
+    site: Option<&Site>,
+    proxied: bool,
+    flags: &mut Vec<String>,
+) -> Result<Vec<Proxy>> {
+    let mut proxies = Vec::new();
+    let mut via = |peer: &NodeAddress| {
+        if !proxied {
+            return anyhow::Ok(peer.to_string());
+        }
+        let proxy = Proxy::start(resolve(peer)?)?;
+        let route = format!("{}={}", peer.name, proxy.address());
+        proxies.push(proxy);
+        Ok(route)
+    };
+    for node in &home.nodes {
+        let mut routes = site.into_iter().flat_map(|it| &it.routes).chain(&home.route);
+        let route = via(routes.find(|route| route.name == node.name).unwrap_or(node))?;
+        flags.push(format!("--node={node}"));
+        flags.extend((route != node.to_string()).then(|| format!("--route={route}")));
+    }
+    if let Some(site) = site.filter(|site| !site.relays.is_empty()) {
+        flags.push(format!("--site={}", site.name));
+        for relay in &site.relays {
+            flags.push(format!("--relay={}", via(relay)?));
+        }
+    }
+    Ok(proxies)
+}
+
 /// Servers spread evenly over the machine's, as if in other racks. Each worker begins with another,
 /// so that they share a failed server's checks.
 fn neighbours(ports: &[Port], here: usize, tally: usize) -> Vec<String> {
@@ -106,22 +143,18 @@ fn neighbours(ports: &[Port], here: usize, tally: usize) -> Vec<String> {
     ports.map(|port| format!("--fallback=http://{}", port.address())).collect()
 }
 
-fn worker(site: &Site, size: &Size, tally: usize, cache: &[String]) -> Process {
+fn worker(home: &Home, size: &Size, tally: usize, cache: &[String]) -> Process {
     let own = [
         "bench".to_owned(),
         "worker".to_owned(),
-        format!("--board={}", site.memory.display()),
+        format!("--board={}", home.memory.display()),
         format!("--tally={tally}"),
         format!("--tick={}", humantime::format_duration(size.tick)),
         format!("--seed={}", size.seed),
         format!("--grants={}", size.grants),
         format!("--rate={}", size.checks_per_second as f64 / size.all_workers() as f64),
     ];
-    site.process(&site.build.worker, "workers", own.into_iter().chain(cache.iter().cloned()))
-}
-
-fn proxy(node: &NodeAddress) -> Result<Proxy> {
-    Ok(Proxy::start(resolve(node)?)?)
+    home.process(size, &home.build.worker, "workers", own.into_iter().chain(cache.iter().cloned()))
 }
 
 /// The address from which this machine reaches `node`. Other servers can reach it there too.
