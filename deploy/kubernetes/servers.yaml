@@ -68,6 +68,13 @@ spec:
             - name: NODES
               valueFrom:
                 configMapKeyRef: {name: inforce, key: nodes}
+            # Only in a site that has relays of its own.
+            - name: INFORCE_SITE
+              valueFrom:
+                configMapKeyRef: {name: site, key: name, optional: true}
+            - name: INFORCE_RELAY
+              valueFrom:
+                configMapKeyRef: {name: site, key: relays, optional: true}
           ports:
             - {name: https, containerPort: 7402}
             - {name: share, containerPort: 7403}

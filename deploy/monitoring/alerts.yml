@@ -92,6 +92,32 @@ groups:
           summary: "A grant expired {{ $value | humanizeDuration }} ago, and has not been revoked."
           runbook: an-overdue-expiry
 
+  - name: inforce-sites
+    rules:
+      - alert: InforceRelayDown
+        expr: up{job="inforce-relay"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay at {{ $labels.instance }} does not answer."
+          runbook: a-lost-relay-or-site
+
+      - alert: InforceRelayNotReady
+        expr: inforce_relay_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay at {{ $labels.instance }} runs, but cannot grant leases."
+          runbook: a-lost-relay-or-site
+
+      - alert: InforceSiteWithoutRelay
+        expr: max by (site) (inforce_relay_ready or up{job="inforce-relay"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No relay of {{ $labels.site }} can grant leases, so its checks cross to the nodes or are refused."
+          runbook: a-lost-relay-or-site
+
   - name: inforce-servers
     rules:
       - alert: InforceManyServersRefusing
@@ -209,6 +235,7 @@ groups:
       - alert: InforceCertificateExpiring
         expr: |
           (inforce_certificate_expiry_timestamp_seconds
+            or inforce_relay_certificate_expiry_timestamp_seconds
             or inforce_agent_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}
         annotations:

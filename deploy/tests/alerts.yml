@@ -175,6 +175,26 @@ tests:
         eval_time: 25h
         exp_samples: [{labels: '{alertname="InforceReviewOverdue"}', value: 1}]
 
+  - name: one relay of east dies at 5m, and the other loses the nodes at 15m, while west restarts one
+    interval: 1m
+    input_series:
+      - {series: 'up{job="inforce-relay", instance="1", site="east"}', values: 1x4 0x25}
+      - {series: 'inforce_relay_ready{job="inforce-relay", instance="1", site="east"}', values: 1x4 stale}
+      - {series: 'up{job="inforce-relay", instance="2", site="east"}', values: 1x30}
+      - {series: 'inforce_relay_ready{job="inforce-relay", instance="2", site="east"}', values: 1x14 0x15}
+      - {series: 'up{job="inforce-relay", instance="3", site="west"}', values: 1x9 0 1x19}
+      - {series: 'up{job="inforce-relay", instance="4", site="west"}', values: 1x30}
+    promql_expr_test:
+      - expr: &relays count by (alertname, site) (ALERTS{alertname=~"Inforce(Relay|Site).*", alertstate="firing"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="InforceRelayDown", site="east"}', value: 1}]
+      - expr: *relays
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="InforceRelayDown", site="east"}', value: 1}
+          - {labels: '{alertname="InforceRelayNotReady", site="east"}', value: 1}
+          - {labels: '{alertname="InforceSiteWithoutRelay", site="east"}', value: 1}
+
   - name: no archiver runs
     interval: 1m
     input_series:

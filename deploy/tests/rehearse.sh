@@ -34,7 +34,7 @@ dpkg --install /media/dist/inforce_*.deb &>install.log
 systemd-sysusers --inline "u nurse -" "m nurse inforce-workers" "u stranger -" &>>install.log
 systemd-analyze verify --man=no /lib/systemd/system/inforce-*.{service,timer} &>verify.log
 [[ ! -s verify.log ]]
-systemd-analyze security --offline=yes --threshold=25 inforce-{node,agent}.service &>security.log
+systemd-analyze security --offline=yes --threshold=25 inforce-{node,relay,agent}.service &>security.log
 
 step "a node and an agent, on one machine"
 inforce setup cluster node-1=node-1.example >setup.log

@@ -70,8 +70,8 @@ pub use rights::{
 pub use roster::{Drain, Progress};
 pub use size::{CeilingRequest, StateSize};
 pub use status::{
-    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Status,
-    StoppedProvider, TokenWarning, Waits,
+    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, RelayState,
+    RelayStatus, Status, StoppedProvider, TokenWarning, Waits,
 };
 pub use stored::{
     Administration, ApiToken, AuditOutcome, EmergencyAccess, FactKind, InDirectory, Review, Rights,

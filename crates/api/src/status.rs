@@ -1,6 +1,6 @@
 //! `GET /v1/status`: the cluster and its caches, as one node sees them.
 
-use inforce_protocol::{CacheName, ClockTrust, NodeName, Position, Version};
+use inforce_protocol::{CacheName, ClockTrust, NodeName, Position, SiteName, Version};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,11 +33,14 @@ pub struct Status {
     pub in_force: Position,
     /// Every node, the answering one included.
     pub nodes: Vec<NodeStatus>,
-    /// Every cache that it has heard from lately. One that is still loading has not spoken yet.
+    /// Every relay that it has heard from lately, the nodes' own included.
+    #[serde(default)]
+    pub relays: Vec<RelayStatus>,
+    /// Every cache that those have heard from lately. One that is still loading has not spoken yet.
     pub caches: Vec<CacheStatus>,
-    /// The caches that a write is waiting for right now.
+    /// The caches that a write is waiting for right now. So it is for a relay that is `lagging`.
     pub delaying: Vec<Delay>,
-    /// The lengths of the leases that it has granted. Null if none of them is still running.
+    /// The lengths of the caches' leases. Null if none of them is still running.
     pub leases: Option<LeaseLengths>,
     /// The cluster version, which the log is written in.
     #[schema(value_type = u32)]
@@ -118,7 +121,7 @@ pub struct Outage {
 pub struct NodeStatus {
     /// Its name.
     pub name: NodeName,
-    /// Where nodes and caches reach it.
+    /// Where other members reach it.
     pub address: String,
     /// Whether it is on the roster, rather than joining or leaving.
     pub voter: bool,
@@ -144,6 +147,41 @@ pub enum NodeState {
     Stalled,
 }
 
+/// A relay, which holds leases from the nodes and grants shorter ones to caches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RelayStatus {
+    /// Its name, or that of the node that it runs in.
+    pub name: String,
+    /// Its site. Null if it runs in a node.
+    pub site: Option<SiteName>,
+    /// Whether it holds the answering node's lease, and keeps up.
+    pub state: RelayState,
+    /// The last position that it has reported for all its caches.
+    pub applied: Position,
+    /// The length of its latest lease from the answering node: about what its death costs a write.
+    pub lease_ms: u64,
+    /// The time left on its longest lease from the answering node.
+    pub lease_left_ms: u64,
+    /// The caches that hold its leases.
+    pub caches: u32,
+    /// Its round trip to a majority of the nodes.
+    pub round_trip_ms: u64,
+    /// If not, and a cache trusts no clock either, that cache's checks cross to the nodes.
+    pub trusts_clock: bool,
+}
+
+/// Where a relay stands with the answering node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayState {
+    /// It holds a lease and keeps up.
+    Current,
+    /// It holds a lease, but it or one of its caches has fallen behind, so writes wait for it.
+    Lagging,
+    /// It holds no lease: it is down, starting or cut off.
+    Lapsed,
+}
+
 /// One incarnation of a cache.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CacheStatus {
@@ -153,12 +191,17 @@ pub struct CacheStatus {
     pub state: CacheState,
     /// The last position that it has reported.
     pub applied: Position,
-    /// The length of its latest lease from the answering node.
+    /// The relay that it follows.
+    #[serde(default)]
+    pub relay: String,
+    /// That relay's site. Null if it runs in a node.
+    pub site: Option<SiteName>,
+    /// The length of its latest lease.
     pub lease_ms: u64,
-    /// The time left on its longest lease from the answering node.
+    /// The time left on its longest lease.
     pub lease_left_ms: u64,
     /// The clock that its checks go by: `steady` for its own, `host` for its hypervisor's too, or
-    /// `none`, with which each check waits for a round trip to the nodes.
+    /// `none`, with which each check waits for a round trip to its relay.
     #[serde(default)]
     #[schema(value_type = String)]
     pub clock: ClockTrust,
@@ -168,11 +211,11 @@ pub struct CacheStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CacheState {
-    /// It answers checks, which takes leases from a majority, and keeps up.
+    /// It answers checks, and keeps up.
     Current,
     /// It holds a lease but has fallen behind, so writes wait for it.
     Lagging,
-    /// It has no lease from the answering node, or says that it lacks a majority of them.
+    /// It has no lease, or says that it cannot answer in spite of one.
     Refusing,
 }
 
@@ -183,6 +226,11 @@ pub struct Delay {
     pub name: CacheName,
     /// The last position that it has reported.
     pub applied: Position,
+    /// The relay whose report it holds back.
+    #[serde(default)]
+    pub relay: String,
+    /// That relay's site. Null if it runs in a node.
+    pub site: Option<SiteName>,
     /// The longest that it can still delay the change: after that, it is fenced out.
     pub lease_left_ms: u64,
 }

@@ -33,7 +33,8 @@ pub struct MemberEntry {
     pub pid: Option<u32>,
     /// The command line that starts it.
     pub argv: Vec<String>,
-    /// Its state, and nothing else.
+    /// Its state, and nothing else. A relay has none.
+    #[serde(default, skip_serializing_if = "is_empty")]
     pub data: PathBuf,
     /// Its credentials.
     pub tls: PathBuf,
@@ -51,6 +52,10 @@ pub struct MemberEntry {
     /// The site of a relay, or of a server that uses such relays.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub site: Option<SiteName>,
+}
+
+fn is_empty(path: &Path) -> bool {
+    path.as_os_str().is_empty()
 }
 
 impl ClusterFile {
@@ -101,7 +106,7 @@ impl Fleet {
             url: Some(relay.url.clone()),
             address: Some(relay.address.to_string()),
             site: Some(relay.site),
-            ..MemberEntry::new(&relay.name, relay, &relay.data, &relay.tls)
+            ..MemberEntry::new(&relay.name, relay, Path::new(""), &relay.tls)
         });
         let servers = self.servers().into_iter().map(|server| MemberEntry {
             url: server.url.clone(),

@@ -38,8 +38,6 @@ pub struct Relay {
     pub url: String,
     /// Its credentials.
     pub tls: PathBuf,
-    /// Its state, and nothing else.
-    pub data: PathBuf,
     pub(crate) process: Process,
 }
 

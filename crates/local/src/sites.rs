@@ -32,14 +32,12 @@ impl Fleet {
         let mut directory = self.directory.lock();
         let name = format!("relay-{}", index + 1);
         let tls = directory.tls(&name, &Identity::Relay { name: name.parse()?, site })?;
-        let data = directory.data(&name)?;
         let address = directory.link_port(&name)?;
         let http = directory.http_port(&name)?;
         let nodes = self.node_addresses();
         let routes = if config.proxied_relays { self.routes(&name, &nodes)? } else { Vec::new() };
         let argv = self
             .command("relay", &tls)
-            .flag("--data", [data.display()])
             .flag("--clock", config.clock)
             .flag("--listen", [address])
             .flag("--http", [http])
@@ -48,7 +46,7 @@ impl Fleet {
             .flag("--route", routes)
             .finish(&config.relay_args);
         let process = Process::new(argv, directory.log(&name));
-        Ok(Relay { name, site, address, url: url(http), tls, data, process })
+        Ok(Relay { name, site, address, url: url(http), tls, process })
     }
 
     /// The relays of a site as `NAME=ADDRESS`, for a `server` that may have to dial proxies.

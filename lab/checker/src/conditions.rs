@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    history::{Event, Fault, Moment, Reach, Server, Span, Stage, StallMonitor},
+    history::{Event, Fault, Moment, Reach, RelayFault, Server, Span, Stage, StallMonitor},
     leases::Lengths,
 };
 
@@ -25,6 +25,7 @@ pub(crate) struct Conditions<'a> {
     pub(crate) stage: Option<&'a Stage>,
     pub(crate) faults: Vec<&'a Fault>,
     pub(crate) leases: Lengths<'a>,
+    pub(crate) relay_leases: Lengths<'a>,
     /// When servers could reach only a node that was isolated.
     stranded: Vec<(&'a [Server], Span)>,
     stalls: BTreeMap<StallMonitor, Spans>,
@@ -50,11 +51,13 @@ impl<'a> Conditions<'a> {
             }
         }
         this.stalls = stalls.into_iter().map(|(who, spans)| (who, Spans::of(spans))).collect();
-        this.node_trouble = this
-            .during(|reach| matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Outage));
+        this.node_trouble = this.during(|reach| {
+            matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Split(_) | Reach::Outage)
+        });
         if let Some(stage) = this.stage {
             this.starved = this.starvation(stage.lease.unwrap_or(ADAPTIVE_SLACK));
-            this.leases = Lengths::gather(stage, events);
+            this.leases = Lengths::of_servers(stage, events);
+            this.relay_leases = Lengths::of_relays(stage, events);
         }
         this
     }
@@ -65,23 +68,51 @@ impl<'a> Conditions<'a> {
 
     /// When a server has leave to refuse.
     pub(crate) fn unhealthy(&self, server: Server) -> Spans {
-        let hit = self.faults.iter().filter(|fault| match &fault.reach {
-            Reach::Silenced(servers) | Reach::Relayed(servers) | Reach::Hampered(servers) => {
-                servers.contains(&server)
-            }
+        self.until_recovered(|reach| match reach {
+            Reach::Silenced(servers)
+            | Reach::Relayed(servers)
+            | Reach::Hampered(servers)
+            | Reach::Split(servers)
+            | Reach::Relays(RelayFault { cut_off: servers, .. }) => servers.contains(&server),
             reach => *reach == Reach::Outage,
-        });
+        })
+    }
+
+    /// When a server may have to do without the relays of its site.
+    pub(crate) fn detoured(&self, server: Server) -> Spans {
+        self.until_recovered(
+            |reach| matches!(reach, Reach::Relays(fault) if fault.detoured.contains(&server)),
+        )
+    }
+
+    fn until_recovered(&self, wanted: impl Fn(&Reach) -> bool) -> Spans {
+        let hit = self.faults.iter().filter(|fault| wanted(&fault.reach));
         Spans::of(hit.map(|fault| Span { to: fault.span.to + RECOVERY_TIME, ..fault.span }))
     }
 
-    /// When every lease that a server ever got has run out.
+    /// When every lease that a server ever got has run out. If it still reaches a relay, that is
+    /// when the relay's own have, since a relay grants only what it holds (T1).
     pub(crate) fn leaseless(&self, server: Server) -> Spans {
-        let hit = self.faults.iter().filter(|fault| match &fault.reach {
-            Reach::Silenced(servers) => servers.contains(&server),
-            reach => *reach == Reach::Outage,
+        let lapses = self.faults.iter().flat_map(|fault| match &fault.reach {
+            Reach::Silenced(servers) if servers.contains(&server) => {
+                self.leases.lapsed(&[server], fault.held)
+            }
+            Reach::Relays(RelayFault { relays, cut_off, .. }) if cut_off.contains(&server) => {
+                self.relay_leases.lapsed(relays, fault.held)
+            }
+            Reach::Split(servers) if servers.contains(&server) => {
+                self.relay_leases.lapsed(&[], fault.held)
+            }
+            Reach::Outage => self.relay_leases.lapsed(&[], fault.held),
+            _ => Vec::new(),
         });
-        let cuts = hit.map(|fault| fault.held).chain(self.stranded(server).0);
-        Spans::of(cuts.flat_map(|cut| self.leases.lapsed(server, cut)))
+        let stranded = self.stranded(server).0.into_iter();
+        Spans::of(lapses.chain(stranded.flat_map(|cut| self.relay_leases.lapsed(&[], cut))))
+    }
+
+    /// When a server was cut off together with its site.
+    pub(crate) fn in_a_cut_site(&self, server: Server) -> Spans {
+        self.during(|reach| matches!(reach, Reach::Relays(it) if it.cut_off.contains(&server)))
     }
 
     /// When a server could reach only a node that was isolated.
@@ -161,7 +192,7 @@ fn isolation(events: &[Event], node: &str) -> Spans {
 pub(crate) struct Spans(Vec<Span>);
 
 impl Spans {
-    fn of(spans: impl IntoIterator<Item = Span>) -> Self {
+    pub(crate) fn of(spans: impl IntoIterator<Item = Span>) -> Self {
         let mut spans: Vec<_> = spans.into_iter().filter(|span| span.from <= span.to).collect();
         spans.sort_unstable_by_key(|span| span.from);
         spans.dedup_by(|next, kept| {

@@ -11,6 +11,8 @@ use crate::ward::{Op, Triple, Ward};
 pub type Position = u64;
 /// A server's number, from zero.
 pub type Server = usize;
+/// A relay's number, from zero, whether it runs in a node or apart.
+pub type Relay = usize;
 /// A node's name.
 pub type Node = String;
 
@@ -40,24 +42,26 @@ pub enum Event {
     Offer(Offer),
     /// The nemesis made agents load a snapshot from another.
     Sharing(Sharing),
-    /// A node was asked for its leases. Recorded only where their lengths adapt.
+    /// A node was asked for the leases that servers hold from relays.
     Leases(Leases),
     /// Throughout the span, these servers could reach no node but this one.
     OneNodeLeft(Vec<Server>, Node, Span),
-    /// Throughout the span, this node could bring a server no leases from a majority.
+    /// Throughout the span, this node's relay could get no leases from a majority, or reach no server.
     Isolated(Node, Span),
     /// Part of a run with several histories, which has rules of its own.
     Restores(crate::restores::Record),
+    /// A node was asked for the leases that it has granted to relays.
+    RelayLeases(Leases),
 }
 
-/// What is known of the leases that one node granted between two looks at its status.
+/// What is known of the leases that were granted between two looks at one node's status.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leases {
     /// The node.
     pub node: Node,
     /// From before the previous look until after this one.
     pub span: Span,
-    /// For each server, the milliseconds within which all its leases end, from the end of the span.
+    /// For each holder, the milliseconds within which all its leases end, from the end of the span.
     /// None if the node died without saying.
     pub left_ms: Option<Vec<u16>>,
 }
@@ -88,7 +92,7 @@ pub struct Offer {
 }
 
 /// The setting of a run on one machine.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stage {
     /// The length of every cache's leases, unless it adapts.
     pub lease: Option<Duration>,
@@ -96,6 +100,8 @@ pub struct Stage {
     pub nodes: usize,
     /// How many servers there are.
     pub servers: usize,
+    /// What the lines between the members add to a write, by their length alone.
+    pub travel: Duration,
 }
 
 /// A batch of changes under one idempotency key.
@@ -225,10 +231,26 @@ pub enum Reach {
     Hampered(Vec<Server>),
     /// A minority of the nodes, or the roster. Writes and checks must go on.
     Minority,
-    /// The links between all nodes. No write may succeed, and checks must go on.
+    /// The log's links between all nodes. No write may succeed, and checks must go on.
     Leaderless,
     /// A majority of the nodes. No write may succeed, and every server must refuse.
     Outage,
+    /// All links between all nodes. No write may succeed. These servers have only the nodes' own
+    /// relays, and must refuse. Checks must go on in the sites.
+    Split(Vec<Server>),
+    /// Relays apart from the nodes. They may delay a write by one lease of their own.
+    Relays(RelayFault),
+}
+
+/// A fault on relays. A server that is listed in neither way must not notice it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayFault {
+    /// The relays.
+    pub relays: Vec<Relay>,
+    /// Servers that are left only the nodes' relays. They must answer, but their checks may travel.
+    pub detoured: Vec<Server>,
+    /// Servers that are cut off with the relays. They must refuse once the relays' leases have ended.
+    pub cut_off: Vec<Server>,
 }
 
 /// A thread that has nothing to do with the product, and measures the machine.

@@ -1,19 +1,29 @@
-//! How long the leases were, on which the rules about time rest: fixed, or as the nodes granted them.
+//! How long the leases were, on which the rules about time rest: fixed, or as they were granted.
 //!
 //! Each node's status is read again and again. A lease that was granted between two looks ends by
 //! the time that the second one shows, so it is no longer than from the first look until then.
+//! There are two tiers: a server needs a lease from any one relay, and a relay needs leases from a
+//! majority of the nodes.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::history::{Event, Leases, Moment, Server, Span, Stage};
+use crate::history::{Event, Leases, Moment, Span, Stage};
 
-/// No adaptive lease is longer, whatever a node says, or leaves unsaid when it dies.
-const LONGEST: Duration = Duration::from_millis(1_500);
+/// No server's adaptive lease is longer, whatever a node says.
+const LONGEST_OF_A_SERVER: Duration = Duration::from_millis(1_500);
+/// No relay's is, whatever a node says, or leaves unsaid when it dies.
+const LONGEST_OF_A_RELAY: Duration = Duration::from_secs(2);
+/// What a relay may have granted that no look has seen, since it died or was cut off first: the
+/// default of `--longest-lease`, and one turn for which it held the request (T7).
+const UNSEEN: Duration = Duration::from_millis(110);
 
+/// The leases of one tier. Its holders are servers or relays, by their numbers.
 #[derive(Default)]
 pub(crate) struct Lengths<'a> {
     fixed: Option<Duration>,
-    majority: usize,
+    /// How many nodes must have seen a lease for it to count.
+    quorum: usize,
+    least: Duration,
     /// For each node, in order.
     looks: Vec<Vec<Look<'a>>>,
 }
@@ -21,25 +31,34 @@ pub(crate) struct Lengths<'a> {
 struct Look<'a> {
     leases: &'a Leases,
     most_left_ms: Option<u16>,
+    longest: Duration,
 }
 
 impl<'a> Lengths<'a> {
-    pub(crate) fn gather(stage: &Stage, events: &'a [Event]) -> Self {
-        let mut nodes = BTreeMap::<_, Vec<_>>::new();
-        for event in events {
-            let Event::Leases(leases) = event else { continue };
-            let most_left_ms = leases.left_ms.iter().flatten().copied().max();
-            nodes.entry(&leases.node).or_default().push(Look { leases, most_left_ms });
-        }
-        let mut looks: Vec<_> = nodes.into_values().collect();
-        looks.iter_mut().for_each(|looks| looks.sort_by_key(|look| look.leases.span.from));
-        Self { fixed: stage.lease, majority: stage.nodes / 2 + 1, looks }
+    pub(crate) fn of_servers(stage: &Stage, events: &'a [Event]) -> Self {
+        let leases = events.iter().filter_map(|event| match event {
+            Event::Leases(leases) => Some(leases),
+            _ => None,
+        });
+        let looks = by_node(leases, LONGEST_OF_A_SERVER);
+        Self { fixed: stage.lease, quorum: 1, least: UNSEEN, looks }
     }
 
-    /// The parts of `cut` in which a server has no lease, if no request that it sends then is granted.
+    /// One node that is frozen, and of whose leases nothing is known, excuses nothing.
+    pub(crate) fn of_relays(stage: &Stage, events: &'a [Event]) -> Self {
+        let leases = events.iter().filter_map(|event| match event {
+            Event::RelayLeases(leases) => Some(leases),
+            _ => None,
+        });
+        let looks = by_node(leases, LONGEST_OF_A_RELAY);
+        Self { fixed: None, quorum: stage.nodes / 2 + 1, least: Duration::ZERO, looks }
+    }
+
+    /// The parts of `cut` in which these holders, or if there are none all, have no lease, if no
+    /// request that they send then is granted.
     ///
     /// An earlier request may still be granted, but that lease counts from when it was sent (C2).
-    pub(crate) fn lapsed(&self, server: Server, cut: Span) -> Vec<Span> {
+    pub(crate) fn lapsed(&self, holders: &[usize], cut: Span) -> Vec<Span> {
         if let Some(lease) = self.fixed {
             return vec![Span { from: cut.from + lease, ..cut }];
         }
@@ -50,51 +69,60 @@ impl<'a> Lengths<'a> {
         let next_looks = looks.iter().skip(1).map(|(_, look)| look.leases.span.from);
         let mut ends = vec![Moment(0); self.looks.len()];
         let until_next = looks.iter().zip(next_looks.chain([cut.to])).map(|((node, look), to)| {
-            let from = look.leases.span.from;
-            ends[*node] = ends[*node].max(look.end(&[server], cut.from));
-            Span { from: self.of_majority(ends.clone()).max(from).max(cut.from), to }
+            let from = look.leases.span.from.max(cut.from + self.least);
+            ends[*node] = ends[*node].max(look.end(holders, cut.from));
+            Span { from: self.of_quorum(ends.clone()).max(from), to }
         });
         until_next.collect()
     }
 
-    /// The longest lease that these servers, or if there are none any server, held during `span`.
-    pub(crate) fn longest(&self, servers: &[Server], span: Span) -> Duration {
+    /// The longest lease that these holders, or if there are none any holder, had during `span`.
+    pub(crate) fn longest(&self, holders: &[usize], span: Span) -> Duration {
         let of_node = |looks: &Vec<Look>| {
             let running =
-                bearing_on(looks, span).iter().filter(|it| it.end(servers, span.to) > span.from);
-            running.map(|look| look.length(servers)).max().unwrap_or_default()
+                bearing_on(looks, span).iter().filter(|it| it.end(holders, span.to) > span.from);
+            running.map(|look| look.length(holders)).max().unwrap_or_default()
         };
-        self.fixed.unwrap_or_else(|| self.of_majority(self.looks.iter().map(of_node).collect()))
+        let granted = || self.of_quorum(self.looks.iter().map(of_node).collect()).max(self.least);
+        self.fixed.unwrap_or_else(granted)
     }
 
-    /// A cache needs a majority's leases, and a write a majority's vouches. So one node that is
-    /// frozen, and of whose leases nothing is known, excuses nothing.
-    fn of_majority<T: Copy + Default + Ord>(&self, mut by_node: Vec<T>) -> T {
+    fn of_quorum<T: Copy + Default + Ord>(&self, mut by_node: Vec<T>) -> T {
         by_node.sort_unstable_by(|one, other| other.cmp(one));
-        by_node.get(self.majority.saturating_sub(1)).copied().unwrap_or_default()
+        by_node.get(self.quorum.saturating_sub(1)).copied().unwrap_or_default()
     }
+}
+
+fn by_node<'a>(all: impl Iterator<Item = &'a Leases>, longest: Duration) -> Vec<Vec<Look<'a>>> {
+    let mut nodes = BTreeMap::<_, Vec<_>>::new();
+    for leases in all {
+        let most_left_ms = leases.left_ms.iter().flatten().copied().max();
+        nodes.entry(&leases.node).or_default().push(Look { leases, most_left_ms, longest });
+    }
+    let mut looks: Vec<_> = nodes.into_values().collect();
+    looks.iter_mut().for_each(|looks| looks.sort_by_key(|look| look.leases.span.from));
+    looks
 }
 
 /// The looks whose leases may have been running at some time in `span`.
 fn bearing_on<'a, 'b>(looks: &'b [Look<'a>], span: Span) -> &'b [Look<'a>] {
-    let later = &looks[looks.partition_point(|it| it.leases.span.to + LONGEST < span.from)..];
+    let later = &looks[looks.partition_point(|it| it.leases.span.to + it.longest < span.from)..];
     &later[..later.partition_point(|it| it.leases.span.from <= span.to)]
 }
 
 impl Look<'_> {
-    fn left(&self, servers: &[Server]) -> Duration {
-        let of_servers = |all: &Vec<u16>| servers.iter().map(|&server| all[server]).max();
-        let left_ms = self.leases.left_ms.as_ref().and_then(of_servers).or(self.most_left_ms);
-        left_ms.map_or(LONGEST, |ms| Duration::from_millis(ms.into()))
+    fn left(&self, holders: &[usize]) -> Duration {
+        let of_holders = |all: &Vec<u16>| holders.iter().map(|&holder| all[holder]).max();
+        let left_ms = self.leases.left_ms.as_ref().and_then(of_holders).or(self.most_left_ms);
+        left_ms.map_or(self.longest, |ms| Duration::from_millis(ms.into()).min(self.longest))
     }
 
-    fn length(&self, servers: &[Server]) -> Duration {
-        (self.leases.span.length() + self.left(servers)).min(LONGEST)
+    fn length(&self, holders: &[usize]) -> Duration {
+        (self.leases.span.length() + self.left(holders)).min(self.longest)
     }
 
     /// When its leases have ended, if they were all asked for by `asked_by`.
-    fn end(&self, servers: &[Server], asked_by: Moment) -> Moment {
-        let left = self.left(servers).min(LONGEST);
-        (self.leases.span.to + left).min(asked_by + self.length(servers))
+    fn end(&self, holders: &[usize], asked_by: Moment) -> Moment {
+        (self.leases.span.to + self.left(holders)).min(asked_by + self.length(holders))
     }
 }

@@ -78,11 +78,13 @@ pub enum Count {
     Refused,
     RefusedLeaseless,
     RefusedStranded,
+    RefusedInACutSite,
     RefusedOverdue,
     RefusedStarved,
     RefusedUnderModel,
     RefusedBesideOldNodes,
     OwedAnAnswer,
+    OwedOnADetour,
     Due,
     Sent,
     SentLate,
@@ -105,6 +107,8 @@ pub enum Count {
     WaitsTimed,
     WaitsTimedInSilence,
     WaitsTimedByShortLease,
+    WaitsTimedBehindRelays,
+    WaitsTimedBesideLarge,
 }
 
 impl Count {
@@ -135,7 +139,8 @@ impl Count {
             Self::ByNeighbour => "  answered by a neighbour",
             Self::Refused => "checks refused",
             Self::RefusedLeaseless => "  as they had to be, for want of a lease",
-            Self::RefusedStranded => "    behind a feeder that was cut from the other nodes",
+            Self::RefusedStranded => "    behind one node, which was cut from the others",
+            Self::RefusedInACutSite => "    in a site that was cut off",
             Self::RefusedOverdue => "  since the answer depended on an expiry that was overdue",
             Self::RefusedStarved => "  on a healthy server, excused by a stall of the machine",
             Self::RefusedUnderModel => "  under a model",
@@ -143,6 +148,7 @@ impl Count {
                 "  beside old nodes, by a server that had not heard the new ones"
             }
             Self::OwedAnAnswer => "checks that had no excuse to refuse",
+            Self::OwedOnADetour => "  on a server whose site had lost all its relays",
             Self::Due => "writes that fell due at the rate asked for",
             Self::Sent => "  sent",
             Self::SentLate => "  sent over 100 ms late",
@@ -164,6 +170,8 @@ impl Count {
             Self::SharedInPart => "snapshots that a node had to finish for another agent",
             Self::WaitsTimed => "waits held against the bound",
             Self::WaitsTimedInSilence => "  while a cache was unreachable",
+            Self::WaitsTimedBehindRelays => "  while a relay had failed, or its site was cut off",
+            Self::WaitsTimedBesideLarge => "  of small writes, while a large request was under way",
             Self::WaitsTimedByShortLease => "    and its lease was known to be under 250 ms",
         }
     }

@@ -8,6 +8,7 @@ mod administrator;
 mod clock;
 mod event_log;
 mod flags;
+mod geography;
 mod http_probe;
 mod judge;
 mod lease_monitor;

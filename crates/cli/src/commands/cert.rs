@@ -183,7 +183,9 @@ pub(super) fn ensure_one_site(authority: &Authority, identity: &Identity) -> Res
             && (other == name && elsewhere != site)
         {
             let advice = "choose another name, or run `inforce cert revoke-relay` first";
-            return Err(anyhow!("the site {elsewhere} has a relay {name}: {advice}").context(BadInput));
+            return Err(
+                anyhow!("the site {elsewhere} has a relay {name}: {advice}").context(BadInput)
+            );
         }
     }
     Ok(())

@@ -5,12 +5,13 @@ mod pauses;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use inforce_api::{CacheState, NodeState};
+use inforce_api::{CacheState, NodeState, RelayState};
 use inforce_link::{Credentials, Dialer, Identity, KEY_FILE, NodeAddress, Purpose};
+use inforce_protocol::SiteName;
 use inforce_worker::{Cache, ClockSetting, Demand};
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
@@ -22,7 +23,10 @@ use crate::output::{Output, count, table, word};
 
 const RENEW_WITHIN: SignedDuration = SignedDuration::from_hours(30 * 24);
 
-/// Check this machine's clock, memory, limits and certificates, and that it reaches the nodes
+/// A handshake takes 3 round trips. Beyond this, a server's leases would not cover its own.
+const NEAR_RELAY: Duration = Duration::from_millis(100);
+
+/// Check this machine's clock, memory, limits and certificates, and that it reaches its peers
 ///
 /// Give it the flags, variables or config file of the member that runs here. It exits with 1 if
 /// anything fails; warnings do not count.
@@ -43,6 +47,12 @@ pub(crate) struct Args {
     /// The same, as a node's own flags name them.
     #[arg(long = "peer", value_name = "NAME=ADDR", value_delimiter = ',')]
     peers: Vec<NodeAddress>,
+    /// This server's site.
+    #[arg(long, value_name = "SITE", requires = "relays")]
+    site: Option<SiteName>,
+    /// The relays of that site, to dial too.
+    #[arg(long = "relay", value_name = "NAME=ADDR", value_delimiter = ',', requires = "site")]
+    relays: Vec<NodeAddress>,
     /// Dial a node at another address than its own.
     #[arg(long = "route", value_name = "NAME=ADDR", value_delimiter = ',')]
     routes: Vec<NodeAddress>,
@@ -92,6 +102,11 @@ pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
     let dials =
         args.nodes.iter().map(async |node| Finding::new(node.name, dial(&args, node).await));
     findings.extend(join_all(dials).await);
+    if let Some(site) = args.site {
+        let dial =
+            async |it: &NodeAddress| Finding::new(it.name, dial_relay(&args, site, it).await);
+        findings.extend(join_all(args.relays.iter().map(dial)).await);
+    }
     findings.extend(args.cache.iter().map(|path| Finding::new("cache", cache(path))));
     if args.connection.is_given() {
         findings.push(Finding::new("cluster", cluster(&args.connection).await));
@@ -104,6 +119,11 @@ pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
 }
 
 impl Args {
+    fn dialer(&self) -> Result<Dialer> {
+        let Some(tls) = &self.tls else { anyhow::bail!("give --tls to dial it with") };
+        Ok(Dialer::new(Credentials::load(tls)?, self.routes.clone()))
+    }
+
     /// With `--cluster`, whatever was not given is taken from its first server.
     fn stand_in_for_first_server(&mut self) -> Result<()> {
         let Some(cluster) = self.connection.cluster_file()? else { return Ok(()) };
@@ -112,6 +132,11 @@ impl Args {
         self.cache = self.cache.take().or(server.cache);
         if self.nodes.is_empty() {
             self.nodes = cluster.nodes.iter().filter_map(|node| node.node_address()).collect();
+            self.site = self.site.or(server.site);
+        }
+        if self.relays.is_empty() {
+            let own = cluster.relays.iter().filter(|relay| relay.site == self.site);
+            self.relays = own.filter_map(|relay| relay.node_address()).collect();
         }
         Ok(())
     }
@@ -132,13 +157,31 @@ fn certificate(tls: &Path) -> Verdict {
 }
 
 async fn dial(args: &Args, node: &NodeAddress) -> Verdict {
-    let Some(tls) = &args.tls else { anyhow::bail!("give --tls to dial it with") };
-    let dialer = Dialer::new(Credentials::load(tls)?, args.routes.clone());
-    let is_cache = matches!(dialer.identity(), Identity::Cache(_));
+    let dialer = args.dialer()?;
+    let purpose = match dialer.identity() {
+        Identity::Cache(_) => Purpose::Lease,
+        Identity::Relay { .. } => Purpose::Feed,
+        _ => Purpose::Operate,
+    };
     let started = Instant::now();
-    let link = dialer.dial(node, if is_cache { Purpose::Lease } else { Purpose::Operate }).await;
+    let link = dialer.dial(node, purpose).await;
     link.map_err(|error| anyhow::anyhow!("at {}: {error}", node.address))?;
     Ok((Grade::Ok, format!("proved its name at {} in {:.0?}", node.address, started.elapsed())))
+}
+
+async fn dial_relay(args: &Args, site: SiteName, relay: &NodeAddress) -> Verdict {
+    let NodeAddress { name, address } = relay;
+    let dialer = args.dialer()?;
+    let started = Instant::now();
+    let link = dialer.dial_relay(name.as_str().parse()?, site, address, Purpose::Lease).await;
+    link.map_err(|error| anyhow::anyhow!("at {address}, as a relay of {site}: {error}"))?;
+    let took = started.elapsed();
+    let proof = format!("proved its name and its site at {address} in {took:.0?}");
+    Ok(if took > NEAR_RELAY {
+        (Grade::Warning, format!("{proof}: if it is that far away, checks here wait for it"))
+    } else {
+        (Grade::Ok, proof)
+    })
 }
 
 fn cache(path: &Path) -> Verdict {
@@ -156,9 +199,14 @@ async fn cluster(connection: &Connection) -> Verdict {
     let current = status.caches.iter().filter(|cache| cache.state == CacheState::Current).count();
     let nodes = status.nodes.len();
     let caches = status.caches.len();
-    let grade = if (serving, current) == (nodes, caches) { Grade::Ok } else { Grade::Warning };
-    Ok((
-        grade,
-        format!("{leader} leads; {serving}/{nodes} nodes serve, {current}/{caches} caches current"),
-    ))
+    let mut is_whole = (serving, current) == (nodes, caches);
+    let mut detail =
+        format!("{leader} leads; {serving}/{nodes} nodes serve, {current}/{caches} caches current");
+    let apart = Vec::from_iter(status.relays.iter().filter(|relay| relay.site.is_some()));
+    if !apart.is_empty() {
+        let current = apart.iter().filter(|relay| relay.state == RelayState::Current).count();
+        is_whole &= current == apart.len();
+        detail += &format!(", {current}/{} relays of sites current", apart.len());
+    }
+    Ok((if is_whole { Grade::Ok } else { Grade::Warning }, detail))
 }

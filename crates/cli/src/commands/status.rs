@@ -1,23 +1,18 @@
-//! `inforce status`: the nodes, the caches, and who is delaying writes.
+//! `inforce status`: the nodes, the relays, the caches, and who is delaying writes.
+
+mod fleet;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use inforce_api::{
-    CacheState, CacheStatus, LeaseLengths, NodeState, Outage, StateSize, Status, TokenWarning,
-};
-use inforce_protocol::ClockTrust;
+use inforce_api::{NodeState, Outage, StateSize, Status, TokenWarning};
 
-use super::doctor::QUICKER_CLOCK;
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
-use crate::output::{Output, alarm, count, harmless, table, word};
+use crate::output::{Output, alarm, harmless, table, word};
 use crate::wording::MEGABYTE;
 
-/// More caches than this are listed only when something is wrong with them.
-const SCREENFUL: usize = 20;
-
-/// Show the nodes, the leader, the caches, and who is delaying writes
+/// Show the nodes, the leader, the relays, the caches, and who is delaying writes
 ///
 /// It is the view of the first node that answers, so that it works without a majority. Exits with 75
 /// if that node knows of no server that answers checks, or cannot reach a majority.
@@ -26,7 +21,7 @@ const SCREENFUL: usize = 20;
   inforce status --cluster demo
   inforce status --url https://node-1.example:7401 --token-file ~/.inforce-token --json")]
 pub(crate) struct Args {
-    /// List every cache, even in a large fleet.
+    /// List every relay and cache, even in a large fleet.
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -35,7 +30,9 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let status = args.connection.client()?.status().await?;
-    let parts = [summary(&status), nodes(&status), caches(&status, args.all), delays(&status)];
+    let parts =
+        [summary(&status), nodes(&status)].into_iter().chain(fleet::relays(&status, args.all));
+    let parts = parts.chain([fleet::caches(&status, args.all), fleet::delays(&status)]);
     if let Some(Outage { summary, .. }) = status.outage.as_ref().filter(|_| output == Output::Text)
     {
         alarm(format_args!("OUTAGE: {summary}"))?;
@@ -125,35 +122,6 @@ fn nodes(status: &Status) -> String {
     table(["NODE", "ADDRESS", "ROLE", "STATE", "VOUCHED"], rows)
 }
 
-fn caches(status: &Status, all: bool) -> String {
-    let is_current = |cache: &&CacheStatus| cache.state == CacheState::Current;
-    let all = all || status.caches.len() <= SCREENFUL;
-    let mut listed: Vec<_> = status.caches.iter().filter(|c| all || !is_current(c)).collect();
-    listed.sort_by_key(|cache| (cache.name.as_str().len(), cache.name));
-    let current = status.caches.iter().filter(is_current).count();
-    let mut tally = format!("{current} of {} current.", count(status.caches.len(), "cache"));
-    if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
-        tally += &format!("\nLeases last {shortest_ms} to {longest_ms} ms, median {median_ms}.");
-    }
-    let without_clock = status.caches.iter().filter(|it| it.clock == ClockTrust::None).count();
-    if without_clock > 0 {
-        tally += &format!(
-            "\nOn {}, no clock is trusted, so each check waits for a round trip to the nodes. \
-             {QUICKER_CLOCK}",
-            count(without_clock, "cache")
-        );
-    }
-    if listed.is_empty() {
-        return tally;
-    }
-    let rows = listed.iter().map(|cache| {
-        let [lease, left] = [cache.lease_ms, cache.lease_left_ms].map(|ms| format!("{ms} ms"));
-        let [name, applied] = [cache.name.to_string(), cache.applied.to_string()];
-        [name, word(cache.state), applied, lease, left, word(cache.clock)]
-    });
-    format!("{}\n\n{tally}", table(["CACHE", "STATE", "APPLIED", "LEASE", "LEFT", "CLOCK"], rows))
-}
-
 fn stopped_providers(status: &Status) -> Option<String> {
     let rows = status.stopped_providers.iter().map(|it| [harmless(&it.name), it.why.clone()]);
     let advice = "Whoever they deactivate keeps their access. Issue each a token with the root \
@@ -185,19 +153,6 @@ fn tokens(status: &Status) -> Option<String> {
                   `inforce admin revoke-token`.";
     let tokens = table(["TOKEN OF", "ID", "EXPIRES", "WARNING"], rows);
     (!status.token_warnings.is_empty()).then(|| format!("{tokens}\n\n{advice}"))
-}
-
-fn delays(status: &Status) -> String {
-    if !status.reaches_majority || status.leader.is_none() {
-        return format!("No write can succeed through {} now.", status.node);
-    }
-    if status.delaying.is_empty() {
-        return "Nobody is delaying writes.".to_owned();
-    }
-    let rows = status.delaying.iter().map(|delay| {
-        [delay.name.to_string(), delay.applied.to_string(), format!("{} ms", delay.lease_left_ms)]
-    });
-    table(["DELAYING WRITES", "APPLIED", "FOR AT MOST"], rows)
 }
 
 #[cfg(test)]

@@ -69,6 +69,7 @@ impl Api {
             leases: LeaseLengths::of(
                 listed.iter().filter(|it| it.lease_left_ms > 0).map(|it| it.lease_ms),
             ),
+            relays: Vec::new(),
             caches: listed,
             delaying: caches
                 .iter()
@@ -299,6 +300,8 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
         name: cache.name,
         state,
         applied: cache.applied,
+        relay: String::new(),
+        site: None,
         lease_ms: cache.lease.as_millis() as u64,
         lease_left_ms: lease_left_ms(cache),
         clock: cache.clock,
@@ -306,7 +309,13 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
 }
 
 fn delay(cache: &CacheView) -> Delay {
-    Delay { name: cache.name, applied: cache.applied, lease_left_ms: lease_left_ms(cache) }
+    Delay {
+        name: cache.name,
+        applied: cache.applied,
+        relay: String::new(),
+        site: None,
+        lease_left_ms: lease_left_ms(cache),
+    }
 }
 
 fn lease_left_ms(cache: &CacheView) -> u64 {

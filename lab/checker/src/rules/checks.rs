@@ -16,6 +16,8 @@ use crate::{
 /// The longest that a healthy server may keep a check waiting for an adaptive lease. The workers'
 /// grace period is longer, and would by itself hide a failover that had become slow.
 const LONGEST_LAPSE: Duration = Duration::from_millis(300);
+/// A server that turns to the nodes' relays must connect, shake hands, be admitted, follow and ask.
+const DETOUR_ROUND_TRIPS: u32 = 5;
 
 pub(crate) fn judge(
     checker: &Checker,
@@ -31,6 +33,8 @@ pub(crate) fn judge(
             .map(|it| checker.conditions.leaseless(it))
             .collect(),
         stranded: checker.conditions.stranded(handle.server),
+        in_a_cut_site: checker.conditions.in_a_cut_site(handle.server),
+        detoured: checker.conditions.detoured(handle.server),
         highest: 0,
         reason: String::new(),
         report: Report::default(),
@@ -58,6 +62,8 @@ struct Judge<'a> {
     leaseless: Spans,
     leaseless_neighbours: Vec<Spans>,
     stranded: Spans,
+    in_a_cut_site: Spans,
+    detoured: Spans,
     /// The highest position that the handle has answered from.
     highest: Position,
     /// Why it last refused.
@@ -69,9 +75,11 @@ impl Judge<'_> {
     fn round(&mut self, round: &Round) {
         let duty = self.duty(round, Span { from: round.began, to: round.end() });
         self.lapse(round);
+        let is_detoured = self.detoured.cover(Span { from: round.began, to: round.began });
         let mut first_position = None;
         for (question, reply) in round.first.onwards().zip(&round.replies) {
             self.report.add(Count::OwedAnAnswer, duty == Duty::Answer);
+            self.report.add(Count::OwedOnADetour, duty == Duty::Answer && is_detoured);
             self.report.add(Count::LeftToNeighbours, duty == Duty::FallBack);
             let Some((answer, position)) = self.read(round, duty, question, reply) else {
                 continue;
@@ -158,8 +166,19 @@ impl Judge<'_> {
             && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
         {
             let took = Duration::from_micros(round.took);
-            let is_excused = took <= LONGEST_LAPSE + self.awaiting_expiries(round);
+            let is_excused =
+                took <= LONGEST_LAPSE + self.detour(round) + self.awaiting_expiries(round);
             self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
+        }
+    }
+
+    /// How long `round` may have travelled, since its server had lost the relays of its site. Each
+    /// of its checks may then wait for a round trip.
+    fn detour(&self, round: &Round) -> Duration {
+        let travel = self.checker.conditions.stage.map(|stage| stage.travel).unwrap_or_default();
+        match self.detoured.meeting(Span { from: round.began, to: round.end() }) {
+            [] => Duration::ZERO,
+            _ => travel * (DETOUR_ROUND_TRIPS + round.replies.len() as u32),
         }
     }
 
@@ -282,8 +301,11 @@ impl Judge<'_> {
         self.report.add(Count::Refused, true);
         self.report.add(Count::RefusedUnderModel, round.ward.scope().is_some());
         self.report.add(Count::RefusedLeaseless, duty == Duty::Refuse);
-        let stranded = || self.stranded.cover(Span { from: round.began, to: round.began });
-        self.report.add(Count::RefusedStranded, duty == Duty::Refuse && stranded());
+        let had_to = |spans: &Spans| {
+            duty == Duty::Refuse && spans.cover(Span { from: round.began, to: round.began })
+        };
+        self.report.add(Count::RefusedStranded, had_to(&self.stranded));
+        self.report.add(Count::RefusedInACutSite, had_to(&self.in_a_cut_site));
         self.report.add(Count::RefusedStarved, duty == Duty::Starved);
         if duty == Duty::Answer {
             let breach = format!("refused: {}", self.reason);

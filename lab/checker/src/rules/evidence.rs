@@ -96,6 +96,9 @@ fn faults(checker: &Checker, stage: &Stage, report: &mut Report) {
         require_some(Count::RefusedLeaseless, report);
         require_some(Count::WaitsTimedInSilence, report);
     }
+    if faults.iter().any(|fault| matches!(fault.reach, Reach::Relays(_))) {
+        require_some(Count::WaitsTimedBehindRelays, report);
+    }
     if report.count(Count::LeftToNeighbours) > 0 {
         require_some(Count::ByNeighbour, report);
     }

@@ -4,7 +4,8 @@ use std::{collections::HashSet, time::Duration};
 
 use crate::{
     Checker, Count, Report, Rule,
-    history::{Fault, Reach, Server, Span},
+    conditions::Spans,
+    history::{Fault, Reach, Relay, Server, Span, Stage},
     requests::{Fate, Story},
     rules::stores,
     store::Store,
@@ -17,14 +18,16 @@ const MAX_LEASE: Duration = Duration::from_secs(2);
 const UNDELAYED: Duration = Duration::from_millis(250);
 /// What a model may take on top, if it is the first to follow tuples that must then be copied.
 const COPYING: Duration = Duration::from_secs(3);
+/// A request of more changes than this may make every cache slow.
+const LARGE: usize = 10_000;
+/// What a large request may add to its own wait and to those behind it, by holding the log.
+const HOLDING: Duration = Duration::from_secs(1);
 /// For the report alone, to show how closely adaptive leases were judged.
 const SHORT_LEASE: Duration = Duration::from_millis(250);
 
 pub(crate) fn judge(checker: &Checker, report: &mut Report) {
-    if checker.conditions.stage.is_none() {
-        return;
-    }
-    bounds(checker, report);
+    let Some(stage) = checker.conditions.stage else { return };
+    bounds(checker, stage, report);
     let acknowledged: Vec<Span> = (checker.requests.stories.iter())
         .filter_map(|story| match story.fate() {
             Fate::Applied(_, attempt) => {
@@ -39,18 +42,31 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
 }
 
 /// While all nodes are well, an attempt must end within the bound.
-fn bounds(checker: &Checker, report: &mut Report) {
+fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
     let conditions = &checker.conditions;
     let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
     let copying = copying(checker);
+    let large = checker.requests.stories.iter().filter(|it| it.request.changes.len() > LARGE);
+    let large_ids: HashSet<_> = large.clone().map(|story| story.request.id).collect();
+    let large = Spans::of(large.flat_map(|story| &story.attempts).map(|attempt| attempt.span));
     let mut longest = None;
     for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
         let span = attempt.span;
         let silenced = silenced(&conditions.faults, span);
-        let lease = conditions.leases.longest(&silenced, span);
-        let delay = if hampered.meeting(span).is_empty() { lease } else { MAX_LEASE };
+        let relays = failed_relays(&conditions.faults, span);
+        let mut delay = conditions.leases.longest(&silenced, span);
+        if !relays.is_empty() {
+            delay = delay.max(conditions.relay_leases.longest(&relays, span));
+        }
+        let meets_large = !large.meeting(span).is_empty();
+        if meets_large || !hampered.meeting(span).is_empty() {
+            delay = MAX_LEASE;
+        }
         let running = conditions.running_time(span);
-        let own = UNDELAYED + COPYING * u32::from(copying.contains(&attempt.request));
+        let own = UNDELAYED
+            + stage.travel
+            + HOLDING * u32::from(meets_large)
+            + COPYING * u32::from(copying.contains(&attempt.request));
         report.require(Rule::Wait, running <= delay + own, || {
             let id = attempt.request;
             let outcome = &attempt.outcome;
@@ -62,6 +78,11 @@ fn bounds(checker: &Checker, report: &mut Report) {
         report.add(Count::WaitsTimed, true);
         report.add(Count::WaitsTimedInSilence, !silenced.is_empty());
         report.add(Count::WaitsTimedByShortLease, !silenced.is_empty() && delay < SHORT_LEASE);
+        report.add(Count::WaitsTimedBehindRelays, !relays.is_empty());
+        report.add(
+            Count::WaitsTimedBesideLarge,
+            meets_large && !large_ids.contains(&attempt.request),
+        );
         longest = longest.max(Some((running, span.length())));
     }
     report.longest_wait = longest.map(|(running, wait)| (wait, running));
@@ -86,6 +107,15 @@ fn silenced(faults: &[&Fault], span: Span) -> Vec<Server> {
     servers.flatten().copied().collect()
 }
 
+/// The relays that had a fault at some time in `span`.
+fn failed_relays(faults: &[&Fault], span: Span) -> Vec<Relay> {
+    let relays = faults.iter().filter_map(|fault| match &fault.reach {
+        Reach::Relays(it) if fault.span.meets(span) => Some(&it.relays),
+        _ => None,
+    });
+    relays.flatten().copied().collect()
+}
+
 /// Writes that began and ended within a fault: needed with a majority, forbidden without.
 fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
     let write = || acknowledged.iter().find(|&&write| fault.held.contains(write));
@@ -94,11 +124,15 @@ fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
         Reach::Minority => report.require(Rule::Progress, write().is_some(), || {
             format!("no write was acknowledged {}", during())
         }),
-        Reach::Leaderless | Reach::Outage => {
+        Reach::Leaderless | Reach::Split(_) | Reach::Outage => {
             report.require(Rule::Majority, write().is_none(), || {
                 format!("a write was sent and acknowledged {}", during())
             });
         }
-        Reach::Workers | Reach::Silenced(_) | Reach::Relayed(_) | Reach::Hampered(_) => {}
+        Reach::Workers
+        | Reach::Silenced(_)
+        | Reach::Relayed(_)
+        | Reach::Hampered(_)
+        | Reach::Relays(_) => {}
     }
 }

@@ -125,7 +125,8 @@ fn only_a_long_stall_of_a_core_excuses_a_refusal_through_a_leaders_death() {
 /// With adaptive leases and a node down, a check on a healthy server is answered after `ms`.
 fn waiting_for(ms: u64) -> History {
     let mut history = History::sound();
-    history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
+    history.events[0] =
+        Event::Staged(Stage { lease: None, nodes: 3, servers: 2, ..Stage::default() });
     history.fault(Reach::Minority, span(10_000, 12_000));
     history.check(0, 10_100, 30, Reply::Deny(0)).took = ms * 1_000;
     history
@@ -211,7 +212,8 @@ fn a_check_waits_longer_only_for_an_expiry_that_decides_it() {
         (71_900, 118, 500, false),
     ] {
         let mut history = expiring();
-        history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
+        history.events[0] =
+            Event::Staged(Stage { lease: None, nodes: 3, servers: 2, ..Stage::default() });
         history.fault(Reach::Minority, span(70_500, 75_000));
         history.check(0, began, told, Reply::Overdue).took = ms * 1_000;
         let waited = history.report().to_string().contains("waited for");

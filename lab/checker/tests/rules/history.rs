@@ -35,7 +35,12 @@ pub(crate) fn grant(grant: Triple) -> Op {
 impl History {
     /// A grant, a revocation, and a second server that is frozen from 1 s to 3 s.
     pub(crate) fn sound() -> Self {
-        let stage = Stage { lease: Some(Duration::from_millis(500)), nodes: 3, servers: 2 };
+        let stage = Stage {
+            lease: Some(Duration::from_millis(500)),
+            nodes: 3,
+            servers: 2,
+            ..Stage::default()
+        };
         let trail = Trail { watched: vec![], hashes: vec![Ok("a".into()); 3] };
         let mut history = Self {
             events: vec![Event::Staged(stage)],

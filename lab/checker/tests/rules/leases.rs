@@ -6,15 +6,26 @@ use crate::history::*;
 
 const NODES: [&str; 3] = ["node-1", "node-2", "node-3"];
 
-/// The sound history, with a look at each node every 20 ms. `left_ms` takes the node, the server and the time.
 fn adaptive(left_ms: impl Fn(usize, Server, u64) -> u16) -> History {
+    tiers(left_ms, |_, _, _| 200)
+}
+
+/// The sound history, with a look at each node every 20 ms. The functions take the node, the server
+/// or the relay, and the time.
+fn tiers(
+    left_ms: impl Fn(usize, Server, u64) -> u16,
+    relay_left_ms: impl Fn(usize, Relay, u64) -> u16,
+) -> History {
     let mut history = History::sound();
-    history.events[0] = Event::Staged(Stage { lease: None, nodes: 3, servers: 2 });
+    history.events[0] =
+        Event::Staged(Stage { lease: None, nodes: 3, servers: 2, ..Stage::default() });
     for (number, node) in NODES.into_iter().enumerate() {
         for ms in (20..30_000).step_by(20) {
             let left = |server| if ms < 5_000 { 400 } else { left_ms(number, server, ms) };
             let left_ms = Some(vec![left(0), left(1)]);
             let leases = Leases { node: node.into(), span: span(ms - 20, ms), left_ms };
+            let left_ms = Some([0, 1].map(|relay| relay_left_ms(number, relay, ms)).into());
+            history.events.push(Event::RelayLeases(Leases { left_ms, ..leases.clone() }));
             history.events.push(Event::Leases(leases));
         }
     }
@@ -42,11 +53,84 @@ fn a_server_must_refuse_after_its_own_lease_whatever_others_hold() {
 }
 
 #[test]
-fn a_long_lease_counts_only_if_a_majority_granted_it_and_only_until_it_ends() {
+fn a_lease_that_no_look_saw_is_no_longer_than_the_default_cap() {
+    must_refuse_from(silenced(|_, _, _| 25), 10_110);
+}
+
+#[test]
+fn a_servers_long_lease_counts_if_any_node_saw_it_and_only_until_it_ends() {
+    let seen_by_one = |node, _, ms| if node == 0 && ms == 9_500 { 1_000 } else { 100 };
+    must_refuse_from(silenced(seen_by_one), 10_500);
+}
+
+/// The second relay and the second server lose the nodes at 10 s.
+fn cut_site(relay_left_ms: impl Fn(usize, Relay, u64) -> u16) -> History {
+    let mut history = tiers(|_, _, _| 25, relay_left_ms);
+    let fault = RelayFault { relays: vec![1], cut_off: vec![1], ..RelayFault::default() };
+    history.fault(Reach::Relays(fault), span(10_000, 14_000));
+    history.write(40, span(13_000, 13_010), vec![]);
+    history
+}
+
+#[test]
+fn a_site_must_refuse_after_the_lease_of_its_own_relays() {
+    must_refuse_from(cut_site(|_, relay, _| if relay == 1 { 400 } else { 2_000 }), 10_420);
+}
+
+#[test]
+fn a_relays_long_lease_counts_only_if_a_majority_granted_it_and_only_until_it_ends() {
     let long_from =
         |nodes| move |node, _, ms| if node < nodes && ms == 9_500 { 1_000 } else { 100 };
-    must_refuse_from(silenced(long_from(1)), 10_120);
-    must_refuse_from(silenced(long_from(2)), 10_500);
+    must_refuse_from(cut_site(long_from(1)), 10_120);
+    must_refuse_from(cut_site(long_from(2)), 10_500);
+}
+
+#[test]
+fn a_cut_site_may_cost_a_write_its_relays_lease_and_no_refusal_elsewhere() {
+    let cut = || cut_site(|_, relay, _| if relay == 1 { 400 } else { 2_000 });
+    let mut history = cut();
+    history.write(35, span(10_000, 10_670), vec![]);
+    history.passes();
+    history.write(36, span(11_000, 11_671), vec![]);
+    history.breaks(&[Rule::Wait]);
+
+    let mut history = cut();
+    history.check(0, 11_000, 30, Reply::Refused(None));
+    history.breaks(&[Rule::Available]);
+}
+
+#[test]
+fn a_server_whose_relays_are_dead_must_answer_and_only_its_checks_may_travel() {
+    let detoured = || {
+        let mut history = adaptive(|_, _, _| 25);
+        let Event::Staged(stage) = &mut history.events[0] else { unreachable!() };
+        stage.travel = std::time::Duration::from_millis(100);
+        let fault = RelayFault { relays: vec![1], detoured: vec![1], ..RelayFault::default() };
+        history.fault(Reach::Relays(fault), span(10_000, 14_000));
+        history.write(40, span(13_000, 13_010), vec![]);
+        history
+    };
+    for (server, took_ms, broken) in [(1, 900, false), (1, 901, true), (0, 301, true)] {
+        let mut history = detoured();
+        history.check(server, 11_000, 30, Reply::Deny(0)).took = took_ms * 1_000;
+        history.breaks(if broken { &[Rule::Available] } else { &[] });
+    }
+    let mut history = detoured();
+    history.check(1, 11_000, 30, Reply::Refused(None));
+    history.breaks(&[Rule::Available]);
+}
+
+#[test]
+fn when_the_nodes_are_split_only_servers_without_a_site_refuse() {
+    let split = || {
+        let mut history = adaptive(|_, _, _| 25);
+        history.fault(Reach::Split(vec![1]), span(10_000, 14_000));
+        history
+    };
+    must_refuse_from(split(), 10_220);
+    let mut history = split();
+    history.check(0, 11_000, 30, Reply::Refused(None));
+    history.breaks(&[Rule::Available]);
 }
 
 #[test]
@@ -61,7 +145,7 @@ fn no_node_can_excuse_more_than_the_longest_adaptive_lease() {
 
 #[test]
 fn a_server_with_one_node_left_may_answer_until_that_node_is_isolated() {
-    let mut history = adaptive(|_, _, _| 100);
+    let mut history = tiers(|_, _, _| 25, |_, _, _| 100);
     history.fault(Reach::Relayed(vec![1]), span(10_000, 14_000));
     history.events.extend([
         Event::OneNodeLeft(vec![1], NODES[0].into(), span(10_000, 14_000)),

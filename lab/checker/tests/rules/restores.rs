@@ -52,7 +52,7 @@ fn broken(more: Record) -> Vec<Rule> {
     ];
     let reach = Reach::Hampered(vec![0, 1]);
     let mut events = Vec::from(records.map(Event::Restores));
-    events.push(Event::Staged(Stage { lease: None, nodes: 3, servers: 2 }));
+    events.push(Event::Staged(Stage { lease: None, nodes: 3, servers: 2, ..Stage::default() }));
     events.push(Event::Fault(Fault {
         kind: "restore".into(),
         reach,

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
-use inforce_protocol::Moment;
-use inforce_worker::{Cache, CheckError, Decision, Fallback, PrivateCache, PrivateConfig};
+use inforce_protocol::{Moment, SiteName};
+use inforce_worker::{Cache, CheckError, Decision, Fallback, PrivateCache, PrivateConfig, Site};
 use signal_hook::consts::SIGTERM;
 
 use crate::bench::board::Board;
@@ -57,6 +57,12 @@ pub(crate) struct Args {
     node: Vec<NodeAddress>,
     #[arg(long)]
     route: Vec<NodeAddress>,
+    /// The private cache's site
+    #[arg(long, requires = "relay")]
+    site: Option<SiteName>,
+    /// A relay of that site, as NAME=HOST:PORT; repeat it for each
+    #[arg(long, requires = "site")]
+    relay: Vec<NodeAddress>,
     #[arg(long, value_parser = humantime::parse_duration)]
     lease: Option<Duration>,
 }
@@ -107,7 +113,7 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
     Ok(PrivateConfig {
         tls,
         nodes,
-        site: None,
+        site: args.site.map(|name| Site { name, relays: args.relay.clone() }),
         routes,
         lease: args.lease.map(TryInto::try_into).transpose()?,
     })

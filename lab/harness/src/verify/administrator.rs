@@ -53,6 +53,9 @@ pub(crate) struct Load {
     /// Changes in the large batch that is sent every few seconds
     #[arg(long, default_value_t = 2_000)]
     pub(crate) burst: usize,
+    /// Changes in a request that is sent every 20 s, while the small ones go on [default: none]
+    #[arg(long)]
+    pub(crate) large: Option<usize>,
     /// Independent sets of names, of up to twenty grants and links each
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..Ward::FIRST_STORE.into()))]
     pub(crate) wards: u32,

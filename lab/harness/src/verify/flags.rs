@@ -4,7 +4,7 @@ use std::{num::NonZero, path::PathBuf, time::Duration};
 
 use inforce_protocol::{ClockSetting, LeaseLength};
 
-use crate::verify::administrator::Load;
+use crate::verify::{administrator::Load, geography::Geography};
 
 #[derive(Debug, clap::Args)]
 #[group(id = "trial")]
@@ -18,6 +18,8 @@ pub(crate) struct Args {
     /// Worker processes on each server
     #[arg(long, default_value_t = 2)]
     pub(crate) workers: usize,
+    #[command(flatten)]
+    pub(crate) geography: Geography,
     /// Where the caches live
     #[arg(long, value_enum, default_value_t = Layout::Shared)]
     pub(crate) layout: Layout,
@@ -45,7 +47,7 @@ pub(crate) struct Args {
     #[arg(long)]
     pub(crate) absences: bool,
     /// Instead of the usual changes and faults, restore and rehearse, while old nodes come back
-    #[arg(long, conflicts_with_all = ["absences", "layout"])]
+    #[arg(long, conflicts_with_all = ["absences", "layout", "sites", "node_distances"])]
     pub(crate) restores: bool,
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]

@@ -1,9 +1,9 @@
-//! Reads a node's status again and again, and records when each server's leases from it end.
+//! Reads a node's status again and again, and records when the leases of servers and relays end.
 
 use std::{sync::Arc, time::Duration};
 
 use inforce_api::{Status, client::Client};
-use inforce_checker::history::{Event, Leases, Span};
+use inforce_checker::history::{Event, Leases, Moment, Span};
 use inforce_local::Node;
 use tokio::time::sleep;
 
@@ -19,6 +19,8 @@ pub(crate) struct LeaseMonitor {
     /// Of that node alone.
     pub(crate) client: Client,
     pub(crate) servers: usize,
+    /// By the numbers that the checker knows them by.
+    pub(crate) relays: Vec<String>,
     pub(crate) clock: Clock,
     pub(crate) event_log: EventLog,
 }
@@ -30,13 +32,14 @@ impl LeaseMonitor {
         let mut since = self.clock.now();
         let mut known = None;
         let mut pause = PAUSE;
+        // While this node is frozen, the others see the servers' leases.
+        let mut last_try = since;
         loop {
             let began = self.clock.now();
             let pid = self.node.pid();
             let node = self.node.name.clone();
             if known.is_some() && pid != known {
-                let span = self.clock.until_now(since);
-                self.event_log.record(&Event::Leases(Leases { node, span, left_ms: None }));
+                self.event_log.record(&Event::RelayLeases(self.leases(since, None)));
                 since = began;
                 known = None;
             } else if pid.is_none() {
@@ -47,25 +50,45 @@ impl LeaseMonitor {
                 if let Ok(status) = self.client.status().await
                     && self.node.pid() == pid
                 {
-                    let span = self.clock.until_now(since);
-                    let left_ms = Some(self.left_ms(&status));
-                    self.event_log.record(&Event::Leases(Leases { node, span, left_ms }));
+                    let relays = self.leases(since, Some(self.of_relays(&status)));
+                    let servers = self.leases(last_try, Some(self.of_servers(&status)));
+                    self.event_log.record(&Event::RelayLeases(relays));
+                    self.event_log.record(&Event::Leases(servers));
                     since = began;
                     pause = PAUSE.max(PAUSE_PER_CACHE * status.caches.len() as u32);
                 }
             }
+            last_try = began;
             sleep(pause).await;
         }
     }
 
-    fn left_ms(&self, status: &Status) -> Vec<u16> {
-        let mut left_ms = vec![0; self.servers];
-        for cache in &status.caches {
-            let number = cache.name.as_str().strip_prefix("server-").and_then(|it| it.parse().ok());
-            let left = &mut left_ms[number.map(|it: usize| it - 1).expect("a server is numbered")];
-            // The status rounds down.
-            *left = u16::try_from(cache.lease_left_ms + 1).unwrap_or(u16::MAX).max(*left);
-        }
-        left_ms
+    fn leases(&self, since: Moment, left_ms: Option<Vec<u16>>) -> Leases {
+        Leases { node: self.node.name.clone(), span: self.clock.until_now(since), left_ms }
     }
+
+    fn of_servers(&self, status: &Status) -> Vec<u16> {
+        let leases = status.caches.iter().map(|cache| {
+            let number = cache.name.as_str().strip_prefix("server-").and_then(|it| it.parse().ok());
+            (number.map(|it: usize| it - 1).expect("a server is numbered"), cache.lease_left_ms)
+        });
+        most_left(self.servers, leases)
+    }
+
+    fn of_relays(&self, status: &Status) -> Vec<u16> {
+        let leases = status.relays.iter().map(|relay| {
+            let number = self.relays.iter().position(|name| *name == relay.name);
+            (number.expect("a relay is of this fleet"), relay.lease_left_ms)
+        });
+        most_left(self.relays.len(), leases)
+    }
+}
+
+fn most_left(holders: usize, leases: impl Iterator<Item = (usize, u64)>) -> Vec<u16> {
+    let mut most = vec![0; holders];
+    for (holder, left_ms) in leases {
+        // The status rounds down.
+        most[holder] = u16::try_from(left_ms + 1).unwrap_or(u16::MAX).max(most[holder]);
+    }
+    most
 }

@@ -4,6 +4,7 @@ use std::{fs, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use inforce_checker::{RECOVERY_TIME, history::Event};
+use inforce_faults::Proxy;
 use tokio::time::sleep;
 
 use crate::chance;
@@ -48,6 +49,9 @@ async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
         }
     };
     let ending = testbed.administrator.work(args.load, seed, true, watched_play).await;
+    if let late @ 1.. = Proxy::take_worst_lateness().as_millis() {
+        println!("the proxies of the lines were up to {late} ms late");
+    }
     for error in [ending, testbed.clear().await].into_iter().filter_map(Result::err) {
         testbed.event_log.record(&Event::Failure(testbed.clock.now(), format!("{error:#}")));
     }

@@ -1,4 +1,4 @@
-//! The nemesis: three lanes of faults side by side, on nodes, on servers and on workers.
+//! The nemesis: four lanes of faults side by side, on nodes, on sites, on servers and on workers.
 //!
 //! Each lane draws its faults without replacement, so that every kind comes up once before any
 //! comes up again. A lane injects one at a time, which keeps the nodes within the fault assumption.
@@ -7,6 +7,7 @@ mod active_fault;
 mod links;
 mod nodes;
 mod servers;
+mod sites;
 
 use std::{ops::Range, time::Duration};
 
@@ -35,7 +36,8 @@ pub(crate) async fn run(
     tokio::try_join!(
         nodes::lane(lane(1), absences),
         servers::lane(lane(2)),
-        servers::worker_lane(lane(3))
+        servers::worker_lane(lane(3)),
+        sites::lane(lane(4))
     )?;
     tokio::time::sleep_until(until).await;
     Ok(())

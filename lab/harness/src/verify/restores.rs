@@ -49,7 +49,12 @@ pub(crate) async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
     .await?;
     println!("times count from {:.3}", clock.on_the_wall(Default::default()));
     let lease = args.lease.map(LeaseLength::get);
-    event_log.record(&Event::Staged(Stage { lease, nodes: args.nodes, servers: args.servers }));
+    event_log.record(&Event::Staged(Stage {
+        lease,
+        nodes: args.nodes,
+        servers: args.servers,
+        ..Stage::default()
+    }));
 
     let clients = Clients::new(args, clock, event_log.clone());
     let mut operator = Operator::take_over(&fleet, &network, &clients).await?;

@@ -31,6 +31,7 @@ use crate::verify::{
     clock::Clock,
     event_log::EventLog,
     flags::{Args, Layout},
+    geography::{Geography, RELAYS_PER_SITE},
     http_probe::HttpProbe,
     lease_monitor::LeaseMonitor,
     notice::Publisher,
@@ -62,6 +63,7 @@ pub(crate) struct Testbed {
     pub(crate) fleet: Fleet,
     pub(crate) network: Arc<Network>,
     pub(crate) layout: Layout,
+    geography: Geography,
     /// None if it adapts.
     pub(crate) lease: Option<Duration>,
     pub(crate) administrator: Arc<Administrator>,
@@ -94,16 +96,7 @@ impl Testbed {
         let event_log = EventLog::create(&records)?;
         let _stall_monitors = StallMonitors::start(dir, clock, &event_log)?;
         let network = Arc::new(Network::default());
-        let fleet = Fleet::start(Config {
-            nodes: args.nodes,
-            spare_nodes: 1,
-            clock: args.clock,
-            node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
-            router: Some(network.clone()),
-            proxied_nodes: true,
-            ..Config::new(inforce, dir)
-        })
-        .await?;
+        let fleet = start_fleet(args, &network, Config::new(inforce, dir)).await?;
 
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let board = fleet.regions().join("board");
@@ -132,6 +125,7 @@ impl Testbed {
             fleet,
             network,
             layout,
+            geography: args.geography.clone(),
             lease,
             administrator,
             clock,
@@ -140,11 +134,10 @@ impl Testbed {
             _stall_monitors,
             lease_monitors: JoinSet::new(),
         };
-        let setting = history::Stage { lease, nodes: args.nodes, servers: args.servers };
+        let travel = args.geography.travel();
+        let setting = history::Stage { lease, nodes: args.nodes, servers: args.servers, travel };
         testbed.event_log.record(&Event::Staged(setting));
-        if lease.is_none() {
-            testbed.monitor_leases();
-        }
+        testbed.monitor_leases();
         testbed.open(&records).await?;
         Ok(testbed)
     }
@@ -154,7 +147,9 @@ impl Testbed {
             let client = self.fleet.client().only(index).with_timeout(LOOK_TIMEOUT);
             let servers = self.hosts.len();
             let event_log = self.event_log.clone();
-            let monitor = LeaseMonitor { node, client, servers, clock: self.clock, event_log };
+            let relays = self.relay_names();
+            let monitor =
+                LeaseMonitor { node, client, servers, relays, clock: self.clock, event_log };
             self.lease_monitors.spawn(monitor.run());
         }
     }
@@ -212,14 +207,36 @@ impl Testbed {
         agent.into_iter().chain(workers).collect()
     }
 
-    /// The reach of a fault that leaves servers one node, which relays leases unless they are fixed.
-    pub(crate) fn with_one_node_left(&self, hosts: Vec<usize>) -> Reach {
-        if self.lease.is_some() { Reach::Silenced(hosts) } else { Reach::Relayed(hosts) }
+    /// Every relay, by the number that the checker knows it by. Those in the nodes come first.
+    pub(crate) fn relay_names(&self) -> Vec<String> {
+        let nodes = self.fleet.nodes().iter().map(|node| node.name.clone());
+        nodes.chain(self.fleet.relays().iter().map(|relay| relay.name.clone())).collect()
     }
 
-    /// The servers whose agents share snapshots and whose links can be cut.
+    pub(crate) fn hosts_of(&self, site: usize) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(move |&host| self.geography.site_of(host) == Some(site))
+    }
+
+    /// The servers of a server's site, and the members by whose links they all reach the nodes.
+    pub(crate) fn with_its_site(&self, host: usize) -> (Vec<usize>, Vec<String>) {
+        let site = self.geography.site_of(host);
+        let hosts = site.map_or(vec![host], |site| self.hosts_of(site).collect());
+        let relays = site.into_iter().flat_map(|site| self.fleet.relays_of(site));
+        let wired = hosts.iter().filter(|&&host| host < WIRED_SERVERS);
+        let servers = wired.map(|&host| self.hosts[host].server.name.clone());
+        let members = servers.chain(relays.map(|relay| relay.name.clone())).collect();
+        (hosts, members)
+    }
+
+    /// The servers that have only the nodes' own relays.
+    pub(crate) fn hosts_without_a_site(&self) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len()).filter(|&host| self.geography.site_of(host).is_none())
+    }
+
+    /// The servers whose agents share snapshots, and whose links to the nodes can be cut.
     pub(crate) fn wired_sharers(&self) -> impl Iterator<Item = usize> {
-        (0..self.hosts.len().min(WIRED_SERVERS)).filter(|&host| shares(self.layout, host))
+        self.hosts_without_a_site()
+            .filter(|&host| host < WIRED_SERVERS && shares(self.layout, host))
     }
 
     /// Completes if a process ends in a way that the nemesis never asks for.
@@ -227,8 +244,9 @@ impl Testbed {
         let expected = [Signal::KILL, Signal::TERM].map(|signal| Some(signal.as_raw()));
         loop {
             let nodes = self.fleet.nodes().iter().map(|node| -> &Process { node });
+            let relays = self.fleet.relays().iter().map(|relay| -> &Process { relay });
             let hosts = (0..self.hosts.len()).flat_map(|it| self.processes(it));
-            for process in nodes.chain(hosts).chain(&self.fallback_probes) {
+            for process in nodes.chain(relays).chain(hosts).chain(&self.fallback_probes) {
                 if let Some(status) = process.exit_status()
                     && !(status.success() || expected.contains(&status.signal()))
                 {
@@ -256,6 +274,25 @@ impl Testbed {
     }
 }
 
+async fn start_fleet(args: &Args, network: &Arc<Network>, base: Config) -> Result<Fleet> {
+    let spare_nodes = 1;
+    args.geography.lay(network, args.nodes + spare_nodes, args.servers)?;
+    Fleet::start(Config {
+        nodes: args.nodes,
+        spare_nodes,
+        sites: args.geography.sites,
+        relays_per_site: RELAYS_PER_SITE,
+        clock: args.clock,
+        longest_lease: args.lease,
+        node_args: vec!["--snapshot-every".into(), SNAPSHOT_EVERY.into()],
+        router: Some(network.clone()),
+        proxied_nodes: true,
+        proxied_relays: true,
+        ..base
+    })
+    .await
+}
+
 fn shares(layout: Layout, host: usize) -> bool {
     layout == Layout::Shared && !host.is_multiple_of(LOADS_ALONE)
 }
@@ -266,7 +303,8 @@ impl ProbeFlags<'_> {
         let http = wired && self.args.layout == Layout::Shared;
         let share = shares(self.args.layout, index).then(|| "--share=127.0.0.1:0".into());
         let args = share.into_iter().collect();
-        let config = ServerConfig { lease: self.args.lease, http, proxied: wired, args };
+        let site = self.args.geography.site_of(index);
+        let config = ServerConfig { lease: self.args.lease, site, http, proxied: wired, args };
         let server = self.fleet.plan_server(&config)?;
         let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
         let workers = (0..self.args.workers)
@@ -313,6 +351,8 @@ impl ProbeFlags<'_> {
                 argv.push(format!("--tls={}", server.tls.display()));
                 argv.extend(self.fleet.node_addresses().iter().map(|it| format!("--node={it}")));
                 argv.extend(server.routes.iter().map(|route| format!("--route={route}")));
+                argv.extend(server.site.map(|site| format!("--site={site}")));
+                argv.extend(server.relays.iter().map(|relay| format!("--relay={relay}")));
             }
         }
         argv

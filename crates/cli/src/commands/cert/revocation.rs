@@ -97,7 +97,9 @@ pub(super) fn revoke_relay(args: RevokeRelay, output: Output) -> Result<()> {
     // Expired ones too, which a member whose clock is behind would accept. The newest comes first,
     // since it is the one that is likely to be in use.
     let mut issued = authority.issued()?;
-    issued.retain(|it| matches!(it.certificate.holder, Identity::Relay { name: it, .. } if it == name));
+    issued.retain(
+        |it| matches!(it.certificate.holder, Identity::Relay { name: it, .. } if it == name),
+    );
     let mut position = None;
     for Issued { pem, revoked, .. } in issued.iter().rev() {
         if !revoked {

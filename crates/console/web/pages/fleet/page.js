@@ -8,6 +8,7 @@ import { badge, card, figures, heading } from "../../ui/layout.js";
 import { failure, loading } from "../../ui/loading.js";
 import { nodeList } from "./nodes.js";
 import { serversOf } from "./servers.js";
+import { sitesOf, siteTable } from "./sites.js";
 import { waitChart } from "./waits.js";
 import { serverWall } from "./wall.js";
 
@@ -42,7 +43,8 @@ async function poll(view, left) {
 }
 
 function fleetView(liveness) {
-  const [trouble, summary, nodes] = [h("div"), h("div.card"), h("div")];
+  const [trouble, summary, nodes, sites] = [h("div"), h("div.card"), h("div"), h("div")];
+  const sitesCard = card("Sites", sites);
   const [wall, chart] = [serverWall(), waitChart()];
   const element = [
     trouble,
@@ -52,6 +54,7 @@ function fleetView(liveness) {
       card("Recent waits", chart.element, chart.caption),
       card("Nodes", nodes),
     ),
+    sitesCard,
     card("Servers", wall.element, wall.legend),
   ];
   let isLive;
@@ -66,6 +69,9 @@ function fleetView(liveness) {
     setLive(true);
     fill(summary, summarize(status, servers, waits));
     fill(nodes, nodeList(status));
+    const known = sitesOf(status.relays, servers);
+    sitesCard.hidden = known.length === 0;
+    fill(sites, siteTable(known));
     wall.show(servers, status.committed);
     chart.show(waits);
   };

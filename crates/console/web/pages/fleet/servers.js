@@ -13,7 +13,10 @@ const PRECEDENCE = ["lagging", "current", "refusing"];
 
 const BY_NUMBER = new Intl.Collator("en", { numeric: true });
 
-/** One cache for each server, with server-2 before server-10. */
+/** Puts server-2 before server-10. */
+export const byName = (one, other) => BY_NUMBER.compare(one.name, other.name);
+
+/** One cache for each server. */
 export function serversOf(caches) {
   const rank = ({ state }) => PRECEDENCE.indexOf(state);
   const servers = new Map();
@@ -21,7 +24,7 @@ export function serversOf(caches) {
     const other = servers.get(cache.name);
     if (!other || rank(cache) < rank(other)) servers.set(cache.name, cache);
   }
-  return [...servers.values()].sort((one, other) => BY_NUMBER.compare(one.name, other.name));
+  return [...servers.values()].sort(byName);
 }
 
 /** Lower is more urgent. */

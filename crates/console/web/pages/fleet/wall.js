@@ -54,6 +54,7 @@ function troubled(servers, committed) {
   const columns = {
     Server: ({ name }) => name,
     State: ({ state }) => mark(state, STATES[state]),
+    Relay: ({ relay, site }) => (site ? `${relay} in ${site}` : relay),
     Behind: ({ applied }) =>
       applied < committed ? count(committed - applied, "position") : "Caught up",
     Effect: ({ state, lease_left_ms: left }) =>

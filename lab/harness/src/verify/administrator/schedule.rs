@@ -7,7 +7,7 @@ use inforce_checker::history::{Event, Offer, PUNCTUAL};
 use tokio::{
     sync::oneshot,
     task::JoinSet,
-    time::{Instant, interval},
+    time::{Instant, interval, interval_at},
 };
 
 use super::{Administrator, Load};
@@ -20,6 +20,7 @@ const SECONDS_IN_FLIGHT: usize = 4;
 /// However low the rate, this many may wait.
 const LEAST_IN_FLIGHT: usize = 1_000;
 const BURST_EVERY: Duration = Duration::from_secs(7);
+const LARGE_EVERY: Duration = Duration::from_secs(20);
 const EXPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) fn most_in_flight(load: Load) -> usize {
@@ -41,6 +42,7 @@ impl Administrator {
         let mut offer = Offer::default();
         let periods = [Duration::from_secs(1) / load.writes, BURST_EVERY, EXPORT_EVERY];
         let [mut writes, mut bursts, mut exports] = periods.map(interval);
+        let mut large = interval_at(began + LARGE_EVERY / 2, LARGE_EVERY);
         loop {
             let room = tasks.len() < most_in_flight(load);
             tokio::select! {
@@ -59,6 +61,11 @@ impl Administrator {
                 }
                 _ = bursts.tick(), if room => {
                     tasks.spawn(self.clone().pursue(workload.burst(load.burst)).map(drop));
+                }
+                _ = large.tick(), if room => {
+                    if let Some(size) = load.large {
+                        tasks.spawn(self.clone().pursue(workload.burst(size)).map(drop));
+                    }
                 }
                 _ = exports.tick(), if room => {
                     let this = self.clone();

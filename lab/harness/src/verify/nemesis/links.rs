@@ -46,11 +46,13 @@ impl Partition {
 pub(super) struct Links<'a> {
     network: &'a Network,
     partitions: Mutex<Vec<Partition>>,
+    /// Held to cut the nodes from each other, and by whoever relies on that not happening.
+    pub(super) split: tokio::sync::Mutex<()>,
 }
 
 impl<'a> Links<'a> {
     pub(super) fn new(network: &'a Network) -> Self {
-        Self { network, partitions: Mutex::default() }
+        Self { network, partitions: Mutex::default(), split: Default::default() }
     }
 
     pub(super) fn raise(&self, partition: &Partition) {
@@ -68,7 +70,10 @@ impl<'a> Links<'a> {
     fn update(&self, changed: &Partition) {
         let partitions = self.partitions.lock();
         for victim in &changed.victims {
-            for other in changed.others.iter().filter(|&other| other != victim) {
+            let others = changed.others.iter().filter(|other| self.network.joins(victim, other));
+            let others = Vec::from_iter(others);
+            assert!(!others.is_empty(), "no link of {victim} to {:?} is proxied", changed.others);
+            for other in others {
                 for (sender, receiver) in [(victim, other), (other, victim)] {
                     let flows = partitions.iter().map(|it| it.flow(sender, receiver));
                     self.network.set(sender, receiver, flows.max().unwrap_or_default());

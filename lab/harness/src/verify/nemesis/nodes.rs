@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use inforce_api::{NodeState, client::Client};
 use inforce_checker::history::{Event, Reach};
 use inforce_faults::{DiskFault, ProcessFault, disk};
+use inforce_link::Purpose;
 use inforce_local::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
@@ -39,6 +40,7 @@ enum Targets {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Beyond {
     Nodes,
+    /// And the relays of their sites.
     Servers,
     All,
 }
@@ -47,10 +49,12 @@ enum Beyond {
 enum FaultKind {
     Process(ProcessFault, DiskFault),
     Link(LinkFault, Beyond),
+    /// Only the links of the log and of vouches, so that relays still reach every node.
+    Silence,
     Reset,
     TemptToVote(DiskFault),
     TemptToVouch,
-    TemptToRelay,
+    TemptToGrant,
     Roster(Operation),
     Without(Absence),
 }
@@ -81,6 +85,7 @@ const DECK: &[Card<(Targets, FaultKind)>] = &[
     ),
     ("reset nodes' connections", (Anyone, FaultKind::Reset)),
     ("cut all nodes from each other", (Everyone, FaultKind::Link(LinkFault::Cut, Nodes))),
+    ("leave all nodes without a leader", (Everyone, FaultKind::Silence)),
     ("freeze a majority", (Majority, FaultKind::Process(ProcessFault::Freeze, DiskFault::None))),
     ("kill a majority", (Majority, FaultKind::Process(ProcessFault::Kill, DiskFault::None))),
     (
@@ -97,11 +102,8 @@ const DECK: &[Card<(Targets, FaultKind)>] = &[
         (Anyone, FaultKind::Roster(Operation::AddThenRemove)),
     ),
     ("drain the leader and restart it", (Leader, FaultKind::Roster(Operation::Drain))),
+    ("tempt the relay of a node that is cut off to grant", (Anyone, FaultKind::TemptToGrant)),
 ];
-
-/// Added to the deck where leases adapt, since no others are relayed.
-const RELAY_CARD: Card<(Targets, FaultKind)> =
-    ("tempt a feeder that is cut from the nodes to relay", (Anyone, FaultKind::TemptToRelay));
 
 /// A deck of its own, since each of these keeps the whole cluster down for several seconds.
 const ABSENCES: &[Card<(Targets, FaultKind)>] = &[
@@ -118,9 +120,7 @@ pub(super) async fn lane(lane: Lane<'_>, absences: bool) -> Result<()> {
     let mut this = NodeLane { lane, roster };
     let mut hand = Vec::new();
     this.lane.testbed.administrator.turn_to(this.client()?);
-    let relay_card = this.lane.testbed.lease.is_none().then_some(RELAY_CARD);
-    let deck: Vec<_> = DECK.iter().copied().chain(relay_card).collect();
-    let deck = if absences { ABSENCES } else { &deck };
+    let deck = if absences { ABSENCES } else { DECK };
     while let Some((kind, (targets, harm))) = this.lane.deal(deck, &mut hand) {
         this.lane.pause(1_500..3_500).await;
         this.line_up(targets).await?;
@@ -152,18 +152,24 @@ impl<'a> NodeLane<'a> {
         let testbed = self.lane.testbed;
         let all = self.roster.len();
         let (reach, count) = match (targets, harm) {
-            (Everyone, FaultKind::Link(..)) => (Reach::Leaderless, all),
+            (Everyone, FaultKind::Silence) => (Reach::Leaderless, all),
+            (Everyone, FaultKind::Link(..)) => {
+                (Reach::Split(testbed.hosts_without_a_site().collect()), all)
+            }
             (Everyone, _) => (Reach::Outage, all),
             (Majority, _) => (Reach::Outage, all / 2 + 1),
             _ => (Reach::Minority, self.lane.random.random_range(1..=all / 2)),
         };
         let victims = self.roster[..count].to_vec();
+        let links = self.lane.links;
+        let is_split = matches!(reach, Reach::Split(_));
+        let _sites_are_whole = if is_split { Some(links.split.lock().await) } else { None };
         let meanwhile = a_while(testbed, self.lane.some_time(700..3_000), reach == Reach::Minority);
         let begin = || ActiveFault::begin(testbed, kind, reach, &names(&victims).join(", "));
         let fault = match harm {
             FaultKind::TemptToVote(damage) => self.tempt_to_vote(kind, damage).await?,
             FaultKind::TemptToVouch => self.tempt_to_vouch(kind).await?,
-            FaultKind::TemptToRelay => self.tempt_to_relay(kind).await,
+            FaultKind::TemptToGrant => self.tempt_to_grant(kind).await,
             FaultKind::Without(absence) => self.go_on_without_one(kind, absence).await?,
             FaultKind::Roster(operation) => self.operate(kind, operation).await?,
             FaultKind::Process(process_fault, damage) => {
@@ -177,12 +183,18 @@ impl<'a> NodeLane<'a> {
                 fault
             }
             FaultKind::Link(fault, beyond) => {
-                let begun = begin();
                 let partition = self.partition(&victims, fault, beyond);
-                let mut fault = begun;
+                let mut fault = begin();
                 self.lane.links.raise(&partition);
                 fault.hold(true, meanwhile).await;
                 self.lane.links.lift(&partition);
+                fault
+            }
+            FaultKind::Silence => {
+                let mut fault = begin();
+                testbed.network.block(&[Purpose::Raft, Purpose::Vouch]);
+                fault.hold(true, meanwhile).await;
+                testbed.network.block(&[]);
                 fault
             }
             FaultKind::Reset => {
@@ -230,6 +242,7 @@ impl<'a> NodeLane<'a> {
         if beyond != Nodes {
             let wired = self.lane.testbed.hosts.iter().take(WIRED_SERVERS);
             others.extend(wired.map(|host| host.server.name.clone()));
+            others.extend(self.lane.testbed.fleet.relays().iter().map(|it| it.name.clone()));
         }
         Partition { victims: names(victims), others, fault }
     }

@@ -34,7 +34,7 @@ enum FaultKind {
     /// Killed again and again, before it has loaded or soon after.
     CrashLoop,
     Flap,
-    /// Cut off again and again, with good spells that are long enough to be trusted again.
+    /// Cut off again and again, with good spells in which it may owe answers again.
     Relapse,
     Reset,
 }
@@ -131,13 +131,11 @@ impl Lane<'_> {
             | FaultKind::CrashLoop
             | FaultKind::Flap
             | FaultKind::Reset => Reach::Hampered(hosts.clone()),
-            FaultKind::OneNodeLeft | FaultKind::Sharing(_) => {
-                testbed.with_one_node_left(hosts.clone())
-            }
+            FaultKind::OneNodeLeft | FaultKind::Sharing(_) => Reach::Relayed(hosts.clone()),
             _ => Reach::Silenced(hosts.clone()),
         };
         let begin = || ActiveFault::begin(testbed, kind, reach.clone(), &victims);
-        let others = testbed.fleet.nodes().iter().map(|node| node.name.clone()).collect();
+        let others = testbed.relay_names();
         let mut partition =
             Partition { victims: vec![server.name.clone()], others, fault: LinkFault::Cut };
         match harm {
@@ -160,7 +158,7 @@ impl Lane<'_> {
                 self.obstruct(begin(), &Partition { fault, ..partition }).await;
             }
             FaultKind::OneNodeLeft => {
-                let left = self.random.random_range(0..partition.others.len());
+                let left = self.random.random_range(0..testbed.fleet.nodes().len());
                 let left = partition.others.swap_remove(left);
                 let held = self.obstruct(begin(), &partition).await;
                 testbed.event_log.record(&Event::OneNodeLeft(hosts, left, held));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use inforce_checker::history::{Event, Reach};
-use inforce_protocol::{LeaseLength, MAX_LEASE};
+use inforce_protocol::MAX_LEASE;
 use rand::RngExt;
 use tokio::time::sleep;
 
@@ -13,6 +13,9 @@ use super::{
     names, processes,
 };
 use crate::verify::testbed::WIRED_SERVERS;
+
+/// Longer than the leases that the traps must outwait, unless the machine stalls.
+const ADAPTIVE_LEASE: Duration = Duration::from_millis(500);
 
 impl<'a> NodeLane<'a> {
     /// The case that repair exists for (D1). A minority misses some acknowledged writes. All the
@@ -51,16 +54,19 @@ impl<'a> NodeLane<'a> {
     }
 
     /// The case that a node's silence after a start exists for (N4). A server comes to rely on a
-    /// bare majority, and is then cut off just as one of that majority restarts and forgets its
-    /// lease. With the nodes that never had one, it could put a write in force too early.
+    /// bare majority, with its site if it has one. It is then cut off just as one of that majority
+    /// restarts and forgets its leases. With the nodes that never had one, that node could put a
+    /// write in force too early.
     pub(super) async fn tempt_to_vouch(&mut self, kind: &str) -> Result<ActiveFault<'a>> {
         let testbed = self.lane.testbed;
         let links = self.lane.links;
         let (relied_on, spurned) = self.roster.split_at(self.roster.len() / 2 + 1);
         let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
         let server = &testbed.hosts[host].server.name;
+        let (hosts, victims) = testbed.with_its_site(host);
+        let _site_is_whole = links.split.lock().await;
         let [first_cut, second_cut] = [spurned, relied_on].map(|nodes| Partition {
-            victims: vec![server.clone()],
+            victims: victims.clone(),
             others: names(nodes),
             fault: LinkFault::Cut,
         });
@@ -68,10 +74,10 @@ impl<'a> NodeLane<'a> {
         let mut isolation = ActiveFault::begin(
             testbed,
             "cut off a server in two steps",
-            Reach::Hampered(vec![host]),
+            Reach::Hampered(hosts),
             server,
         );
-        let lease = testbed.lease.unwrap_or(LeaseLength::DEFAULT.get());
+        let lease = testbed.lease.unwrap_or(ADAPTIVE_LEASE);
         links.raise(&first_cut);
         isolation.hold(true, sleep(lease + Duration::from_secs(1))).await;
 
@@ -86,33 +92,33 @@ impl<'a> NodeLane<'a> {
         Ok(fault)
     }
 
-    /// The case that a feeder's word must be good for (N5). A server comes to rely on one node to
-    /// relay all its leases. That node is then left with a minority, while the majority goes on
-    /// writing. The server still hears its feeder, and must refuse all the same.
-    pub(super) async fn tempt_to_relay(&mut self, kind: &str) -> ActiveFault<'a> {
+    /// The case that a relay's word must be good for (T1). A server comes to rely on the relay in
+    /// one node. That node is then left with a minority, while the majority goes on writing. The
+    /// server still hears its relay, and must refuse all the same.
+    pub(super) async fn tempt_to_grant(&mut self, kind: &str) -> ActiveFault<'a> {
         let testbed = self.lane.testbed;
         let links = self.lane.links;
         let (minority, majority) = self.roster.split_at(self.roster.len() / 2);
         let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
         let server = &testbed.hosts[host].server.name;
-        let feeder = &minority[0].name;
-        let mut others = names(testbed.fleet.nodes());
-        others.retain(|node| node != feeder);
+        let relay = &minority[0].name;
+        let mut others = testbed.relay_names();
+        others.retain(|node| node != relay);
         let [first_cut, second_cut] =
             [(vec![server.clone()], others), (names(minority), names(majority))]
                 .map(|(victims, others)| Partition { victims, others, fault: LinkFault::Cut });
 
         let reach = Reach::Relayed(vec![host]);
-        let mut reliance = ActiveFault::begin(testbed, "leave a server one feeder", reach, server);
+        let mut reliance = ActiveFault::begin(testbed, "leave a server one relay", reach, server);
         links.raise(&first_cut);
         let began = testbed.clock.now();
         reliance.hold(true, sleep(MAX_LEASE)).await;
 
-        let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, feeder);
+        let mut fault = ActiveFault::begin(testbed, kind, Reach::Minority, relay);
         links.raise(&second_cut);
         fault.hold(true, a_while(testbed, MAX_LEASE + Duration::from_secs(1), true)).await;
         let held = testbed.clock.until_now(began);
-        testbed.event_log.record(&Event::OneNodeLeft(vec![host], feeder.clone(), held));
+        testbed.event_log.record(&Event::OneNodeLeft(vec![host], relay.clone(), held));
         self.record_isolated(minority, &fault);
         [first_cut, second_cut].iter().for_each(|cut| links.lift(cut));
         reliance.over();

@@ -60,7 +60,7 @@ impl Lane<'_> {
         hosts
     }
 
-    /// Until the end the wave reaches one node at most, so with fixed leases it must refuse throughout.
+    /// Until the end the wave reaches one node at most, so it must refuse while that one is isolated.
     pub(super) async fn share_a_snapshot(
         &mut self,
         mut fault: ActiveFault<'_>,
