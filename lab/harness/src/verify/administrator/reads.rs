@@ -88,6 +88,10 @@ fn read_export(told: Position, position: Position, csv: &[u8]) -> Result<Export>
             Some(grant) => export.grants.push(grant),
             None => export.strangers.push(format!("{row:?}")),
         }
+        // A reader that lacks its header says so for ever.
+        if row.is_err() {
+            break;
+        }
     }
     Ok(export)
 }
