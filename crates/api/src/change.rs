@@ -141,6 +141,15 @@ pub enum Change {
         #[serde(skip_serializing_if = "Option::is_none")]
         relation: Option<Name>,
     },
+    /// Declares that the tuples of `relation`, such as `chart#ward`, live in the application's rows.
+    /// The store then refuses them, and a check that needs one fails unless it brings it in `links`.
+    /// The relation must have no tuples. This must be the only change.
+    Supply { store: StoreName, relation: Name },
+    /// Ends that. This must be the only change.
+    Unsupply { store: StoreName, relation: Name },
+    /// Retires `model`, which must be the newest, so that the one before it answers again. This must
+    /// be the only change.
+    RollBackModel { store: StoreName, model: Ulid },
 }
 
 impl Change {
@@ -258,6 +267,9 @@ enum Op {
     WriteTuple,
     DeleteTuple,
     BindGroups,
+    Supply,
+    Unsupply,
+    RollBackModel,
 }
 
 fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
@@ -316,6 +328,9 @@ impl TryFrom<Fields> for Change {
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
             Op::BindGroups => take!(BindGroups { store; relation }),
+            Op::RollBackModel => take!(RollBackModel { store, model }),
+            Op::Supply => take!(Supply { store, relation }),
+            Op::Unsupply => take!(Unsupply { store, relation }),
         };
         match fields.left_over() {
             Some(field) => Err(format!("this op takes no field `{field}`")),

@@ -71,6 +71,7 @@ impl Change {
             | Self::CreateStore { .. }
             | Self::DeleteStore { .. }
             | Self::RetireModel { .. }
+            | Self::Supply { .. }
             | Self::BindGroups { relation: Some(_), .. } => false,
             // A tuple may be a block, a model may lift one, and a role may lose an action.
             _ => true,
@@ -185,7 +186,11 @@ impl Receipt {
         let lets_in = |change: &u32| {
             let is_to_store = matches!(
                 changes.get(*change as usize),
-                Some(Change::WriteModel { .. } | Change::BindGroups { .. })
+                Some(
+                    Change::WriteModel { .. }
+                        | Change::RollBackModel { .. }
+                        | Change::BindGroups { .. }
+                )
             );
             self.now_allowed.binary_search_by_key(change, |it| it.change).is_ok()
                 && (is_to_store || self.unchecked.binary_search(change).is_err())

@@ -47,6 +47,8 @@ pub enum FactKind {
     Conditional,
     /// As for a tuple. It takes the tuple's place after an offboarding, and only blocks.
     Tombstone,
+    /// A store's id, and a relation such as `chart#ward` whose tuples come with each question.
+    Supplied,
 }
 
 /// A request that is about the service itself.

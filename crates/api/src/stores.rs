@@ -166,6 +166,9 @@ pub struct StoreInfo {
     /// The relation that follows the directory's memberships, if one does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<BoundGroups>,
+    /// The relations whose tuples come with each question, such as `chart#ward`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub supplied: Vec<String>,
 }
 
 /// A relation of the type `group` that has a tuple for each membership of a `group/…`.

@@ -180,9 +180,11 @@ fn fact_matches(fact: &Fact<&str>, filter: &Filter<'_>) -> bool {
         FactKind::Grant | FactKind::Tuple | FactKind::Tombstone => filter.has(&[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => filter.has(&[holder, to], &[]),
         FactKind::Parent => filter.has(&[], &[from, to]),
-        FactKind::Role | FactKind::Store | FactKind::Model | FactKind::Conditional => {
-            filter.has(&[], &[])
-        }
+        FactKind::Role
+        | FactKind::Store
+        | FactKind::Model
+        | FactKind::Conditional
+        | FactKind::Supplied => filter.has(&[], &[]),
     }
 }
 
@@ -231,6 +233,15 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         }
         Op::BindGroups { store, relation } => {
             Change::BindGroups { store: valid(store), relation: relation.map(name) }
+        }
+        Op::Supply { store, relation, is_supplied: true } => {
+            Change::Supply { store: valid(store), relation: name(relation) }
+        }
+        Op::Supply { store, relation, is_supplied: false } => {
+            Change::Unsupply { store: valid(store), relation: name(relation) }
+        }
+        Op::RollBackModel { store, model } => {
+            Change::RollBackModel { store: valid(store), model: valid(model) }
         }
         Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },
         Op::WriteModel { store, definition, id: chosen } => Change::WriteModel {

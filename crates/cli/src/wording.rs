@@ -37,6 +37,15 @@ pub(crate) fn change(change: &Change) -> String {
             format!("store bind {} {}", harmless(store), harmless(relation))
         }
         Change::BindGroups { store, relation: None } => format!("store unbind {}", harmless(store)),
+        Change::Supply { store, relation } => {
+            format!("store supply {} {}", harmless(store), harmless(relation))
+        }
+        Change::Unsupply { store, relation } => {
+            format!("store unsupply {} {}", harmless(store), harmless(relation))
+        }
+        Change::RollBackModel { store, model } => {
+            format!("model rollback {} {model}", harmless(store))
+        }
         Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
         Change::WriteModel { store, id, .. } => {
             format!("model write {}{}", harmless(store), with_id(id))

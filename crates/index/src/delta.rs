@@ -120,18 +120,21 @@ impl Delta {
         let ends =
             self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
         encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)).collect());
-        let edges = self.assignments().chain(self.reversed_roles());
+        let edges = self.assignments().chain(self.reverses());
         let edges =
             edges.map(|(edge, it)| (edge, it.map_or(Assignment::Absent, Assignment::Until)));
         encode_sections(&mut out, edges.collect());
         out
     }
 
-    /// Checks walk roles both ways, so an encoding says of `Actions` whatever it says of `Roles`.
-    fn reversed_roles(&self) -> BTreeMap<Edge, Option<Expiry>> {
-        let onward = self.edges.range(Edge::link(Relation::Roles, Id(0), Id(0))..);
-        let roles = onward.take_while(|(edge, _)| edge.relation == Relation::Roles);
-        roles.filter_map(|(edge, &expiry)| Some((edge.reversed()?, expiry))).collect()
+    /// An encoding says of the reverse of a [two-way](Relation::TWO_WAY) edge whatever it says of
+    /// that edge.
+    fn reverses(&self) -> BTreeMap<Edge, Option<Expiry>> {
+        let edges = Relation::TWO_WAY.into_iter().flat_map(|relation| {
+            let onward = self.edges.range(Edge::link(relation, Id(0), Id(0))..);
+            onward.take_while(move |(edge, _)| edge.relation == relation)
+        });
+        edges.filter_map(|(edge, &expiry)| Some((edge.reversed()?, expiry))).collect()
     }
 }
 

@@ -34,7 +34,7 @@ impl Space {
 pub(crate) type IdLimits = [u32; Space::ALL.len()];
 
 /// What an edge says. Checks follow the forward relations; only nodes keep the reverse ones,
-/// except for `Actions`.
+/// except for those of [`Relation::TWO_WAY`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Relation {
     /// From a subject to a resource on which it holds an action.
@@ -77,7 +77,7 @@ pub enum Relation {
     Clock,
     /// Holds only [`Edge::DEPARTING`].
     Departing,
-    /// What a departure must know of a label: its [`Edge::denial`] and its [`Edge::wildcard`].
+    /// What is known of a label: its [`Edge::denial`], [`Edge::wildcard`] and [`Edge::supplied`].
     Traits,
     /// A subject's [`Edge::departure`], and the [`Edge::renewal`] of each tuple written since.
     Departures,
@@ -109,6 +109,10 @@ impl Relation {
         Self::Traits,
         Self::Departures,
     ];
+
+    /// The relations whose reverses every region holds too. Checks walk roles both ways, and
+    /// filters walk down from a parent and up from a userset. No set of these ever ends whole.
+    pub const TWO_WAY: [Self; 3] = [Self::Roles, Self::Parents, Self::Usersets];
 
     /// The space that its edges leave from.
     pub const fn space(self) -> Space {
@@ -201,6 +205,11 @@ impl Edge {
     /// `user:ana`. This is an edge of its own, so that each suspension can end without the other.
     pub const fn covering_suspension(subject: Id) -> Self {
         Self::link(Relation::Suspended, subject, Id(1))
+    }
+
+    /// Says that the store has no tuple of `label`, since each question brings those that it needs.
+    pub const fn supplied(label: Id) -> Self {
+        Self::link(Relation::Traits, label, Id(2))
     }
 
     /// The same fact, seen from its other end. A suspension has no other end.

@@ -262,6 +262,8 @@ impl<'a> Batch<'a> {
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
             | Op::BindGroups { .. }
+            | Op::Supply { .. }
+            | Op::RollBackModel { .. }
             | Op::RetireModel { .. } => {
                 unreachable!("{op:?} stands alone")
             }

@@ -105,12 +105,13 @@ impl Ledger {
     /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
     /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
-        let OwnPart { position, clock, name_bytes, expiries, attempts, mentions, stores } =
+        let OwnPart { position, clock, name_bytes, expiries, attempts, mentions, mut stores } =
             OwnPart::read(&mut from)?;
         thread::scope(|scope| {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
             let mut index = new_region()?;
             index.load(&mut from, position)?;
+            stores.recall_supplied(index.view());
             let loaded = index.pin();
             let counting = scope.spawn(move || Parents::of(loaded.view()));
             let loaded = index.pin();

@@ -91,6 +91,16 @@ pub enum Hazard {
     ProvidersSpelling,
     /// A write without an idempotency key is repeated, and would undo somebody else's change.
     UndoesLaterChange,
+
+    // Supplied relations.
+    /// The relation cannot be supplied, or could no longer be under this model.
+    CannotSupply,
+    /// The relation is supplied, so the store keeps none of its tuples.
+    Supplied,
+
+    // Going back.
+    /// The model to roll back is not the newest, or there is none before it.
+    CannotRollBack,
 }
 
 impl Hazard {

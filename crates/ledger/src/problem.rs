@@ -99,7 +99,11 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
             ProblemKind::BadRequest,
             format!("a request may redefine roles that have {MAX_CHANGES} actions in all; split it"),
         ),
-        _ => in_store(hazard, op),
+        Hazard::CannotRollBack => (
+            ProblemKind::Conflict,
+            "only the newest model can be rolled back, and only if an older one still answers".to_owned(),
+        ),
+        _ => of_supply(hazard, op).unwrap_or_else(|| in_store(hazard, op)),
     };
     Problem::new(kind, format!("change {change}: {detail}"))
 }
@@ -173,6 +177,35 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         }
     };
     (kind, detail.to_owned())
+}
+
+/// What is wrong with a change that concerns a supplied relation, if this is one.
+fn of_supply(hazard: Hazard, op: Option<&Op<'_>>) -> Option<(ProblemKind, String)> {
+    use ProblemKind::Conflict;
+    let (kind, detail) = match (hazard, op) {
+        (Hazard::HasTuples, Some(Op::Supply { .. })) => (
+            Conflict,
+            "that relation has tuples; have every check bring its links, and then delete them",
+        ),
+        (Hazard::CannotSupply, Some(Op::WriteModel { .. } | Op::RollBackModel { .. })) => (
+            Conflict,
+            "a supplied relation may admit no wildcard and no condition; `unsupply` it first",
+        ),
+        (Hazard::CannotSupply, _) => (
+            Conflict,
+            "name a relation as `type#relation`; it must take tuples, admit no wildcard and no condition, and not follow the directory",
+        ),
+        (Hazard::Supplied, _) => (
+            Conflict,
+            "that relation is supplied: its links live in the application's rows, and come with each check",
+        ),
+        (Hazard::LiftsBlock, Some(Op::Supply { .. })) => (
+            ProblemKind::LiftsLockout,
+            "blocks depend on that relation, and a check that brings no link would no longer fail",
+        ),
+        _ => return None,
+    };
+    Some((kind, detail.to_owned()))
 }
 
 /// The directory knows the tuple's ends by their plain names.

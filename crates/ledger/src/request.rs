@@ -165,6 +165,15 @@ pub enum Op<'a> {
         store: &'a str,
         relation: Option<&'a str>,
     },
+    Supply {
+        store: &'a str,
+        relation: &'a str,
+        is_supplied: bool,
+    },
+    RollBackModel {
+        store: &'a str,
+        model: &'a str,
+    },
 }
 
 /// Bytes that [`Request::encode`] did not write.
@@ -249,6 +258,8 @@ impl<'a> Op<'a> {
                 | Self::WriteModel { .. }
                 | Self::RetireModel { .. }
                 | Self::BindGroups { .. }
+                | Self::Supply { .. }
+                | Self::RollBackModel { .. }
         )
     }
 
@@ -258,6 +269,8 @@ impl<'a> Op<'a> {
             Self::DeleteStore { store }
             | Self::WriteModel { store, .. }
             | Self::RetireModel { store, .. }
+            | Self::Supply { store, .. }
+            | Self::RollBackModel { store, .. }
             | Self::BindGroups { store, .. } => Some(store),
             _ => self.tuple().map(|tuple| tuple.store),
         }
@@ -338,6 +351,13 @@ impl<'a> From<&'a Change> for Op<'a> {
             Change::BindGroups { store, relation } => {
                 Self::BindGroups { store, relation: relation.as_deref() }
             }
+            Change::Supply { store, relation } => {
+                Self::Supply { store, relation, is_supplied: true }
+            }
+            Change::Unsupply { store, relation } => {
+                Self::Supply { store, relation, is_supplied: false }
+            }
+            Change::RollBackModel { store, model } => Self::RollBackModel { store, model },
             Change::DeleteStore { store } => Self::DeleteStore { store },
             Change::WriteModel { store, definition, id } => {
                 Self::WriteModel { store, definition, id: id.as_deref() }

@@ -76,6 +76,11 @@ impl Ledger {
             let blocks = |id| self.stores.labels[&id].can_deny && self.names.has_tuples(Id(id));
             return labels.into_iter().any(blocks).then_some(0);
         }
+        if let [Op::Supply { store, relation, is_supplied: false }] = *ops {
+            let labels = self.stores.labels_of(self.stores.find(store)?, relation);
+            let mut labels = labels.map(|id| &self.stores.labels[&id]);
+            return labels.any(|it| it.is_supplied && it.can_deny).then_some(0);
+        }
         let leaves = || ops.iter().any(|op| matches!(op, Op::Leave { .. }));
         let reverse = (self.has_bound_stores() && leaves()).then(|| self.reverse.pin())?;
         let view = self.index.view();

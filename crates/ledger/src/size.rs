@@ -137,6 +137,8 @@ impl Ledger {
             | Op::DeleteTuple { .. }
             | Op::DeleteStore { .. }
             | Op::RetireModel { .. }
+            | Op::Supply { .. }
+            | Op::RollBackModel { .. }
             | Op::BindGroups { relation: None, .. } => Growth::None,
             Op::DefineRole { role, ref actions }
                 if actions.iter().all(|action| is_in_role(view, action, role)) =>

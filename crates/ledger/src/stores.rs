@@ -15,6 +15,7 @@ pub(crate) mod proof;
 mod queries;
 mod remains;
 mod rewrites;
+mod supply;
 mod tuple;
 
 use std::collections::BTreeSet;
@@ -135,6 +136,9 @@ pub(crate) struct Label {
     pub(crate) nesting: Option<u32>,
     /// Its store is deleted, and its tuples are waiting to be swept.
     pub(crate) is_dead: bool,
+    /// Questions bring its tuples. A snapshot has this in its index.
+    #[serde(skip)]
+    pub(crate) is_supplied: bool,
 }
 
 /// Whether a label's tuples are at their other end too. It only ever advances.
@@ -192,7 +196,8 @@ impl Stores {
     /// What the audit trail says of the store with this id: what it is called, by which models it
     /// answers, and which of its tuples may have conditions.
     pub(crate) fn facts(&self, id: &str) -> BTreeSet<Fact<String>> {
-        let Some(Store { id, name, owns_name, models, labels, .. }) = self.by_id.get(id) else {
+        let Some(store @ Store { id, name, owns_name, models, labels, .. }) = self.by_id.get(id)
+        else {
             return BTreeSet::new();
         };
         let called =
@@ -215,7 +220,13 @@ impl Stores {
             }
             .owned()
         });
-        names.chain(models).chain(conditional).collect()
+        let supplied = self.supplied(store).into_iter().map(|relation| Fact {
+            kind: FactKind::Supplied,
+            from: id.clone(),
+            action: String::new(),
+            to: relation,
+        });
+        names.chain(models).chain(conditional).chain(supplied).collect()
     }
 
     /// Whether there is nothing to keep, as in every cluster that has only grants.
@@ -297,6 +308,7 @@ impl Store {
             created_at: time(self.created_ms),
             models: self.models.iter().map(|model| model.id()).collect(),
             groups: None,
+            supplied: Vec::new(),
         }
     }
 

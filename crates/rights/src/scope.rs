@@ -47,6 +47,8 @@ pub(crate) fn check(
         | Op::DeleteStore { .. }
         | Op::WriteModel { .. }
         | Op::RetireModel { .. }
+        | Op::Supply { .. }
+        | Op::RollBackModel { .. }
         | Op::BindGroups { .. } => true,
     });
     if let Some(index) = outside {

@@ -23,6 +23,8 @@ struct PastModel {
     plan: Plan,
     /// The labels whose tuples may have had conditions, even ones that this model does not admit.
     conditional: BTreeSet<String>,
+    /// The relations whose tuples came with each check, and so are in no record.
+    supplied: Vec<String>,
 }
 
 impl PastModel {
@@ -68,6 +70,9 @@ impl Reader {
             &mut ledger,
             vec![Op::WriteModel { store, definition: &model.json, id: Some(&model.id) }],
         )?;
+        for relation in &model.supplied {
+            apply(&mut ledger, vec![Op::Supply { store, relation, is_supplied: true }])?;
+        }
         write_tuples(&mut ledger, &model, &tuples)?;
         let explanation = ledger.pin().explain_in(Scope::new(store), question)?;
         Ok(Explanation { position, ..explanation })
@@ -100,7 +105,8 @@ impl Reader {
         let plan = Plan::compile(&json).expect("a valid model stays valid");
         let conditional =
             facts(FactKind::Conditional, &store)?.into_iter().map(|it| it.to).collect();
-        Ok(PastModel { store, id: model.to, json, plan, conditional })
+        let supplied = facts(FactKind::Supplied, &store)?.into_iter().map(|it| it.to).collect();
+        Ok(PastModel { store, id: model.to, json, plan, conditional, supplied })
     }
 
     /// The JSON of a retired model, from the record that wrote it.

@@ -59,6 +59,29 @@ pub(crate) enum StoreCommand {
         #[command(flatten)]
         write: Guarded,
     },
+    /// Keep a relation's tuples in the application's rows, and not in the store
+    ///
+    /// The relation must have no tuples, and the store refuses them from then on.
+    /// A check that needs one brings it with --link, or fails.
+    #[command(after_help = "Example:\n  inforce store supply ehr chart#ward --cluster demo")]
+    Supply {
+        /// Its id or name.
+        store: StoreName,
+        /// The relation, as TYPE#RELATION.
+        relation: Name,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Keep a supplied relation's tuples in the store again
+    #[command(after_help = "Example:\n  inforce store unsupply ehr chart#ward --cluster demo")]
+    Unsupply {
+        /// Its id or name.
+        store: StoreName,
+        /// The relation, as TYPE#RELATION.
+        relation: Name,
+        #[command(flatten)]
+        write: Guarded,
+    },
     /// List the stores, and the models that answer in each
     #[command(after_help = "Example:\n  inforce store list --cluster demo")]
     List {
@@ -128,6 +151,12 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
             let change = Change::BindGroups { store, relation: None };
             write.send(WriteRequest::new(vec![change]), output).await
         }
+        StoreCommand::Supply { store, relation, write } => {
+            send(Change::Supply { store, relation }, write, output).await
+        }
+        StoreCommand::Unsupply { store, relation, write } => {
+            write.send(WriteRequest::new(vec![Change::Unsupply { store, relation }]), output).await
+        }
         StoreCommand::Ask(list) => lists::run(list, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::Migrate(args) => migrate::run(args, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::Tombstones(args) => {
@@ -172,7 +201,7 @@ async fn send(change: Change, write: Previewable, output: Output) -> Result<Exit
     Guarded::from(write).send(WriteRequest::new(vec![change]), output).await
 }
 
-fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
+fn describe(StoreInfo { id, name, models, groups, supplied, .. }: &StoreInfo) -> String {
     let models = models.iter().enumerate().map(|(nth, model)| {
         format!("\n  model {model}{}", if nth == 0 { " (newest)" } else { "" })
     });
@@ -184,5 +213,6 @@ fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
         };
         format!("\n  group#{} {verb} the memberships", harmless(&it.relation))
     });
-    format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups)))
+    let supplied = supplied.iter().map(|it| format!("\n  {} is supplied", harmless(it)));
+    format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups).chain(supplied)))
 }

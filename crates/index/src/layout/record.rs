@@ -61,8 +61,8 @@ impl<'a> Record<'a> {
     pub(crate) fn set(self, relation: Relation) -> Result<Option<Node<'a>>, Damaged> {
         let mut sets = self.sets();
         while let Some(root) = sets.next()? {
-            if root.shape.relation() == relation {
-                return Ok(Some(root));
+            if root.shape.relation() >= relation {
+                return Ok((root.shape.relation() == relation).then_some(root));
             }
         }
         Ok(None)

@@ -67,7 +67,7 @@ impl<'a> Conditions<'a> {
     /// The same, whether or not it is a tombstone.
     #[inline]
     pub(super) fn are_met(&mut self, source: &impl Source, tuple: Edge) -> Result<Truth, Damaged> {
-        if self.model.has_conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
+        if self.model.uses.conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
     }
 
     /// Why a condition was last [`Truth::Failed`].

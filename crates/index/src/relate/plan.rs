@@ -58,8 +58,16 @@ pub(super) struct Chosen {
     pub(super) number: ModelNumber,
     /// Its store's record by id.
     store: Id,
-    /// Whether any tuple of that store can have a condition.
-    pub(super) has_conditions: bool,
+    pub(super) uses: Uses,
+}
+
+/// What the checks of a store must look out for. Those of other stores pay nothing for it.
+#[derive(Clone, Copy)]
+pub struct Uses {
+    /// Some tuple can have a condition.
+    pub conditions: bool,
+    /// Some label is [supplied](Edge::supplied).
+    pub supplied_links: bool,
 }
 
 /// The entry of a label.
@@ -75,8 +83,9 @@ pub fn model_entry(model: ModelNumber) -> Entry {
 }
 
 /// The entry of a store, whose record by id is `store`.
-pub fn store_entry(store: Id, newest_model: Option<ModelNumber>, has_conditions: bool) -> Entry {
-    (has_conditions.into(), [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
+pub fn store_entry(store: Id, newest_model: Option<ModelNumber>, uses: Uses) -> Entry {
+    let flags = u32::from(uses.conditions) | u32::from(uses.supplied_links) << 1;
+    (flags, [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
 }
 
 /// The edges that give `record` these entries.
@@ -163,8 +172,8 @@ pub(super) fn choose(
         },
         None => newest,
     };
-    let chosen =
-        Chosen { number: ModelNumber(number), store: Id(store), has_conditions: flags != 0 };
+    let uses = Uses { conditions: flags & 1 != 0, supplied_links: flags & 2 != 0 };
+    let chosen = Chosen { number: ModelNumber(number), store: Id(store), uses };
     if number == NO_MODEL { Err(Unanswerable::NoModel.into()) } else { Ok(chosen) }
 }
 

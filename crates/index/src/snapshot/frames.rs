@@ -14,7 +14,10 @@ type Bytes = [u8; 8];
 const MAGIC: Bytes = *b"inforceS";
 
 /// Changes with anything that would make one release misread another's snapshot.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
+
+/// That of release 0.1, which lacks the reverses of parents and usersets.
+const ONE_WAY_FORMAT: u64 = 2;
 
 /// A frame is sent once it has this many words, which still fit in a core's own cache.
 const FULL_WORDS: usize = 1 << 14;
@@ -63,6 +66,7 @@ pub(super) struct FrameReader<R> {
     frame: Vec<Bytes>,
     taken: usize,
     checksum: u64,
+    pub(super) is_one_way: bool,
 }
 
 impl<R: Read> FrameReader<R> {
@@ -72,10 +76,11 @@ impl<R: Read> FrameReader<R> {
         if preamble[0] != MAGIC {
             return Err(WriteError::BadSnapshot("it is not a snapshot"));
         }
-        if preamble[1] != FORMAT.to_le_bytes() {
+        let is_one_way = preamble[1] == ONE_WAY_FORMAT.to_le_bytes();
+        if preamble[1] != FORMAT.to_le_bytes() && !is_one_way {
             return Err(WriteError::BadSnapshot("it has the format of another release"));
         }
-        Ok(Self { input, frame: Vec::new(), taken: 0, checksum: 0 })
+        Ok(Self { input, frame: Vec::new(), taken: 0, checksum: 0, is_one_way })
     }
 
     /// The next word, which may open a frame.

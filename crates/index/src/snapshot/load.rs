@@ -6,16 +6,18 @@ use inforce_protocol::Position;
 
 use super::frames::{FrameReader, malformed};
 use super::{END_OF_SPACE, MORE_LEAVES, Opening};
+use crate::changes::Changes;
 use crate::edge::IdLimits;
 use crate::layout::block::Kind;
 use crate::layout::names::{Hash, Hint};
 use crate::layout::node::{Entry, Shape};
 use crate::layout::record;
+use crate::layout::state::State;
 use crate::region::{Region, no_room};
 use crate::write::catalog::Catalog;
 use crate::write::tree::{Levels, Tree};
 use crate::write::{Batch, Garbage, Store};
-use crate::{Id, MAX_NAME_BYTES, Relation, WriteError};
+use crate::{Delta, Edge, Id, MAX_NAME_BYTES, Relation, View, WriteError};
 
 /// The words that an id takes in a region but not in a snapshot: two of its record's, and its
 /// share of the two tables.
@@ -39,14 +41,27 @@ pub(crate) fn load(
     let loaded = (store.catalogs.iter_mut().zip(id_limits))
         .try_for_each(|(catalog, id_limit)| loader.load_space(catalog, id_limit));
     let ids_left = loader.ids_left;
+    let is_one_way = frames.is_one_way;
     match loaded {
         Err(WriteError::NoRoom { .. }) => {
             Err(no_room_for_all(store.heap.words() + frames.finish()?, ids_left))
         }
         Err(error) => Err(error),
         Ok(()) if frames.finish()? > 0 => Err(malformed()),
+        Ok(()) if is_one_way => add_reverses(store, region, position),
         Ok(()) => Ok(()),
     }
+}
+
+/// Assigns each two-way edge again, at the same position, which brings its reverse with it.
+fn add_reverses(store: &mut Store, region: &Region, position: Position) -> Result<(), WriteError> {
+    let view = View::new(State::at(region, position)?, store.id_limits(), false);
+    let edges = Relation::TWO_WAY.into_iter().flat_map(|relation| {
+        let owners = (0..view.id_limit(relation.space())).map(Id);
+        owners.flat_map(move |id| view.stored_from(Edge::link(relation, id, Id(0))))
+    });
+    let encoded = Delta::from_iter(edges.map(|(edge, expiry)| (edge, Some(expiry)))).encode();
+    store.apply(region, &mut Changes::decode(&encoded).ok_or_else(malformed)?, position)
 }
 
 /// Says how much room `snapshot` would take, for when there is none even to start a region in.

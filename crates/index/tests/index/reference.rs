@@ -16,9 +16,12 @@ impl Model {
         let ids = Space::ALL
             .into_iter()
             .flat_map(|space| (0..view.id_limit(space)).map(move |id| (space, Id(id))));
-        let reversed = view.all_edges(Relation::Actions).filter_map(Edge::reversed);
-        assert!(view.all_edges(Relation::Roles).eq(BTreeSet::from_iter(reversed)));
-        let relations = Relation::ALL.into_iter().filter(|&it| it != Relation::Actions);
+        let reverses = [Relation::Actions, Relation::Children, Relation::Shares];
+        for (relation, reverse) in Relation::TWO_WAY.into_iter().zip(reverses) {
+            let reversed = view.all_edges(reverse).filter_map(Edge::reversed);
+            assert!(view.all_edges(relation).eq(BTreeSet::from_iter(reversed)));
+        }
+        let relations = Relation::ALL.into_iter().filter(|it| !reverses.contains(it));
         Self {
             names: ids.filter_map(|at| Some((at, view.name(at.0, at.1)?))).collect(),
             edges: relations.flat_map(|it| view.all_edges(it)).collect(),

@@ -33,8 +33,18 @@ impl Batch<'_> {
                 store.models.sort_by_key(|it| it.id == model);
                 store.models.len() - 1
             }),
+            Op::RollBackModel { store, .. } => self.revise(store, |batch, store| {
+                store.models.rotate_left(1);
+                let earlier = Arc::clone(&store.models[0]);
+                earlier.plan().labels.iter().for_each(|label| _ = batch.label(store, label));
+                store.models.len() - 1
+            }),
             Op::BindGroups { store, relation } => self.revise(store, |batch, store| {
                 batch.bind(store, relation);
+                store.models.len()
+            }),
+            Op::Supply { store, relation, is_supplied } => self.revise(store, |batch, store| {
+                batch.supply(store, relation, is_supplied);
                 store.models.len()
             }),
             _ => unreachable!("{op:?} does not stand alone"),
@@ -50,6 +60,7 @@ impl Batch<'_> {
         self.erase(Id(label));
         self.remove(Edge::denial(Id(label)));
         self.remove(Edge::wildcard(Id(label)));
+        self.remove(Edge::supplied(Id(label)));
         self.dropped_labels.push(label);
     }
 
@@ -79,6 +90,14 @@ impl Batch<'_> {
             }
             (Some(binding), None) => binding.end(),
             (None, None) => {}
+        }
+    }
+
+    fn supply(&mut self, store: &Store, relation: &str, is_supplied: bool) {
+        for id in Vec::from_iter(self.stores.labels_of(store, relation)) {
+            self.stores.labels[&id].is_supplied = is_supplied;
+            let step = if is_supplied { Self::add } else { Self::remove };
+            step(self, Edge::supplied(Id(id)));
         }
     }
 
@@ -131,6 +150,8 @@ impl Batch<'_> {
         let number = ModelNumber::of(nth);
         self.fill(record, [plan::model_entry(number)]);
         let labels: Vec<_> = plan.labels.iter().map(|it| self.label(store, it)).collect();
+        // A supplied relation may have gained a kind of user.
+        self.stores.supplied(store).iter().for_each(|it| self.supply(store, it, true));
         for (label, visits) in followed_labels(&plan) {
             let most = &mut self.stores.labels[&labels[label]].visits;
             *most = visits.max(*most);
@@ -218,8 +239,12 @@ impl Batch<'_> {
 
     fn entry_of(&mut self, store: &Store) -> Entry {
         let newest = store.models.first().map(|it| ModelNumber::of(it.nth));
-        let has_conditions = store.labels.iter().any(|id| self.stores.labels[id].has_conditions);
-        plan::store_entry(self.store_record(&store.id), newest, has_conditions)
+        let labels = || store.labels.iter().map(|id| &self.stores.labels[id]);
+        let uses = plan::Uses {
+            conditions: labels().any(|it| it.has_conditions),
+            supplied_links: labels().any(|it| it.is_supplied),
+        };
+        plan::store_entry(self.store_record(&store.id), newest, uses)
     }
 
     fn store_record(&mut self, key: &str) -> Id {

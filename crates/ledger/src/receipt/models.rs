@@ -11,9 +11,11 @@ use crate::stores::{Store, Stores};
 /// The store whose blocks `changes` could lift all at once, by a new model or by unbinding.
 pub(super) fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'_>]) -> Option<&'a Store> {
     match *changes {
-        [Op::WriteModel { store, .. } | Op::BindGroups { store, relation: None }] => {
-            stores.find(store)
-        }
+        [
+            Op::WriteModel { store, .. }
+            | Op::RollBackModel { store, .. }
+            | Op::BindGroups { store, relation: None },
+        ] => stores.find(store),
         _ => None,
     }
 }
@@ -27,9 +29,15 @@ impl Baseline {
         {
             return Receipt { unchanged: vec![0], ..Receipt::default() };
         }
+        if let Op::Supply { store, relation, is_supplied } = *op
+            && let Some(store) = self.stores.find(store)
+            && self.stores.supplied(store).contains(relation) == is_supplied
+        {
+            return Receipt { unchanged: vec![0], ..Receipt::default() };
+        }
         let is_evident = match op {
             Op::CreateStore { .. } | Op::DeleteStore { .. } | Op::RetireModel { .. } => true,
-            Op::WriteModel { .. } => self.labels_in_use.is_empty(),
+            Op::WriteModel { .. } | Op::RollBackModel { .. } => self.labels_in_use.is_empty(),
             _ => false,
         };
         let lifted = self.lifted_by(op);
@@ -53,6 +61,8 @@ impl Baseline {
         let old = Populated::new(model.plan(), |it| in_use.contains(it));
         let plan = if let Op::WriteModel { definition, .. } = op {
             &Plan::compile(definition).ok()?
+        } else if let Op::RollBackModel { .. } = op {
+            store.models().nth(1)?.plan()
         } else {
             for id in self.stores.bindings.get(&store.id)?.labels {
                 in_use.remove(self.stores.labels[&id].name.as_str());

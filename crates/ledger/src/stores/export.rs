@@ -50,6 +50,10 @@ impl Pin {
             let definition = model.json.parse().expect("it has been compiled");
             Change::WriteModel { store: id(), definition, id: Some(model.id()) }
         }));
+        heading.extend(self.stores.supplied(store).iter().map(|relation| Change::Supply {
+            store: id(),
+            relation: relation.parse().expect("it has been judged"),
+        }));
         let bind =
             |it: &Binding| Change::BindGroups { store: id(), relation: it.relation.parse().ok() };
         let binding = self.binding(store).map(bind);

@@ -51,6 +51,7 @@ impl Ledger {
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
                 self.may_touch(op, has_joins)?;
                 let label = self.admits(tuple, model, condition, &mut labels)?;
+                unless(self.stores.labels[&label.0].is_supplied, Hazard::Supplied)?;
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
                 // No read shows a tombstone, so it is no duplicate.
                 let is_duplicate = strict && self.has(tuple) && !self.has_tombstone(tuple);
@@ -81,6 +82,16 @@ impl Ledger {
                 self.may_write(self.swept_store(store)?, definition)
             }
             Op::BindGroups { store, relation } => self.may_bind(self.swept_store(store)?, relation),
+            Op::Supply { store, relation, is_supplied: true } => {
+                self.may_supply(self.swept_store(store)?, relation)
+            }
+            Op::Supply { store, relation, is_supplied: false } => {
+                let mut labels = self.stores.labels_of(self.swept_store(store)?, relation);
+                unless(labels.next().is_none(), Hazard::CannotSupply)
+            }
+            Op::RollBackModel { store, model } => {
+                self.may_roll_back(self.swept_store(store)?, model)
+            }
             Op::RetireModel { store, model } => {
                 let place = self.swept_store(store)?.models.iter().position(|it| it.id == model);
                 unless(place.ok_or(Hazard::NoModel)? == 0, Hazard::NewestModel)
@@ -127,6 +138,7 @@ impl Ledger {
         match *op {
             Op::WriteTuple { tuple, .. } => !self.has(tuple) || self.has_tombstone(tuple),
             Op::DeleteTuple { tuple, .. } => self.has(tuple),
+            Op::RollBackModel { .. } => true,
             Op::WriteModel { store, definition, .. } => {
                 let newest = self.stores.find(store).and_then(|store| store.model(None));
                 newest.is_none_or(|model| model.json() != definition)
@@ -201,7 +213,9 @@ impl Ledger {
         let label = store.label(self.index.view(), &Binding::label_names(relation)[0]);
         let admits_users = label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok());
         let is_full = self.stores.bindings.len() >= MAX_BOUND_STORES;
+        let is_supplied = label.is_some_and(|Id(id)| self.stores.labels[&id].is_supplied);
         unless(!admits_users || is_full, Hazard::CannotBind)?;
+        unless(is_supplied, Hazard::Supplied)?;
         let prefix = format!("group#{relation}@");
         let is_own = |id: &&u32| self.stores.labels[*id].name.starts_with(&prefix);
         let mut labels = store.labels.iter().filter(is_own);
@@ -221,13 +235,26 @@ impl Ledger {
 
     fn may_write(&self, store: &Store, json: &str) -> Result<(), Hazard> {
         let plan = Plan::compile(json).map_err(|_| Hazard::InvalidModel)?;
+        self.stores.may_supply_under(store, &plan)?;
         let is_new = |name| store.label(self.index.view(), name).is_none();
         let new = plan.labels.iter().filter(|label| is_new(&label.name)).count();
         unless(store.labels.len() + new > MAX_LABELS, Hazard::Full)?;
-        // The model could make blocks of the groups that somebody who is half copied still lacks.
-        let is_halfway =
-            self.stores.bindings.get(&store.id).is_some_and(Binding::is_within_subject);
-        unless(is_halfway || !self.unmirrored(store, &plan).is_empty(), Hazard::Copying)
+        unless(
+            self.is_half_copied(store) || !self.unmirrored(store, &plan).is_empty(),
+            Hazard::Copying,
+        )
+    }
+
+    fn may_roll_back(&self, store: &Store, model: &str) -> Result<(), Hazard> {
+        let [newest, earlier, ..] = &store.models[..] else { return Err(Hazard::CannotRollBack) };
+        unless(newest.id != model, Hazard::CannotRollBack)?;
+        self.stores.may_supply_under(store, earlier.plan())?;
+        unless(self.is_half_copied(store), Hazard::Copying)
+    }
+
+    /// Another model could make blocks of the groups that somebody who is half copied still lacks.
+    fn is_half_copied(&self, store: &Store) -> bool {
+        self.stores.bindings.get(&store.id).is_some_and(Binding::is_within_subject)
     }
 }
 

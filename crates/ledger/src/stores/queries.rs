@@ -41,6 +41,7 @@ impl Pin {
         let info = |store: &Store| StoreInfo {
             answers_to_name: self.stores.answers_to_name(store),
             groups: groups(store),
+            supplied: self.stores.supplied(store).into_iter().collect(),
             ..store.info()
         };
         let mut stores: Vec<_> = match store {

@@ -106,6 +106,9 @@ impl Demand {
             Change::WriteModel { .. }
             | Change::RetireModel { .. }
             | Change::BindGroups { .. }
+            | Change::Supply { .. }
+            | Change::RollBackModel { .. }
+            | Change::Unsupply { .. }
             | Change::DeleteStore { .. } => Some(Cost::OpenEnded),
             Change::Grant { .. }
             | Change::Revoke { .. }

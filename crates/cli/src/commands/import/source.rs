@@ -132,6 +132,7 @@ fn may_import(change: &Change, is_export: bool) -> Result<()> {
         | Change::CreateStore { .. }
         | Change::WriteModel { .. }
         | Change::WriteTuple { .. }
+        | Change::Supply { .. }
         | Change::BindGroups { relation: Some(_), .. } => Ok(()),
         _ => bail!("an import only adds; make this change with `inforce apply`, which verifies it"),
     }

@@ -67,10 +67,13 @@ function changed(it, style) {
     delete_store: () => ["Delete the store ", text(it.store)],
     write_model: () => ["Write a new model for ", store(it.store)],
     retire_model: () => [`Retire the model ${it.model} of `, store(it.store)],
+    roll_back_model: () => [`Roll back the model ${it.model} of `, store(it.store)],
     bind_groups: () =>
       it.relation
         ? ["Follow the directory's groups as ", action(it.relation), " in ", store(it.store)]
         : ["Stop following the directory's groups in ", store(it.store)],
+    supply: () => ["Take ", action(it.relation), " from each check in ", store(it.store)],
+    unsupply: () => ["Keep ", action(it.relation), " in ", store(it.store), " again"],
     write_tuple: () => [adding, spelled(it, style), " in ", store(it.store), until],
     delete_tuple: () => ["Delete ", spelled(it, style), " in ", store(it.store)],
   };
