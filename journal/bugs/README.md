@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 233 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 8 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 234 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -145,7 +145,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [The deactivation of a user whose name had a slash missed that name](deactivation_misses_slashed_name.md) | mended |
 | [`suspend ana` was verified while a grant to `user:ana` still worked](suspend_verified_beside_typed_grant.md) | mended |
 | [A `leave` under typed names was verified, and left the member in the group](leave_misses_typed_names.md) | mended |
-| [A misspelt removal or block can be verified](misspelt_removal_is_verified.md) | **open** |
+| [A misspelt removal or block can be verified](misspelt_removal_is_verified.md) | mended |
 | [A block on a group was verified while its members were still being copied to the store](block_verified_during_copy.md) | mended |
 | [The console showed in green a lock-out that was not verified](console_says_offboarded.md) | mended |
 | [`import` exited with 0 after a lock-out or a removal that fell short](import_hides_failed_lockout.md) | mended |

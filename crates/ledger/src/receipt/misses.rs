@@ -4,6 +4,7 @@
 //! same two names: as another kind of fact, in another store, or under nearly the same spelling.
 
 pub(super) mod cases;
+pub(super) mod slips;
 
 use inforce_api::{Change, Name, Receipt};
 use inforce_index::{Edge, Id, Relation, Space};

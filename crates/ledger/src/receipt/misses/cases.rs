@@ -98,21 +98,25 @@ impl Search<'_> {
 
     /// The same tuple for `other`, if it is a block that the store lacks.
     fn block_of(&self, key: TupleKey<'_>, other: &str) -> Option<Change> {
+        self.missing_block(TupleKey { user: &spellings(other).nth(1)?, ..key })
+    }
+
+    /// The change that writes `key`, if that is a block which the store lacks.
+    pub(super) fn missing_block(&self, key: TupleKey<'_>) -> Option<Change> {
         let state = self.state;
         let store = state.stores.find(key.store)?;
-        let user = spellings(other).nth(1)?;
-        let tuple = Tuple::parse(&user, key.relation, key.object).ok()?;
+        let tuple = Tuple::parse(key.user, key.relation, key.object).ok()?;
         let label = store.label(state.before, &tuple.label())?;
         let edge = Home::of(tuple, label).edge(|it| state.known(Space::Subject, it))?;
         let [user, relation, object] =
-            [&*user, key.relation, key.object].map(|it| Name::new(it).ok());
+            [key.user, key.relation, key.object].map(|it| Name::new(it).ok());
         let names = [user?, relation?, object?];
         (state.stores.labels[&label.0].is_block() && !state.contains(edge))
             .then(|| Change::write_tuple(state.stores.name_for(store), names, None))
     }
 
     /// A block that missed has put its name in use, which must not spoil the one that corrects it.
-    fn holds_more_than_blocks(&self, subject: Id) -> bool {
+    pub(super) fn holds_more_than_blocks(&self, subject: Id) -> bool {
         let state = self.state;
         let has = |relation| state.edges(relation, subject).next().is_some();
         let can_grant = |label: &Id| state.stores.labels[&label.0].can_grant;

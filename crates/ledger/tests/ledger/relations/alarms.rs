@@ -198,20 +198,53 @@ fn another_case_that_has_nothing_to_lose_spoils_no_verdict() {
     }
 }
 
-#[test]
-#[should_panic(expected = "every one of these mistakes is verified")]
-fn known_issue_a_misspelt_removal_can_pass_for_a_repeat() {
+fn hospital_with_groups() -> Node {
+    let tuples = [
+        "user:ana treats chart:1",
+        "user:ana treats chart:smith",
+        "user:cyril member group:night",
+        "group:night#member treats chart:2",
+    ];
     let facts = ["grant nurses read chart", "join ana nurses", "grant gus.lee read chart"];
-    let verdicts = [
-        "revoke anna read chart",
-        "revoke ana read chrt",
-        "revoke gus.le read chrt",
-        "s write_tuple user:anna blocked chart:1",
-    ]
-    .map(|line| {
-        hospital(&["user:ana treats chart:1"], &facts).receipt(json!([parse(line)])).verdict()
-    });
-    assert_ne!(verdicts, [Verified; 4], "every one of these mistakes is verified");
+    hospital(&tuples, &facts)
+}
+
+#[test]
+fn a_slip_is_noticed_however_far_the_name_that_was_meant() {
+    for (sent, meant) in [
+        ("revoke anna read chart", "revoke ana read chart"),
+        ("revoke ana read chrt", "revoke ana read chart"),
+        ("revoke ana raed chart", "revoke ana read chart"),
+        ("revoke gus.le read chrt", "revoke gus.lee read chart"),
+        ("leave anna nurse", "leave ana nurses"),
+        ("s delete_tuple user:cyrl treats chart:2", "s delete_tuple user:cyril treats chart:2"),
+        ("s write_tuple user:anna blocked chart:1", "s write_tuple user:ana blocked chart:1"),
+        ("s write_tuple user:anna blocked chart:9", "s write_tuple user:ana blocked chart:9"),
+        (
+            "s write_tuple user:ana blocked chart:Smith",
+            "s write_tuple user:ana blocked chart:smith",
+        ),
+    ] {
+        let receipt = expect(&mut hospital_with_groups(), sent, Unverified);
+        assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
+    }
+}
+
+#[test]
+fn a_stranger_who_is_like_nobody_with_something_to_lose_spoils_no_verdict() {
+    for line in [
+        "revoke gus.lee read chart",
+        "revoke anna write chart",
+        "revoke zed read chart",
+        "revoke cyrl read chart",
+        "s write_tuple user:newcomer blocked chart:1",
+        "s write_tuple user:ana blocked chart:11",
+        "s write_tuple user:anna blocked chart:1; s write_tuple user:ana blocked chart:1",
+    ] {
+        let mut node = hospital_with_groups();
+        expect(&mut node, line, Verified);
+        assert_eq!(expect(&mut node, line, Verified).changed, 0);
+    }
 }
 
 #[test]
