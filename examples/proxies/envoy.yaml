@@ -15,7 +15,15 @@ static_resources:
             - name: wards
               domains: ["*"]
               routes:
-              - {match: {prefix: /}, route: {cluster: application}}
+              # A chart is checked under the model of the store `ehr`, and a ward against the grants.
+              - match: {prefix: /chart/}
+                route: {cluster: application}
+                typed_per_filter_config:
+                  grants: {"@type": type.googleapis.com/envoy.config.route.v3.FilterConfig, disabled: true}
+              - match: {prefix: /}
+                route: {cluster: application}
+                typed_per_filter_config:
+                  ehr: {"@type": type.googleapis.com/envoy.config.route.v3.FilterConfig, disabled: true}
           local_reply_config:
             mappers:
             - filter:
@@ -41,7 +49,13 @@ static_resources:
                     headers:remove("inforce-action")
                     headers:remove("inforce-resource")
                     headers:remove("authorization")
-                    local resource = headers:get(":path"):match("^[^?]*"):match("^/(ward/%d+)$")
+                    local path = headers:get(":path"):match("^[^?]*")
+                    local resource = path:match("^/(ward/%d+)$")
+                    local chart = path:match("^/chart/(%d+)$")
+                    if chart then
+                      resource = "chart:" .. chart
+                      headers:replace("inforce-subject", "user:" .. headers:get("inforce-subject"))
+                    end
                     if not resource then
                       return request:respond({[":status"] = "404"})
                     end
@@ -49,7 +63,7 @@ static_resources:
                     headers:add("inforce-action", (method == "GET" or method == "HEAD") and "read" or "write")
                     headers:add("inforce-resource", resource)
                   end
-          - name: envoy.filters.http.ext_authz
+          - name: grants
             typed_config:
               "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthz
               failure_mode_allow: false
@@ -62,6 +76,17 @@ static_resources:
                 # Longer than the 1 s for which the agent may wait for a lease.
                 server_uri: {uri: "http://agent", cluster: agent, timeout: 2s}
                 path_override: /v1/forward-auth
+          - name: ehr
+            typed_config:
+              "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthz
+              failure_mode_allow: false
+              status_on_error: {code: ServiceUnavailable}
+              allowed_headers:
+                patterns:
+                - prefix: inforce-
+              http_service:
+                server_uri: {uri: "http://agent", cluster: agent, timeout: 2s}
+                path_override: /stores/ehr/v1/forward-auth
           - name: envoy.filters.http.router
             typed_config:
               "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router

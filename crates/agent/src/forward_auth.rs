@@ -1,15 +1,20 @@
 //! Forward authentication: a proxy sends a check in headers, and reads the answer from the status.
 
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use inforce_api::{Grant, Name, POSITION_HEADER, Problem, Verdict};
+use inforce_api::{Check, Grant, Name, POSITION_HEADER, Problem, Verdict};
 use inforce_http::Failures;
 
-use crate::api::{Caller, Shared};
+use crate::api::{Api, Caller, Shared};
 
 pub(crate) const PATH: &str = "/v1/forward-auth";
+
+/// The store is in the path, which only the proxy chooses. A header would let a client choose it,
+/// through any proxy that does not know to overwrite that header.
+pub(crate) const STORE_PATH: &str = "/stores/{store}/v1/forward-auth";
 
 /// Check a request that a proxy is about to pass on
 ///
@@ -33,12 +38,52 @@ pub(crate) async fn forward_auth(
     _: Caller,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let check = Grant {
-        subject: name(&headers, "Inforce-Subject")?,
-        action: name(&headers, "Inforce-Action")?,
-        resource: name(&headers, "Inforce-Resource")?,
+    decide(&api, None, &headers).await
+}
+
+/// Check a request that a proxy is about to pass on, under a store's newest model
+///
+/// Any method will do. A check that has no answer is an error, and never a 200.
+#[utoipa::path(
+    get,
+    path = STORE_PATH,
+    params(
+        ("store" = Name, Path, description = "The store's id or name."),
+        ("Inforce-Subject" = Name, Header, description = "The user, such as `user:ana`."),
+        ("Inforce-Action" = Name, Header, description = "The relation."),
+        ("Inforce-Resource" = Name, Header, description = "The object, such as `chart:17`."),
+    ),
+    responses(
+        (status = OK, description = "Allowed."),
+        (status = FORBIDDEN, description = "Denied."),
+        Failures
+    )
+)]
+pub(crate) async fn forward_auth_in_store(
+    State(api): Shared,
+    _: Caller,
+    store: Result<Path<Name>, PathRejection>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    let Path(store) = store.map_err(Problem::bad_request)?;
+    decide(&api, Some(store), &headers).await
+}
+
+async fn decide(
+    api: &Api,
+    store: Option<Name>,
+    headers: &HeaderMap,
+) -> Result<impl IntoResponse + use<>, Problem> {
+    // Ignoring it would answer from the grants, where the store's blocks do not count.
+    if headers.contains_key("Inforce-Store") {
+        return Err(Problem::bad_request(format!("name a store in the path: {STORE_PATH}")));
+    }
+    let names = Grant {
+        subject: name(headers, "Inforce-Subject")?,
+        action: name(headers, "Inforce-Action")?,
+        resource: name(headers, "Inforce-Resource")?,
     };
-    let reply = api.decide_plain(vec![check.into()]).await?;
+    let reply = api.decide_plain(vec![Check { store, ..names.into() }]).await?;
     let status = match reply.decisions[0] {
         Verdict::Allow => StatusCode::OK,
         Verdict::Deny => StatusCode::FORBIDDEN,

@@ -43,6 +43,8 @@ fn router() -> Router<Arc<Api>> {
         .routes(routes!(checks::many))
         .routes(routes!(forward_auth::forward_auth))
         .route(forward_auth::PATH, any(forward_auth::forward_auth))
+        .routes(routes!(forward_auth::forward_auth_in_store))
+        .route(forward_auth::STORE_PATH, any(forward_auth::forward_auth_in_store))
         .merge(authzen::routes())
         .merge(openfga::routes())
         .routes(routes!(health::alive))

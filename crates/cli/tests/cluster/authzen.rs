@@ -195,3 +195,22 @@ async fn forward_auth_takes_each_name_once_and_as_it_is() {
         assert_eq!(request.send().await.unwrap().status(), status, "{subjects:?}");
     }
 }
+
+#[tokio::test]
+async fn forward_auth_never_answers_from_the_grants_when_a_store_was_meant() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([Grant::new("user:ana", "read", "chart:1").unwrap().grant()]).await;
+    for (path, store, status) in [
+        ("/v1/forward-auth", None, 200),
+        ("/v1/forward-auth", Some("ehr"), 400),
+        ("/stores/ehr/v1/forward-auth", None, 404),
+        ("/stores/%FF/v1/forward-auth", None, 400),
+    ] {
+        let request = agent(&cluster, Method::PUT, path)
+            .header("Inforce-Subject", "user:ana")
+            .header("Inforce-Action", "read")
+            .header("Inforce-Resource", "chart:1");
+        let request = store.into_iter().fold(request, |it, name| it.header("Inforce-Store", name));
+        assert_eq!(request.send().await.unwrap().status(), status, "{path} {store:?}");
+    }
+}

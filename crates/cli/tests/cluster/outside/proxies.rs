@@ -5,8 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use axum::Router;
+use inforce_api::{Change, Grant};
 use inforce_local::{Port, Process};
 use reqwest::Method;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -46,6 +48,8 @@ async fn guards_an_application(command: &str, configuration: &str) {
     cluster.write([reader("ana").revoke()]).await;
     assert_eq!(ana_reads().await, 403);
 
+    enforces_a_patients_block(&cluster, &proxy).await;
+
     // An agent that is silent, and then one that answers but has no lease.
     cluster.write([reader("ana").grant()]).await;
     cluster.server(0).freeze();
@@ -57,6 +61,38 @@ async fn guards_an_application(command: &str, configuration: &str) {
     eventually("the agent answers", async || http(Method::GET, ready.clone()).send().await.is_ok())
         .await;
     assert_eq!(ana_reads().await, 503);
+}
+
+async fn enforces_a_patients_block(cluster: &Cluster, proxy: &Proxy) {
+    let change = |change: Value| serde_json::from_value::<Change>(change).unwrap();
+    let tuple = |user, relation| {
+        change(json!({"op": "write_tuple", "store": "ehr",
+            "user": user, "relation": relation, "object": "chart:17"}))
+    };
+    let users = json!({"directly_related_user_types": [{"type": "user"}]});
+    let [treats, blocked] =
+        ["treats", "blocked"].map(|it| json!({"computedUserset": {"relation": it}}));
+    let definition = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, {
+        "type": "chart",
+        "relations": {"treats": {"this": {}}, "blocked": {"this": {}}, "write": {"this": {}},
+            "read": {"difference": {"base": treats, "subtract": blocked}}},
+        "metadata": {"relations": {"treats": users, "blocked": users, "write": users}}}]});
+    let reads = |user| proxy.status(user, Method::GET, "/chart/17");
+    cluster.write([change(json!({"op": "create_store", "name": "ehr"}))]).await;
+    // The grants must not answer in place of a store that cannot.
+    cluster.write([Grant::new("user:ana", "read", "chart:17").unwrap().grant()]).await;
+    assert_ne!(reads("ana").await, 200);
+    let model = json!({"op": "write_model", "store": "ehr", "definition": definition});
+    cluster.write([change(model)]).await;
+    assert_eq!(reads("ana").await, 403);
+
+    cluster.write([tuple("user:ana", "treats"), tuple("user:bo", "treats")]).await;
+    assert_eq!([reads("ana").await, reads("bo").await], [200, 200]);
+    assert_eq!(proxy.status("ana", Method::PUT, "/chart/17").await, 403);
+    assert_eq!(proxy.status("ana", Method::GET, "/chart/18").await, 403);
+    assert_eq!(proxy.status("ana", Method::GET, "/chart/17/notes").await, 404);
+    cluster.write([tuple("user:ana", "blocked")]).await;
+    assert_eq!([reads("ana").await, reads("bo").await], [403, 200]);
 }
 
 struct Proxy {
