@@ -142,6 +142,8 @@ pub enum NodeState {
     Unreachable,
     /// Its disk hangs, so it leaves writes to the other nodes.
     Stalled,
+    /// Its vouches are over 3 s behind another node's, so it helps no write.
+    CatchingUp,
 }
 
 /// One incarnation of a cache.

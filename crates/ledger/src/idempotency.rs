@@ -2,15 +2,33 @@
 //!
 //! Refusals are remembered too. Otherwise a delayed first attempt could apply after its retry had
 //! been told that a precondition failed and nothing would change.
+//!
+//! Attempts are numbered as they come, and [`KeyAges`] alone says which numbers still count. Where
+//! an attempt is kept does not matter to any outcome, so it may differ from node to node. The latest
+//! are in memory. Each snapshot of a node seals those into a sorted file, a [`Run`], for which
+//! under 3 bytes a key stay in memory.
 
-use std::hash::BuildHasher;
+mod ages;
+mod recent;
+mod run;
+mod sealing;
+#[cfg(test)]
+mod tests;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use std::io;
+use std::sync::Arc;
+
 use inforce_protocol::Position;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hazard, Objection, Outcome};
+pub use self::ages::KeyAges;
+use self::recent::Recent;
+pub use self::run::KeyFile;
+use self::run::Run;
+pub use self::sealing::Sealing;
+use self::sealing::{Frozen, Sealed};
+use crate::{Hazard, Ledger, Objection, Outcome};
 
 /// How long a key is kept, by [the log's clock](crate::Ledger::log_seconds). It is 1 hour, and 5
 /// minutes to spare: each pause of a leader can cost 1 s.
@@ -18,9 +36,6 @@ pub const KEPT_SECONDS: u32 = 65 * 60;
 
 /// Eviction is amortized over requests, so that none pays for a whole burst of an hour ago.
 const FORGOTTEN_PER_REQUEST: usize = 8;
-
-/// One table of millions would stall the log whenever it grew.
-const SHARDS: usize = 1_024;
 
 /// The hash of an idempotency key and its sender's name, so that nobody can use up another's key.
 /// A collision would drop a change, so the hash is cryptographic.
@@ -38,7 +53,7 @@ impl Key {
 }
 
 /// The first attempt under one idempotency key.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub(crate) key: Key,
     pub(crate) fingerprint: u64,
@@ -95,12 +110,11 @@ const _: () = assert!(inforce_api::MAX_CHANGES < 1 << 24);
 pub(crate) type Attempts = imbl::Vector<Attempt>;
 
 pub(crate) struct IdempotencyTable {
-    attempts: Attempts,
-    /// Attempts are numbered as they come, wrapping around. This is the number of the oldest.
-    oldest: u32,
-    /// Finds an attempt's number by its key.
-    numbers: Vec<HashTable<u32>>,
-    hasher: RandomState,
+    ages: KeyAges,
+    /// The last of the attempts that count.
+    recent: Recent,
+    /// The earlier ones. A snapshot's thread moves them from memory to files.
+    sealed: Arc<RwLock<Sealed>>,
 }
 
 impl IdempotencyTable {
@@ -108,81 +122,87 @@ impl IdempotencyTable {
         Self::of(Attempts::new())
     }
 
-    /// Indexes a snapshot's attempts. Growing a shard would look each of its keys up again.
+    /// Indexes the attempts that a snapshot holds itself.
     pub(crate) fn of(attempts: Attempts) -> Self {
-        let room = attempts.len() / SHARDS * 9 / 8;
-        let mut numbers: Vec<_> = (0..SHARDS).map(|_| HashTable::with_capacity(room)).collect();
-        let hasher = RandomState::default();
-        for (number, attempt) in (0..).zip(&attempts) {
-            let hash = hasher.hash_one(attempt.key);
-            let rehash = |&number: &u32| hasher.hash_one(attempts[number as usize].key);
-            numbers[shard(hash)].insert_unique(hash, number, rehash);
-        }
-        Self { attempts, oldest: 0, numbers, hasher }
+        let mut ages = KeyAges::default();
+        attempts.iter().for_each(|attempt| ages.add(attempt.log_seconds));
+        let recent = Recent::of(attempts.len(), attempts);
+        Self { ages, recent, sealed: Arc::default() }
     }
 
+    /// Those that are not sealed.
     pub(crate) fn attempts(&self) -> &Attempts {
-        &self.attempts
+        self.recent.attempts()
     }
 
     pub(crate) fn find(&self, key: Key) -> Option<Attempt> {
-        let attempt = |number: &u32| &self.attempts[number.wrapping_sub(self.oldest) as usize];
-        let hash = self.hasher.hash_one(key);
-        let number = self.numbers[shard(hash)].find(hash, |number| attempt(number).key == key)?;
-        Some(*attempt(number))
+        let recent = self.recent.find(key).map(|(_, attempt)| attempt);
+        recent.or_else(|| self.sealed.read().find(key, &self.ages))
     }
 
     /// Adds an attempt whose key is new.
     pub(crate) fn remember(&mut self, attempt: Attempt) {
-        let Self { attempts, oldest, numbers, hasher } = self;
-        let hash = hasher.hash_one(attempt.key);
-        let number = oldest.wrapping_add(attempts.len() as u32);
-        attempts.push_back(attempt);
-        numbers[shard(hash)].insert_unique(hash, number, |number| {
-            hasher.hash_one(attempts[number.wrapping_sub(*oldest) as usize].key)
-        });
+        self.ages.add(attempt.log_seconds);
+        self.recent.push(attempt);
     }
 
     pub(crate) fn forget_old(&mut self, log_seconds: u32) {
-        for _ in 0..FORGOTTEN_PER_REQUEST {
-            let too_old = |attempt: &&Attempt| log_seconds - attempt.log_seconds > KEPT_SECONDS;
-            let Some(attempt) = self.attempts.front().filter(too_old) else { return };
-            let hash = self.hasher.hash_one(attempt.key);
-            let entry = self.numbers[shard(hash)].find_entry(hash, |&number| number == self.oldest);
-            entry.expect("every attempt has its number in the table").remove();
-            self.attempts.pop_front();
-            self.oldest = self.oldest.wrapping_add(1);
+        self.ages.forget_old(log_seconds, FORGOTTEN_PER_REQUEST);
+        while self.first_recent() < self.ages.numbers().start {
+            self.recent.pop();
         }
+    }
+
+    fn first_recent(&self) -> u64 {
+        self.ages.numbers().end - self.recent.attempts().len() as u64
+    }
+
+    fn seal(&mut self) -> Sealing {
+        let first = self.first_recent();
+        let room = self.recent.attempts().len();
+        if room > 0 {
+            let recent = std::mem::replace(&mut self.recent, Recent::of(room, Attempts::new()));
+            self.sealed.write().frozen.push(Arc::new(Frozen { first, recent }));
+        }
+        Sealing::of(self.sealed.clone(), self.ages.clone())
+    }
+
+    fn adopt(&mut self, ages: KeyAges, files: Vec<Arc<dyn KeyFile>>) -> io::Result<()> {
+        let runs = files.into_iter().map(|file| Run::open(file).map(Arc::new));
+        let runs = runs.collect::<io::Result<Vec<_>>>()?;
+        let reached = runs.iter().try_fold(ages.numbers().start, |reached, run| {
+            (run.numbers().start <= reached).then_some(run.numbers().end)
+        });
+        if reached.map(|it| it + self.attempts().len() as u64) != Some(ages.numbers().end) {
+            return Err(run::damaged("some of them are missing"));
+        }
+        self.ages = ages;
+        self.sealed = Arc::new(RwLock::new(Sealed { runs, frozen: Vec::new() }));
+        Ok(())
     }
 }
 
-/// Takes middle bits, because a table itself uses the lowest and the highest.
-fn shard(hash: u64) -> usize {
-    (hash >> 32) as usize % SHARDS
-}
+impl Ledger {
+    /// How many idempotency keys the next [`seal_keys`](Self::seal_keys) would take out of memory.
+    pub fn unsealed_keys(&self) -> usize {
+        self.idempotency.attempts().len()
+    }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    /// Sets aside all idempotency keys so far, cheaply, to be written to files. From then on a
+    /// [snapshot](Self::snapshot) lacks them, and is whole only with those files and the
+    /// [ages](Self::sealed_key_ages).
+    pub fn seal_keys(&mut self) -> Sealing {
+        self.idempotency.seal()
+    }
 
-    #[test]
-    fn numbers_wrap_around_while_old_attempts_are_forgotten() {
-        let mut idempotency =
-            IdempotencyTable { oldest: u32::MAX - 5_000, ..IdempotencyTable::new() };
-        let key = |second: u32| Key::of("root", &second.to_string());
-        for log_seconds in 0..10_000 {
-            idempotency.forget_old(log_seconds);
-            idempotency.remember(Attempt {
-                key: key(log_seconds),
-                fingerprint: 0,
-                position: Position(log_seconds.into()),
-                log_seconds,
-                outcome: FirstOutcome::Applied,
-            });
-        }
-        for second in 0..10_000 {
-            let kept = (9_999 - second <= KEPT_SECONDS).then_some(Position(second.into()));
-            assert_eq!(idempotency.find(key(second)).map(|attempt| attempt.position), kept);
-        }
+    /// Which keys count, if some of those are sealed.
+    pub fn sealed_key_ages(&self) -> Option<KeyAges> {
+        let table = &self.idempotency;
+        (table.ages.numbers().start < table.first_recent()).then(|| table.ages.clone())
+    }
+
+    /// Completes a ledger that has just been restored from such a snapshot.
+    pub fn adopt_keys(&mut self, ages: KeyAges, files: Vec<Arc<dyn KeyFile>>) -> io::Result<()> {
+        self.idempotency.adopt(ages, files)
     }
 }

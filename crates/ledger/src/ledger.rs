@@ -39,7 +39,7 @@ pub struct Ledger {
     pub(crate) case_index: CaseIndex,
     pub(crate) expiries: Expiries,
     clock: LogClock,
-    idempotency: IdempotencyTable,
+    pub(crate) idempotency: IdempotencyTable,
     effects: Effects,
 }
 

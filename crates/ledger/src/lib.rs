@@ -46,7 +46,7 @@ pub use case::{fold_case, fold_subject};
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;
-pub use idempotency::KEPT_SECONDS;
+pub use idempotency::{KEPT_SECONDS, KeyAges, KeyFile, Sealing};
 pub use ledger::{Error, Ledger, Outcome};
 pub use limits::actions::Crowded;
 pub use limits::parents::AncestryError;

@@ -1,4 +1,4 @@
-//! A backup is a node's snapshot file, and its signature.
+//! A backup is a node's snapshot file, its attachments, and a signature.
 
 mod trailer;
 
@@ -17,7 +17,7 @@ use crate::disk::{Draft, Header, Snapshot, off_thread};
 use crate::net::BATCH_BYTES;
 use crate::run::Run;
 use crate::types::{Types, addresses, log_id, position};
-use crate::{Committed, Founding, Stopped, WriteSnapshot};
+use crate::{Committed, Extras, Stopped, WriteAttachments, WriteSnapshot};
 
 const SNAPSHOT_POLL: Duration = Duration::from_millis(20);
 
@@ -71,8 +71,8 @@ impl Backup {
     }
 
     /// What the machine wrote, and what [`Machine::restore`](crate::Machine::restore) is told with it.
-    pub fn state(&self) -> (impl Read, Option<Founding>) {
-        (self.0.body(), self.0.header.founding())
+    pub fn state(&self) -> (impl Read, Extras) {
+        (self.0.body(), self.0.extras())
     }
 
     /// Makes a backup of a `state` that ends with the entry `last`, in which the cluster has these
@@ -81,13 +81,14 @@ impl Backup {
         path: &Path,
         last: &Committed,
         nodes: &[NodeAddress],
+        attachments: WriteAttachments,
         state: WriteSnapshot,
     ) -> io::Result<Self> {
         let id = Some(log_id(last.term, last.position.previous().0));
         let members = StoredMembershipOf::<Types>::new(id, addresses(nodes).into());
         let unix_ms = last.unix_ms().unwrap_or_default();
         let header = Header { last: id, members, unix_ms, ..Header::default() };
-        Ok(Self(Arc::new(Draft::create(path)?.fill(header, state)?)))
+        Ok(Self(Arc::new(Draft::create(path)?.attach(attachments)?.fill(header, state)?)))
     }
 
     /// Writes the backup out, with its version, its checksum and the signature of `node`. Blocks.
@@ -99,14 +100,16 @@ impl Backup {
     /// Writes the snapshot, and returns its hash.
     fn copy_to(&self, to: &mut impl Write) -> io::Result<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_derive_key(HASH_CONTEXT);
-        loop {
-            let bytes = self.0.bytes(hasher.count(), BATCH_BYTES as u64)?;
-            if bytes.is_empty() {
-                return Ok(hasher.finalize().into());
-            }
-            hasher.update(&bytes);
-            to.write_all(&bytes)?;
+        let mut whole = self.0.whole();
+        let mut buffer = vec![0; BATCH_BYTES];
+        while let count @ 1.. = whole.read(&mut buffer)? {
+            hasher.update(&buffer[..count]);
+            to.write_all(&buffer[..count])?;
         }
+        if hasher.count() != self.0.size().whole {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(hasher.finalize().into())
     }
 }
 

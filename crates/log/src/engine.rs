@@ -4,6 +4,7 @@ pub(crate) mod applier;
 pub(crate) mod check_quorum;
 mod compaction;
 pub(crate) mod failover;
+pub(crate) mod needs;
 mod network;
 pub(crate) mod replay_cost;
 mod storage;
@@ -94,7 +95,7 @@ pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
 }
 
 async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
-    let compaction = Compaction::new(run.config.snapshot_every, run.replay_cost.clone());
+    let mut compaction = Compaction::new(run);
     // After a power cut there is no leader to wait for. If there is one, the pre-vote fails.
     raft.trigger().elect(true).await?;
     let mut changes = raft.server_metrics();

@@ -2,7 +2,7 @@
 
 use inforce_golden::Golden;
 
-use crate::disk::{Header, Stored, Watermark};
+use crate::disk::{Header, Listing, Stored, Watermark};
 use crate::net::message::{Reply, Request};
 use crate::poison::marker::Note;
 use crate::types::{LogId, Vote};
@@ -13,6 +13,7 @@ fn messages_and_files() {
         .shape::<(Request, Reply)>("a link between nodes, or from an operator")
         .shape::<(LogId, Stored, Vote)>("the write-ahead log")
         .shape::<Header>("the start of a snapshot or a backup")
+        .shape::<Vec<Listing>>("a snapshot's attachments")
         .shape::<Watermark>("the watermark")
         .shape::<Note>("the note of a crash")
         .check("log");

@@ -35,12 +35,14 @@ mod watchdog;
 pub use backup::Backup;
 pub use clock::{ClockReport, WallClock};
 pub use config::{Config, MAX_COMMAND_BYTES};
-pub use disk::check_version;
+pub use disk::{Attachment, check_version};
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
 pub use leader::{Change, Claim, Cost, SHORT_COMMAND_BYTES, VERY_LONG_BYTES};
 pub use lifecycle::forget_boot;
 pub use log::Log;
-pub use machine::{Body, Committed, Founding, Machine, Stamp, WriteSnapshot};
+pub use machine::{
+    Body, Committed, Extras, Founding, Machine, Stamp, WriteAttachments, WriteSnapshot,
+};
 pub use operate::REDIAL_TIME;
 pub use poison::{Skip, Skipped, skip};
 pub use recovery::excuse::{Excused, excuse};

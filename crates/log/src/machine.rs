@@ -2,16 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
+use std::path::Path;
 
 use bytes::Bytes;
 use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Skipped;
+use crate::{Attachment, Skipped};
 
 /// Writes out a state that [`Machine::snapshot`] has pinned.
 pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// Gives the attachments of such a state, and [creates](Attachment::create) the new ones in a directory.
+pub type WriteAttachments = Box<dyn FnOnce(&Path) -> io::Result<Vec<Attachment>> + Send>;
 
 /// A deterministic state, which starts empty. It runs on a thread of its own and may block.
 pub trait Machine: Send + 'static {
@@ -32,11 +36,26 @@ pub trait Machine: Send + 'static {
         true
     }
 
+    /// Sets aside, cheaply, what the next [`snapshot`](Self::snapshot) leaves to its attachments.
+    /// No entry is applied in between.
+    fn attachments(&mut self) -> WriteAttachments {
+        Box::new(|_| Ok(Vec::new()))
+    }
+
     /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
     fn snapshot(&mut self) -> WriteSnapshot;
 
-    /// Replaces the state with a later one, which a snapshot wrote. Its checksum has been verified.
-    fn restore(&mut self, from: &mut dyn Read, founding: Option<Founding>) -> io::Result<()>;
+    /// Replaces the state with a later one, which a snapshot wrote. Its checksums have been verified.
+    fn restore(&mut self, from: &mut dyn Read, extras: Extras) -> io::Result<()>;
+}
+
+/// What a snapshot has besides the bytes that the machine wrote.
+#[derive(Clone, Debug, Default)]
+pub struct Extras {
+    /// Set if it is the first snapshot of its history.
+    pub founding: Option<Founding>,
+    /// In the order in which the machine gave them.
+    pub attachments: Vec<Attachment>,
 }
 
 /// Says that a snapshot is another cluster's backup, from which this cluster was founded.

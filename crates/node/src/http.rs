@@ -15,6 +15,7 @@ mod download;
 mod export;
 mod follow;
 mod health;
+mod lag;
 mod metrics;
 mod oidc;
 mod openfga;
@@ -50,6 +51,7 @@ use utoipa_axum::routes;
 use self::arrivals::Arrivals;
 pub use self::auth::Access;
 use self::auth::RateLimiter;
+use self::lag::Lag;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
@@ -93,6 +95,7 @@ struct Api {
     /// The log's batches for archivers. One entry can take too long to hash on an async thread.
     batches: FairQueue,
     last_survey: LastSurvey,
+    lag: Arc<Lag>,
     metrics: Metrics,
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
@@ -133,10 +136,12 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         watches: FairQueue::new(QUEUE_TIMEOUT),
         batches: FairQueue::new(QUEUE_TIMEOUT),
         last_survey: LastSurvey::default(),
+        lag: Arc::default(),
         metrics: Metrics::new(),
         token_expiry: TokenExpiry::default(),
     });
     tokio::spawn(api.arrivals.clone().run());
+    tokio::spawn(api.lag.clone().follow(api.leases.clone()));
     let finish = middleware::map_response_with_state(api.clone(), finish_reply);
     let tickets = middleware::from_fn_with_state(api.clone(), arrivals::issue_ticket);
     let guard = middleware::from_fn_with_state(api.clone(), unfollowed::guard);

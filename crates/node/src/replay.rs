@@ -4,7 +4,7 @@
 //! answer from it.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use inforce_api::{Administration, AuditEntry};
 use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
@@ -16,11 +16,15 @@ use inforce_state::{Consequences, FoundingKind, State};
 
 use crate::Plan;
 
+/// About 50 MB. More than this are moved to temporary files.
+const MAX_UNSEALED_KEYS: usize = 1 << 20;
+
 /// A backup's state and audit trail, and the entries applied to them since. Every call blocks.
 pub struct Replay {
     state: State,
     trail_writer: TrailWriter,
     trail: SharedTrail,
+    segments: PathBuf,
     /// The last entry's. A restored cluster must begin in a higher one (D2).
     term: u64,
 }
@@ -28,11 +32,11 @@ pub struct Replay {
 impl Replay {
     /// Loads `backup`. Audit segments that later entries fill are written to `segments`.
     pub fn load(backup: &Backup, segments: &Path) -> io::Result<Self> {
-        let (body, founding) = backup.state();
-        let (state, restored) = State::restore(body, founding)?;
+        let (body, extras) = backup.state();
+        let (state, restored) = State::restore_with(body, extras)?;
         let (trail_writer, trail) = TrailWriter::start(segments)?;
         trail_writer.replace(restored);
-        Ok(Self { state, trail_writer, trail, term: backup.term() })
+        Ok(Self { state, trail_writer, trail, segments: segments.to_owned(), term: backup.term() })
     }
 
     /// How far it has got, and in which log.
@@ -66,6 +70,9 @@ impl Replay {
         self.state.apply(entry, &mut consequences)?;
         self.trail_writer.record(consequences.news, entry.position);
         self.term = entry.term;
+        if self.state.ledger.unsealed_keys() > MAX_UNSEALED_KEYS {
+            self.state.attachments()(&self.segments)?;
+        }
         Ok(())
     }
 
@@ -101,9 +108,10 @@ impl Replay {
         let position = self.history().position().next();
         let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
         self.apply(&last)?;
+        let attachments = self.state.attachments();
         let state = self.state.snapshot(self.trail_writer.copy());
         let id = rand::random();
         let record = FoundingRecord::of(&self.state.head.restored(id, 0));
-        Ok((Backup::of(path, &last, self.nodes(), state)?, Plan { id, kind, record }))
+        Ok((Backup::of(path, &last, self.nodes(), attachments, state)?, Plan { id, kind, record }))
     }
 }

@@ -4,6 +4,7 @@
 pub mod accounts;
 mod applied_rights;
 mod appointments;
+mod attachments;
 mod break_glass;
 mod capacity;
 mod certificates;

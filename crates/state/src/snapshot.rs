@@ -5,8 +5,8 @@ use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
 use inforce_audit::Trail;
-use inforce_ledger::Ledger;
-use inforce_log::{Founding, WriteSnapshot};
+use inforce_ledger::{KeyAges, Ledger};
+use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
     CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Roster, Rosters, Version,
 };
@@ -47,6 +47,7 @@ pub struct Additions {
     founding_kind: FoundingKind,
     old_leavers: OldLeavers,
     repeats: SavedRepeats,
+    sealed_keys: Option<KeyAges>,
 }
 
 impl State {
@@ -76,6 +77,7 @@ impl State {
             founding_kind: self.founding_kind,
             old_leavers: self.old_leavers,
             repeats: self.repeats.save(),
+            sealed_keys: self.ledger.sealed_key_ages(),
         };
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -84,8 +86,14 @@ impl State {
         })
     }
 
-    /// Reads what [`snapshot`](Self::snapshot) wrote.
+    /// Reads what [`snapshot`](Self::snapshot) wrote, of a state that has no attachments.
     pub fn restore(from: impl Read, founding: Option<Founding>) -> io::Result<(Self, Trail)> {
+        Self::restore_with(from, Extras { founding, ..Extras::default() })
+    }
+
+    /// The same for any state.
+    pub fn restore_with(from: impl Read, extras: Extras) -> io::Result<(Self, Trail)> {
+        let Extras { founding, attachments } = extras;
         let mut from = BufReader::new(from);
         let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
         let trail = Trail::read(&mut from)?;
@@ -115,6 +123,7 @@ impl State {
             old_leavers: additions.old_leavers,
             repeats: Repeats::restore(additions.repeats),
         };
+        state.adopt(additions.sealed_keys, attachments)?;
         state.set_membership(snapshot.nodes, snapshot.roster);
         state.replace(snapshot.replaced);
         if let Some(founding) = founding {

@@ -39,6 +39,15 @@ async fn a_retried_old_grant_does_not_undo_a_later_revoke() {
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.start().unwrap());
     retry_on_every_node().await;
+
+    // And every node's disk, one at a time.
+    for (number, node) in cluster.nodes().iter().enumerate() {
+        node.kill();
+        std::fs::remove_dir_all(&node.data).unwrap();
+        node.start().unwrap();
+        cluster.wait_for_node(number).await.unwrap();
+    }
+    retry_on_every_node().await;
 }
 
 #[tokio::test]

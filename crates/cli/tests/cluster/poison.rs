@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_link::{Acceptor, Arrival, Credentials, Dialer};
 use inforce_local::Node;
-use inforce_log::{Body, Committed, Config, Founding, Log, Machine, WriteSnapshot};
+use inforce_log::{Body, Committed, Config, Extras, Log, Machine, WriteSnapshot};
 use tokio::net::TcpListener;
 
 use crate::harness::{Answer, Cluster, Page, eventually, reader};
@@ -32,7 +32,7 @@ impl Machine for Stranger {
         Box::new(|_| Err(io::Error::other("the test is too short for a snapshot")))
     }
 
-    fn restore(&mut self, _: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
+    fn restore(&mut self, _: &mut dyn Read, _: Extras) -> io::Result<()> {
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! log-7/format, wal/, snapshot     the log: the highest number counts
+//! log-7/attachment-5be0…           files that the snapshot lists
 //! log-7/torn                       a torn last record, until the next repair has ended (D9)
 //! copy/                            its successor, until that is complete and renamed to log-8
 //! applying, skipped-81234          where the last run was, and an entry that was left out (S1)
@@ -23,7 +24,11 @@ use crate::Stopped;
 use crate::error::Halt;
 
 /// Raised whenever the data directory changes in a way that a release cannot read.
-const FORMAT: &str = "inforce log 7";
+const FORMAT: &str = "inforce log 8";
+
+/// That of release 0.1. Opening such a log only marks it as newer, so that 0.1 leaves it alone.
+const OLD_FORMAT: &str = "inforce log 7";
+
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
 const COPY_DIR: &str = "copy";
@@ -82,7 +87,7 @@ impl DataDir {
         sync_dir(&self.path)?;
         self.tidy()?;
         if let Some(path) = numbers(&self.path)?.pop().map(|number| self.log(number)) {
-            match check_format(&path).and_then(|()| Disk::open(path.clone(), self.halt.clone())) {
+            match upgrade_format(&path).and_then(|()| Disk::open(path.clone(), self.halt.clone())) {
                 Err(error) if is_damage(&error) => self.set_aside(&path, &error)?,
                 outcome => return outcome,
             }
@@ -109,7 +114,7 @@ impl DataDir {
 /// call it before anything that might. Any other fault is left for the log to find as it opens.
 pub fn check_version(data: &Path) -> Result<(), Stopped> {
     let Some(number) = numbers(data).unwrap_or_default().pop() else { return Ok(()) };
-    match check_format(&log_path(data, number)) {
+    match read_format(&log_path(data, number)) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(unusable(data, &error)),
         _ => Ok(()),
     }
@@ -140,10 +145,18 @@ pub(super) fn with_checksum(format: &str) -> String {
     format!("{format}\n{:016x}\n", xxh3_64(format.as_bytes()))
 }
 
-fn check_format(log: &Path) -> io::Result<()> {
+fn upgrade_format(log: &Path) -> io::Result<()> {
+    match read_format(log)? {
+        FORMAT => Ok(()),
+        _ => inforce_files::write(&log.join(FORMAT_FILE), with_checksum(FORMAT)),
+    }
+}
+
+fn read_format(log: &Path) -> io::Result<&'static str> {
     let text = fs::read_to_string(log.join(FORMAT_FILE))?;
     match text.lines().next().filter(|format| with_checksum(format) == text) {
-        Some(FORMAT) => Ok(()),
+        Some(FORMAT) => Ok(FORMAT),
+        Some(OLD_FORMAT) => Ok(OLD_FORMAT),
         Some(other) => Err(inforce_files::other_format(other, FORMAT)),
         None => Err(damaged("its format file is unreadable")),
     }

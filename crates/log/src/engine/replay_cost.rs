@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A lighter batch is not counted. Most of its time is a cold start, which a replay does not have.
-const HEAVY_BATCH: Duration = Duration::from_millis(2);
+const HEAVY_BATCH: Duration = Duration::from_micros(500);
 
 /// A replay may cost as much as a snapshot does, within these bounds. Servers must answer within
 /// 5 s of a power cut's end, even where the nodes share their cores.
@@ -29,9 +29,11 @@ struct Times {
 }
 
 impl ReplayCost {
-    pub(super) fn is_too_high(&self) -> bool {
+    /// What a replay would cost, where 1 is what it may.
+    pub(super) fn share(&self) -> f64 {
         let times = self.0.lock();
-        times.since_snapshot >= times.last_snapshot.clamp(LEAST_ALLOWED, MOST_ALLOWED)
+        let allowed = times.last_snapshot.clamp(LEAST_ALLOWED, MOST_ALLOWED);
+        times.since_snapshot.div_duration_f64(allowed)
     }
 
     /// The time that the heavy batches of this run have taken.

@@ -16,7 +16,7 @@ use crate::error::Halt;
 use crate::history::HistoryId;
 use crate::poison::Marker;
 use crate::types::{Addresses, Entry, Types, log_id};
-use crate::{Committed, Founding, Machine, WriteSnapshot};
+use crate::{Committed, Extras, Machine, WriteSnapshot};
 
 pub(crate) struct Stateless;
 
@@ -29,7 +29,7 @@ impl Machine for Stateless {
         Box::new(|_| Ok(()))
     }
 
-    fn restore(&mut self, _: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
+    fn restore(&mut self, _: &mut dyn Read, _: Extras) -> io::Result<()> {
         Ok(())
     }
 }

@@ -10,7 +10,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::wire::Message;
-use crate::disk::Header;
+use crate::disk::{Header, Listing};
 use crate::health::Health;
 use crate::history::HistoryId;
 use crate::leader::{Done, LeaderRequest};
@@ -58,10 +58,12 @@ pub(crate) enum Request {
         /// By most of the nodes' and the operator's clocks.
         unix_ms: u64,
     },
-    /// Like `Found`, from a backup with this header, whose state follows on the same connection.
+    /// Like `Found`, from a backup with this header, whose attachments and state follow on the
+    /// same connection.
     BeginRestore {
         members: Addresses,
         header: Header,
+        listed: Vec<Listing>,
         restoration: Restoration,
     },
     Restore(Bytes),
@@ -96,7 +98,8 @@ pub(crate) enum Reply {
     Entries(Piece),
     /// With the node's term, read after opening (D2).
     SnapshotOpened {
-        exists: bool,
+        /// Its attachments, whose bytes come first. None if the node has no snapshot.
+        listed: Option<Vec<Listing>>,
         history: Option<HistoryId>,
         term: u64,
     },

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use inforce_link::NodeAddress;
+use inforce_link::{Identity, NodeAddress};
 use parking_lot::Mutex;
 
 use super::{BATCH_BYTES, Reply, Request, RpcClient};
@@ -22,21 +22,25 @@ const READ_AHEAD: usize = 4;
 pub(super) struct SnapshotSource(Mutex<Option<Arc<Snapshot>>>);
 
 impl SnapshotSource {
-    pub(super) async fn open(&self, run: &Run) -> Option<Reply> {
+    pub(super) async fn open(&self, run: &Run, peer: &Identity) -> Option<Reply> {
         let disk = run.disk()?;
+        // Now, since another snapshot may be taken while this one is verified.
+        let last = disk.contents().snapshot().last;
+        run.needs.note(peer, last);
         let history = disk.contents().history();
         let opening = off_thread(move || {
             let snapshot = disk.verified_snapshot()?;
             io::Result::Ok((snapshot.map(Arc::new), disk.contents().term()))
         });
         let (snapshot, term) = opening.await.ok()?;
-        let exists = snapshot.is_some();
+        let listed = snapshot.as_ref().map(|it| it.listed());
         *self.0.lock() = snapshot;
-        Some(Reply::SnapshotOpened { exists, history, term })
+        Some(Reply::SnapshotOpened { listed, history, term })
     }
 
-    pub(super) async fn read(&self, offset: u64) -> Option<Reply> {
+    pub(super) async fn read(&self, run: &Run, peer: &Identity, offset: u64) -> Option<Reply> {
         let snapshot = self.0.lock().clone()?;
+        run.needs.note(peer, snapshot.header.last);
         let bytes = off_thread(move || snapshot.bytes(offset, BATCH_BYTES as u64)).await;
         Some(Reply::SnapshotBytes(bytes.ok()?.into()))
     }
@@ -52,17 +56,14 @@ pub(crate) struct Fetched {
 
 /// Copies a peer's snapshot to `disk`. None if the peer fails; an error only if the disk does.
 pub(crate) async fn fetch_snapshot(client: RpcClient, disk: Disk) -> io::Result<Option<Fetched>> {
-    let Ok(Reply::SnapshotOpened { exists, history, term }) =
+    let Ok(Reply::SnapshotOpened { listed, history, term }) =
         client.call(Request::OpenSnapshot).await
     else {
         return Ok(None);
     };
-    if !exists {
-        return Ok(Some(Fetched { snapshot: None, history, term }));
-    }
-    let Some(draft) = download(&client, off_thread(move || disk.draft()).await?).await? else {
-        return Ok(None);
-    };
+    let Some(listed) = listed else { return Ok(Some(Fetched { snapshot: None, history, term })) };
+    let draft = off_thread(move || disk.draft()?.expecting(listed)).await?;
+    let Some(draft) = download(&client, draft).await? else { return Ok(None) };
     let verified = off_thread(move || draft.finish().and_then(|s| s.verify().map(|()| s)));
     match verified.await {
         Ok(snapshot) => Ok(Some(Fetched { snapshot: Some(snapshot), history, term })),

@@ -279,7 +279,7 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use super::*;
-    use crate::{Founding, WriteSnapshot};
+    use crate::{Extras, WriteSnapshot};
 
     const POISON: Position = Position(7);
 
@@ -305,7 +305,7 @@ mod tests {
             Box::new(|_| Ok(()))
         }
 
-        fn restore(&mut self, _: &mut dyn io::Read, _: Option<Founding>) -> io::Result<()> {
+        fn restore(&mut self, _: &mut dyn io::Read, _: Extras) -> io::Result<()> {
             Ok(())
         }
     }
@@ -365,7 +365,7 @@ mod tests {
             Box::new(|_| Ok(()))
         }
 
-        fn restore(&mut self, _: &mut dyn io::Read, _: Option<Founding>) -> io::Result<()> {
+        fn restore(&mut self, _: &mut dyn io::Read, _: Extras) -> io::Result<()> {
             Ok(())
         }
     }

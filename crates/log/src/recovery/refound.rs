@@ -42,7 +42,8 @@ impl Run {
             let header =
                 header.refounded(founder.into_iter().chain(voters).collect::<Addresses>(), history);
             let copy = place.begin_copy()?;
-            let snapshot = copy.draft()?.fill(header, machine.snapshot())?;
+            let snapshot =
+                copy.draft()?.attach(machine.attachments())?.fill(header, machine.snapshot())?;
             io::Result::Ok((machine, copy, snapshot))
         });
         let (machine, copy, snapshot) = written.await?;
@@ -72,7 +73,7 @@ fn replay(
 ) -> io::Result<Header> {
     let mut header = Header::default();
     if let Some(snapshot) = disk.snapshot()? {
-        machine.restore(&mut snapshot.body(), snapshot.header.founding())?;
+        machine.restore(&mut snapshot.body(), snapshot.extras())?;
         header = snapshot.header;
     }
     let entries: Vec<_> =

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::init::{FORMATION_TIMEOUT, await_formation, founder};
-use crate::disk::{Draft, Edit, Header, off_thread};
+use crate::disk::{Draft, Edit, Header, Listing, off_thread};
 use crate::history::HistoryId;
 use crate::net::{BATCH_BYTES, Request};
 use crate::operate::{client, command, report, unreachable};
@@ -54,9 +54,10 @@ pub async fn restore(
 ) -> Result<(), OperateError> {
     let founder = client(dialer, founder(members)?);
     let header = backup.0.header.clone();
-    command(&founder, Request::BeginRestore { members: addresses(members), header, restoration })
-        .await?;
-    let mut state = backup.0.body();
+    let listed = backup.0.listed();
+    let begin = Request::BeginRestore { members: addresses(members), header, listed, restoration };
+    command(&founder, begin).await?;
+    let mut state = backup.0.attached().chain(backup.0.body());
     let started = Instant::now();
     loop {
         let mut bytes = Vec::with_capacity(BATCH_BYTES);
@@ -85,6 +86,7 @@ impl Upload {
         run: &Run,
         members: Addresses,
         backup: Header,
+        listed: Vec<Listing>,
         Restoration { id, is_rehearsal }: Restoration,
     ) -> Result<(), OperateError> {
         let term = backup.last.map_or(0, |id| id.leader_id.term);
@@ -93,7 +95,8 @@ impl Upload {
         let history = HistoryId { generation, random: id, parent: None };
         let disk = run.disk_to_found_on(&members, history).await?;
         let header = backup.refounded(members.clone(), history);
-        let draft = off_thread(move || disk.draft()?.with_header(header)).await.map_err(failed)?;
+        let draft = off_thread(move || disk.draft()?.expecting(listed)?.with_header(header));
+        let draft = draft.await.map_err(failed)?;
         *self.0.lock() = Some((members, history, draft));
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use inforce_link::{Acceptor, Arrival, Authority, Credentials, Dialer, Identity, NodeAddress};
 use inforce_log::{
-    Body, Committed, Config, Founding, Log, Machine, Phase, ProposeError, WriteSnapshot,
+    Body, Committed, Config, Extras, Log, Machine, Phase, ProposeError, WriteSnapshot,
 };
 use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
@@ -81,7 +81,7 @@ impl Machine for List {
         Box::new(move |to: &mut dyn Write| to.write_all(&postcard::to_stdvec(&list).unwrap()))
     }
 
-    fn restore(&mut self, from: &mut dyn Read, _: Option<Founding>) -> io::Result<()> {
+    fn restore(&mut self, from: &mut dyn Read, _: Extras) -> io::Result<()> {
         self.wait_while_paused();
         let mut bytes = Vec::new();
         from.read_to_end(&mut bytes)?;

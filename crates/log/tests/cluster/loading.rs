@@ -109,3 +109,31 @@ async fn a_node_that_falls_behind_the_log_while_it_loads_takes_a_snapshot_afterw
     paused.store(false, SeqCst);
     cluster.agree(0..3).await;
 }
+
+/// It would otherwise fetch one snapshot after another, for as long as the writing lasts.
+#[tokio::test]
+async fn the_leader_keeps_the_entries_after_a_snapshot_that_a_node_is_loading() {
+    let cluster = Cluster::start(3, Some(20)).await;
+    cluster.log(2).backup().await.unwrap();
+    cluster.stop(2).await;
+    let paused = boot_paused(&cluster, 2..3);
+    drop(cluster.stop_accepting(2).await);
+    cluster.reaches([2], is_loading).await;
+    let last = cluster.log(2).status().last;
+    cluster.write(0, 100).await;
+    let leader = cluster.log(cluster.leader(0).await);
+    until("a shorter log", || leader.status().compacted > last).await;
+    let count_files = || files(&cluster.data(2)).len();
+    let before = count_files();
+    cluster.accept_again(2);
+    until("the snapshot is fetched", || count_files() > before).await;
+
+    let fetched = leader.backup().await.unwrap().position();
+    cluster.write(0, 100).await;
+    until("a later snapshot", || leader.status().snapshot.0 > fetched.0 + 50).await;
+    sleep(3 * SETTLING).await;
+    assert!(leader.status().compacted <= fetched);
+    paused.store(false, SeqCst);
+    cluster.agree(0..3).await;
+    until("a shorter log again", || leader.status().compacted > fetched).await;
+}

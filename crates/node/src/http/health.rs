@@ -76,10 +76,11 @@ pub(super) async fn ready(State(api): Shared) -> Result<&'static str, Problem> {
         Phase::Running if api.leases.retired_by().is_some() => "the node has retired",
         Phase::Running if api.node.writer.is_off_the_roster() => "the node is not on the roster",
         Phase::Running if log.leader.is_none() => "the node knows no leader",
-        Phase::Running if api.state_of(&api.node.name()) == NodeState::Serving => {
-            return Ok("ready\n");
-        }
-        Phase::Running => "the node is starting",
+        Phase::Running => match api.state_of(&api.node.name()) {
+            NodeState::Serving => return Ok("ready\n"),
+            NodeState::CatchingUp => "the node is catching up with the others",
+            _ => "the node is starting",
+        },
         _ => "the node is repairing its disk, or waiting for `inforce init`",
     };
     Err(unavailable(why))

@@ -216,7 +216,10 @@ impl Api {
     pub(super) fn state_of(&self, node: &NodeName) -> NodeState {
         match self.leases.service_of(node) {
             Some(service) if service.stalled => NodeState::Stalled,
-            Some(service) if service.granting && service.vouching => NodeState::Serving,
+            Some(service) if service.granting && service.vouching => {
+                let is_behind = self.lag.is_behind(self.leases.vouched_by(node));
+                if is_behind { NodeState::CatchingUp } else { NodeState::Serving }
+            }
             Some(_) => NodeState::Starting,
             None => NodeState::Unreachable,
         }

@@ -6,6 +6,7 @@ import { badge, empty } from "../../ui/layout.js";
 const STATES = {
   serving: ["good", "Serving"],
   starting: ["info", "Starting"],
+  catching_up: ["warn", "Catching up"],
   repairing: ["warn", "Repairing"],
   stalled: ["bad", "Disk stalled"],
   unreachable: ["bad", "Unreachable"],
