@@ -16,6 +16,7 @@ pub mod client;
 mod enrolment;
 mod explanation;
 mod grants_file;
+mod model_diff;
 mod name;
 mod page;
 mod paths;
@@ -50,6 +51,9 @@ pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
 pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
 pub use jiff::Timestamp;
+pub use model_diff::{
+    Affected, AffectedCheck, ModelDiff, ModelDiffRequest, Orphans, RelationChange, RelationDiff,
+};
 pub use name::{BadText, Name, Reason, RequestId, StoreName};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize, RowKey};
 pub use paths::{Link, MAX_PATHS, Paths, Provenance};

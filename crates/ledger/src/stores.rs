@@ -5,6 +5,7 @@
 
 mod binding;
 mod cursor;
+mod diff;
 mod export;
 mod judge;
 mod known_labels;

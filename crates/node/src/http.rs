@@ -17,6 +17,7 @@ mod follow;
 mod health;
 mod lag;
 mod metrics;
+mod model_diff;
 mod oidc;
 mod openfga;
 mod origin;
@@ -188,6 +189,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(questions::impact))
         .routes(routes!(stores::stores))
         .routes(routes!(stores::model))
+        .routes(routes!(model_diff::diff))
         .routes(routes!(stores::tuples))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))

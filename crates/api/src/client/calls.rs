@@ -42,6 +42,8 @@ calls! {
     tuples(query: TuplesQuery) = get "/v1/tuples" -> TuplesPage;
     /// A model, as it was written.
     model(query: ModelQuery) = get "/v1/model" -> ModelInfo;
+    /// What another model would change in a store.
+    diff_model(request: ModelDiffRequest) = post "/v1/model/diff" -> ModelDiff;
 }
 
 // The audit trail, and emergency access.

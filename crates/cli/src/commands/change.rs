@@ -229,6 +229,10 @@ impl From<Previewable> for Guarded {
 }
 
 impl Guarded {
+    pub(super) fn connection(&self) -> &Connection {
+        &self.write.write.connection
+    }
+
     /// Takes `id` for the key, unless a flag gives one.
     pub(super) fn or_id(mut self, id: Option<RequestId>) -> Self {
         self.write.write.id = self.write.write.id.or(id);

@@ -1,5 +1,6 @@
 //! `inforce store` and `inforce model`. Tuples are `grant --store`, and checks `check --store`.
 
+mod diff;
 mod lists;
 mod migrate;
 mod tombstones;
@@ -96,7 +97,7 @@ pub(crate) enum StoreCommand {
     Tombstones(tombstones::Args),
 }
 
-/// Write, show and retire a store's authorization models
+/// Compare, write, show, roll back and retire a store's authorization models
 #[derive(clap::Subcommand)]
 pub(crate) enum ModelCommand {
     /// Make a model the store's newest, by which checks are answered
@@ -132,6 +133,17 @@ pub(crate) enum ModelCommand {
         model: Ulid,
         #[command(flatten)]
         write: Previewable,
+    },
+    Diff(diff::Args),
+    /// Go back to the model before the newest, and retire the newest, in one change
+    #[command(after_help = "Example:\n  inforce model rollback hospital --cluster demo")]
+    Rollback {
+        /// The store's id or name.
+        store: StoreName,
+        /// The bad model's id. If it is no longer the newest, nothing changes [default: the newest]
+        model: Option<Ulid>,
+        #[command(flatten)]
+        write: Guarded,
     },
 }
 
@@ -187,6 +199,17 @@ pub(crate) async fn model(command: ModelCommand, output: Output) -> Result<ExitC
         }
         ModelCommand::Retire { store, model, write } => {
             send(Change::RetireModel { store, model }, write, output).await
+        }
+        ModelCommand::Diff(args) => diff::run(args, output).await.map(|()| ExitCode::SUCCESS),
+        ModelCommand::Rollback { store, model, write } => {
+            let newest = ModelQuery { store: store.clone(), model: None };
+            let model = match model {
+                Some(model) => model,
+                None => write.connection().client()?.model(&newest).await?.id,
+            };
+            write
+                .send(WriteRequest::new(vec![Change::RollBackModel { store, model }]), output)
+                .await
         }
         ModelCommand::Show { store, model, connection } => {
             let model = connection.client()?.model(&ModelQuery { store, model }).await?;

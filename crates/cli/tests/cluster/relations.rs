@@ -197,3 +197,47 @@ async fn a_retry_learns_the_same_id_and_an_unfit_change_gets_a_clear_error() {
         assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
     }
 }
+
+#[tokio::test]
+async fn a_model_is_judged_before_it_is_written_and_rolled_back_afterwards() {
+    let cluster = Cluster::start(2).await;
+    cluster.inforce("store create hospital").run().await.succeeded();
+    let good = write_model(&cluster, &hospital(false)).await;
+    for tuple in [
+        "user:ana treats patient:17",
+        "user:ana member role:nurse",
+        "role:nurse#member clinician patient:17",
+        "patient:17 patient chart:3",
+        "user:bo author chart:3",
+    ] {
+        change(&cluster, &format!("grant {tuple}")).await;
+    }
+    fs::write(cluster.dir().join("next.json"), hospital(true).to_string()).unwrap();
+    let diff = || cluster.inforce("model diff hospital next.json");
+    diff().run().await.ended(
+        0,
+        "chart#reader: changed
+  gained: 1 check of 1 user, such as
+    user:ana on chart:3
+  lost: 1 check of 1 user, such as
+    user:bo on chart:3
+no tuple would be orphaned
+7 relations cannot change",
+    );
+    assert_eq!(diff().arg("--json").run().await.json()["model"], good);
+    expect(&cluster, "user:ana reader chart:3", None, "deny").await;
+
+    let bad = write_model(&cluster, &hospital(true)).await;
+    expect(&cluster, "user:ana reader chart:3", None, "allow").await;
+    cluster.inforce("model rollback hospital --lift-lockout").run().await.succeeded();
+    expect(&cluster, "user:ana reader chart:3", None, "deny").await;
+    expect(&cluster, "user:bo reader chart:3", Some(&good), "allow").await;
+    expect(&cluster, "user:ana reader chart:3", Some(&bad), "model").await;
+    cluster.inforce("model rollback hospital").run().await.ended(1, "only if an older one");
+    let why = "audit explain user:bo reader chart:3 --store hospital --json --at 0s";
+    let past = cluster.inforce(why).run().await.json();
+    assert_eq!(past["decision"], "allow", "{past}");
+
+    fs::write(cluster.dir().join("next.json"), r#"{"schema_version": "1.0"}"#).unwrap();
+    diff().run().await.ended(1, "Invalid model");
+}

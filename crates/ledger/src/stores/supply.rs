@@ -53,7 +53,7 @@ impl Ledger {
     }
 }
 
-fn relation_of(label: &str) -> &str {
+pub(super) fn relation_of(label: &str) -> &str {
     label.split_once('@').map_or(label, |(relation, _)| relation)
 }
 

@@ -5,6 +5,7 @@ mod alarms;
 mod bindings;
 mod cases;
 mod conditions;
+mod diffs;
 mod emergencies;
 mod hostile;
 mod lineage;

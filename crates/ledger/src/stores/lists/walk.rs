@@ -69,11 +69,15 @@ pub(crate) fn objects_within<I: Iterator<Item = Id>>(
 
 /// The places of the labels that `root` depends on.
 pub(crate) fn labels_below(plan: &Plan, root: u32) -> impl Iterator<Item = u32> + use<> {
-    let leaves = leaves_below(plan, &[root], Route::Every).into_values().flatten();
-    leaves.filter_map(|(leaf, _)| match leaf {
+    steps_below(plan, root).filter_map(|leaf| match leaf {
         Step::Direct { label, .. } | Step::Wildcard { label, .. } => Some(label),
         _ => onward(leaf)?.0,
     })
+}
+
+/// The leaves of `root`, and of each definition that it depends on.
+pub(crate) fn steps_below(plan: &Plan, root: u32) -> impl Iterator<Item = Step> + use<> {
+    leaves_below(plan, &[root], Route::Every).into_values().flatten().map(|(leaf, _)| leaf)
 }
 
 fn upwards<I: Iterator<Item = Id>>(

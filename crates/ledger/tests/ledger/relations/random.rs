@@ -524,3 +524,69 @@ fn random_permissions_and_holders_agree_with_a_naive_evaluator() {
     }
     assert!(compared > 300, "too narrow a test: {compared}");
 }
+
+/// A user whom no tuple below a relation names is not counted beside the wildcard.
+#[test]
+fn random_diffs_agree_with_checks_under_the_model_once_it_is_written() {
+    let mut totals = [0; 3];
+    for seed in 0..200 {
+        let has_conditions = seed % 4 > 1;
+        let mut history = History::new(seed, has_conditions);
+        let mut twin = History::new(seed + 1_000, has_conditions);
+        history.write_model();
+        twin.write_model();
+        let change =
+            if has_conditions { History::change_conditional } else { History::write_or_delete };
+        (0..80).for_each(|_| change(&mut history));
+        if seed % 2 == 1 {
+            history.bury();
+        }
+        let proposed = twin.models[0].1.json();
+        let diff = history.node.diff(&proposed, inforce_ledger::Pin::DIFF_WORK);
+        let ids = [history.models[0].0.clone(), history.node.model(&proposed).unwrap()];
+        let kinds = TYPES.into_iter().chain(["user"]);
+        let users = Vec::from_iter(kinds.flat_map(|kind| IDS.map(|id| format!("{kind}:{id}"))));
+        for (kind, relation) in TYPES.into_iter().flat_map(|kind| RELATIONS.map(|it| (kind, it))) {
+            let outcomes = |user: &str| {
+                IDS.map(|id| {
+                    let question = format!("{user} {relation} {kind}:{id}");
+                    match ids
+                        .each_ref()
+                        .map(|it| history.node.check_pinned(Some(it), &question).ok())
+                    {
+                        [Some(false), Some(true)] => Some(0),
+                        [Some(true), Some(false)] => Some(1),
+                        [None, _] | [_, None] => Some(2),
+                        _ => None,
+                    }
+                })
+            };
+            let everybody = outcomes("user:*");
+            let [mut least, mut most] = [[0; 3]; 2];
+            for user in users.iter().map(String::as_str).chain(["user:*"]) {
+                let own = outcomes(user);
+                let is_sure = user == "user:*" || !user.starts_with("user:") || own != everybody;
+                for outcome in own.into_iter().flatten() {
+                    least[outcome] += u64::from(is_sure);
+                    most[outcome] += 1;
+                }
+            }
+            let name = format!("{kind}#{relation}");
+            let Some(found) = diff.relations.iter().find(|it| it.relation == name) else {
+                assert_eq!(most[..2], [0, 0], "seed {seed}: {name} is said to be unchanged");
+                continue;
+            };
+            for (nth, counted) in [&found.gained, &found.lost, &found.undecided].iter().enumerate()
+            {
+                let range = least[nth]..=most[nth];
+                assert!(
+                    range.contains(&counted.checks),
+                    "seed {seed}: {range:?} of {nth}, {found:?}"
+                );
+                totals[nth] += counted.checks;
+            }
+        }
+        assert!(!diff.is_sampled);
+    }
+    assert!(totals.iter().all(|&it| it > 200), "too narrow a test: {totals:?}");
+}
