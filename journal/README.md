@@ -85,6 +85,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Tombstones](tombstones.md) | An offboarding leaves a tombstone for each tuple that could deny. | stands |
 | [Bound relations](bound-relations.md) | Only the directory changes a relation that is bound to it. | stands |
 | [Conditions](conditions.md) | Workers evaluate a tested subset of CEL, within a budget. | stands |
+| [Judging a model before it is written](model-diff.md) | A node lays the proposed model over a pin, and samples beyond a count of work. | stands |
 | [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
 | [Reading files](reading-files.md) | Text is decoded in one way, CSV that needs a guess is refused, and an export marks its end. | stands |
 | [Lists that cover stores](lists-cover-stores.md) | Lists of access cover every store, and name what they could not decide. | stands |
