@@ -93,6 +93,10 @@ Its Rust tests had ended after 1,313 s. The rest was the wait for the SDKs' libr
 A run of `ba5b9ae3`, cloned on disk, took 1,180 s and about 20,300 s of CPU, with other builds beside its first half. 5 of its 44 stages failed: one house rule, and
 [two tests of earlier behaviour](bugs/changed-tests/versions-and-time.md#after-the-first-full-run). No test began before 453 s.
 
+`8d965878` ran twice on a fresh clone, with nothing beside it. The first run passed all 44 stages in 954 s, with about 15,700 s of CPU.
+The second, on another machine, took 894 s and **failed** `verify-no-clock`: the spared server refused one check, 0.4 s after a node was wiped, which followed the healing of a cut between the servers and another node.
+The same seed then passed 3 times in 3, so it is a race in the flat design's renewals, and its cause was not found.
+
 ## What failed, and wrong guesses
 
 - **No schedule protects a test from other users of the machine.** At a load of 170, 4 stages of `verify` broke `Wait` or `Available`, and so did 1 under the old runner.

@@ -735,3 +735,5 @@ It ran on cbe374d8, with the seed 3893450973, at a load of 160 to 390, much of w
 
 Those 8 answers were stale. The scene restores one backup twice, cuts one server off from both new clusters beforehand, and then starts the replaced nodes again. That breaks [the assumption about old nodes](../../docs/guarantees.md#assumed), so the checker excuses that server for 10 s, in which the old nodes should hear of the restore.
 Here the servers' handshakes, which pass through the harness, kept timing out. The old nodes heard only after about 10.6 s, and the server answered from them for 0.15 s just before. So those 10 s are the test's allowance, and no bound that the product keeps. The run counts as failed.
+
+On 8d965878 and a quiet machine, `cargo xtask soak verify` passed all 9 stages in 423 s, and the 28 cases that fail on cc27b581, but for the distant server, passed. The code's author ran those, so they are no independent check.
