@@ -145,6 +145,8 @@ pub enum NodeState {
     Unreachable,
     /// Its disk hangs, so it leaves writes to the other nodes.
     Stalled,
+    /// Its vouches are over 3 s behind another node's, so it helps no write.
+    CatchingUp,
 }
 
 /// A relay, which holds leases from the nodes and grants shorter ones to caches.

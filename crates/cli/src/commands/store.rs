@@ -1,5 +1,6 @@
 //! `inforce store` and `inforce model`. Tuples are `grant --store`, and checks `check --store`.
 
+mod diff;
 mod lists;
 mod migrate;
 mod tombstones;
@@ -59,6 +60,29 @@ pub(crate) enum StoreCommand {
         #[command(flatten)]
         write: Guarded,
     },
+    /// Keep a relation's tuples in the application's rows, and not in the store
+    ///
+    /// The relation must have no tuples, and the store refuses them from then on.
+    /// A check that needs one brings it with --link, or fails.
+    #[command(after_help = "Example:\n  inforce store supply ehr chart#ward --cluster demo")]
+    Supply {
+        /// Its id or name.
+        store: StoreName,
+        /// The relation, as TYPE#RELATION.
+        relation: Name,
+        #[command(flatten)]
+        write: Previewable,
+    },
+    /// Keep a supplied relation's tuples in the store again
+    #[command(after_help = "Example:\n  inforce store unsupply ehr chart#ward --cluster demo")]
+    Unsupply {
+        /// Its id or name.
+        store: StoreName,
+        /// The relation, as TYPE#RELATION.
+        relation: Name,
+        #[command(flatten)]
+        write: Guarded,
+    },
     /// List the stores, and the models that answer in each
     #[command(after_help = "Example:\n  inforce store list --cluster demo")]
     List {
@@ -73,7 +97,7 @@ pub(crate) enum StoreCommand {
     Tombstones(tombstones::Args),
 }
 
-/// Write, show and retire a store's authorization models
+/// Compare, write, show, roll back and retire a store's authorization models
 #[derive(clap::Subcommand)]
 pub(crate) enum ModelCommand {
     /// Make a model the store's newest, by which checks are answered
@@ -110,6 +134,17 @@ pub(crate) enum ModelCommand {
         #[command(flatten)]
         write: Previewable,
     },
+    Diff(diff::Args),
+    /// Go back to the model before the newest, and retire the newest, in one change
+    #[command(after_help = "Example:\n  inforce model rollback hospital --cluster demo")]
+    Rollback {
+        /// The store's id or name.
+        store: StoreName,
+        /// The bad model's id. If it is no longer the newest, nothing changes [default: the newest]
+        model: Option<Ulid>,
+        #[command(flatten)]
+        write: Guarded,
+    },
 }
 
 pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitCode> {
@@ -127,6 +162,12 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
         StoreCommand::Unbind { store, write } => {
             let change = Change::BindGroups { store, relation: None };
             write.send(WriteRequest::new(vec![change]), output).await
+        }
+        StoreCommand::Supply { store, relation, write } => {
+            send(Change::Supply { store, relation }, write, output).await
+        }
+        StoreCommand::Unsupply { store, relation, write } => {
+            write.send(WriteRequest::new(vec![Change::Unsupply { store, relation }]), output).await
         }
         StoreCommand::Ask(list) => lists::run(list, output).await.map(|()| ExitCode::SUCCESS),
         StoreCommand::Migrate(args) => migrate::run(args, output).await.map(|()| ExitCode::SUCCESS),
@@ -159,6 +200,17 @@ pub(crate) async fn model(command: ModelCommand, output: Output) -> Result<ExitC
         ModelCommand::Retire { store, model, write } => {
             send(Change::RetireModel { store, model }, write, output).await
         }
+        ModelCommand::Diff(args) => diff::run(args, output).await.map(|()| ExitCode::SUCCESS),
+        ModelCommand::Rollback { store, model, write } => {
+            let newest = ModelQuery { store: store.clone(), model: None };
+            let model = match model {
+                Some(model) => model,
+                None => write.connection().client()?.model(&newest).await?.id,
+            };
+            write
+                .send(WriteRequest::new(vec![Change::RollBackModel { store, model }]), output)
+                .await
+        }
         ModelCommand::Show { store, model, connection } => {
             let model = connection.client()?.model(&ModelQuery { store, model }).await?;
             let definition: serde_json::Value = serde_json::from_str(&model.definition)?;
@@ -172,7 +224,7 @@ async fn send(change: Change, write: Previewable, output: Output) -> Result<Exit
     Guarded::from(write).send(WriteRequest::new(vec![change]), output).await
 }
 
-fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
+fn describe(StoreInfo { id, name, models, groups, supplied, .. }: &StoreInfo) -> String {
     let models = models.iter().enumerate().map(|(nth, model)| {
         format!("\n  model {model}{}", if nth == 0 { " (newest)" } else { "" })
     });
@@ -184,5 +236,6 @@ fn describe(StoreInfo { id, name, models, groups, .. }: &StoreInfo) -> String {
         };
         format!("\n  group#{} {verb} the memberships", harmless(&it.relation))
     });
-    format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups)))
+    let supplied = supplied.iter().map(|it| format!("\n  {} is supplied", harmless(it)));
+    format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups).chain(supplied)))
 }
