@@ -60,7 +60,7 @@ pub enum ClockTrust {
     Steady,
     /// Its own and its host's, together.
     Host,
-    /// No clock does, so each check waits for a round trip to the nodes.
+    /// No clock does, so each check waits for a round trip to a relay.
     None,
 }
 

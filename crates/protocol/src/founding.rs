@@ -2,11 +2,11 @@
 //!
 //! After a restore, the old nodes and the new ones may both run, and each set can grant leases. So
 //! every history has a record, which names it and every history that it replaces. A node shows its
-//! records to each cache that links to it, and the cache keeps all that it has seen. It answers from
+//! records to each relay, which shows them to its caches, and each keeps all that it has seen. It answers from
 //! a history only if that is the only one which none of those records replaces. The records only
 //! ever add up, so it does not matter who showed them, in which order, or when.
 //!
-//! Nothing here checks a signature. A cache hears records only from nodes, which it trusts. A node
+//! Nothing here checks a signature. A cache hears records only from relays, which it trusts. A node
 //! may hear them from a cache, and must check them before it [learns](crate::node::OwnHistory::learn) one.
 
 use bytes::Bytes;
@@ -137,6 +137,21 @@ impl Foundings {
     /// Drops the records that are another authority's, and so say nothing of this cluster.
     pub fn drop_foreign(&mut self, is_foreign: impl Fn(&SignedRecord) -> bool) {
         self.records.retain(|it| !is_foreign(it));
+    }
+
+    /// Every record.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &SignedRecord> {
+        self.records.iter()
+    }
+
+    /// The records of the histories that have not been [left behind](Self::move_away).
+    pub(crate) fn present(&self) -> impl Iterator<Item = &SignedRecord> {
+        self.records.iter().filter(|it| !self.left_behind.contains(&it.record.history))
+    }
+
+    /// The records that replace `history`.
+    pub(crate) fn replacing(&self, history: Origin) -> impl Iterator<Item = &SignedRecord> {
+        self.records.iter().filter(move |it| it.record.replaces.contains(&history))
     }
 
     /// The records that name `history`: its own, and those that replace it.

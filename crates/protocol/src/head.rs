@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
-use crate::{CertificateId, LogPrefix, Misfit, NodeAddress, NodeName, Origin, Roster, Span};
+use crate::{
+    CertificateId, LogPrefix, Misfit, NodeAddress, NodeName, Origin, Position, Roster, Span,
+};
 
 /// A history that is forgotten can only make a cache refuse, until it is replaced again.
 const MAX_REPLACED: usize = 256;
@@ -13,7 +16,7 @@ const MAX_REPLACED: usize = 256;
 /// The nodes, as the log describes them at some position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Every node to take leases from. Learners are here too, so that a cache already holds a
+    /// Every node to take leases from. Learners are here too, so that a relay already holds a
     /// node's leases when they begin to count (R3).
     pub nodes: Vec<NodeAddress>,
     /// Those whose leases count.
@@ -62,9 +65,32 @@ pub struct Range {
     pub membership: Option<Arc<Membership>>,
     /// The change to the grants, in the index's encoding, which can be put end to end.
     pub delta: Bytes,
+    /// What the delta is made of, in order. A cache that applies all of it has no use for this.
+    pub sections: Sections,
+}
+
+type Sections = SmallVec<[Section; 4]>;
+
+/// A part of a range's delta that is a delta by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// The last entry that it comes from.
+    pub upto: Position,
+    /// The one store that it changes, if it is known to change nothing else.
+    pub store: Option<u32>,
+    /// Its length.
+    pub bytes: u32,
 }
 
 impl Range {
+    /// Drops what a copy at `position`, which is within the stretch, has already.
+    pub(crate) fn trim(&mut self, position: Position) {
+        let known = self.sections.partition_point(|section| section.upto <= position);
+        let bytes: usize = self.sections.drain(..known).map(|it| it.bytes as usize).sum();
+        self.delta = self.delta.slice(bytes.min(self.delta.len())..);
+        self.span.trim(position);
+    }
+
     /// Takes in `next`, if that is the very next range, so that a cache which has fallen behind
     /// catches up in fewer steps.
     pub fn join(&mut self, next: &Self) -> bool {
@@ -74,6 +100,7 @@ impl Range {
             let mut delta = BytesMut::from(std::mem::take(&mut self.delta));
             delta.extend_from_slice(&next.delta);
             self.delta = delta.freeze();
+            self.sections.extend_from_slice(&next.sections);
         }
         joined
     }
@@ -92,7 +119,9 @@ impl Head {
     pub fn range_since(&self, earlier: &Self, delta: Bytes) -> Range {
         // Not by value: nodes that changed and changed back are news to a cache in between.
         let described = !Arc::ptr_eq(&self.membership, &earlier.membership);
+        let bytes = u32::try_from(delta.len()).expect("a delta is far smaller than 4 GiB");
         Range {
+            sections: smallvec![Section { upto: self.history.position(), store: None, bytes }],
             span: self.history.span_after(earlier.history.position()),
             membership: described.then(|| Arc::clone(&self.membership)),
             delta,

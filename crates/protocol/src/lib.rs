@@ -1,24 +1,28 @@
 //! The lease protocol, as state machines with no I/O, no clock and no runtime of their own.
 //!
-//! A cache answers only with usable leases from a majority of the nodes. A write is acknowledged
-//! only with vouches from a majority. Some node is in both, and it would not have vouched while
-//! its lease let that cache answer from before the write.
+//! Leases form a tree. A [`relay`] holds leases from a majority of the nodes, and a [`cache`] holds a
+//! shorter one from a relay, which grants no more than it holds. A write is acknowledged only with
+//! vouches from a majority. Some [`node`] is in both majorities. It would not have vouched before the
+//! relay had reported the write, nor the relay have reported it while the cache could answer without it.
 //!
-//! [`node`] and [`cache`] hold the rules, which are proved. [`policy`] holds what is only tuned.
+//! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
-//! for a check, N1 to N6 for a node, W1 for a write, H1 to H5 for histories and R1 to R3 for the
-//! roster.
+//! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H6 for histories
+//! and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod node;
 pub mod notice;
 pub mod policy;
+pub mod relay;
 
 mod address;
 mod backoff;
+mod book;
 mod clock;
 mod founding;
 mod head;
+mod holding;
 mod log_prefix;
 mod message;
 mod name;
@@ -31,25 +35,31 @@ mod timeline;
 mod token;
 mod token_bucket;
 mod version;
+mod view;
 
 pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
 pub use clock::{BadClockSetting, ClockSetting, ClockTrust, HOST_SKEW};
 pub use founding::{FoundingRecord, Foundings, SignedRecord};
-pub use head::{Head, Membership, Range};
+pub use head::{Head, Membership, Range, Section};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{
-    Census, FromFeeder, FromGrantor, Gossip, Health, LeaseReply, LeaseRequest, NodeReply, Pause,
-    RecordRequest, Renewal, Report, RequestId, Round, ToFeeder, ToGrantor, Vouch, Withheld,
+    CacheRequest, Census, Fleet, FromFeeder, FromNode, FromRelay, Grant, Health, Lease, NodeGrant,
+    Readiness, RecordRequest, RelayRequest, Report, RequestId, Round, SMALL_RANGE_BYTES, Seen,
+    Summary, ToFeeder, ToNode, ToRelay, Vouch, Want,
 };
-pub use name::{BadName, CacheName, CertificateId, Incarnation, NodeName, RelayName, SiteName};
+pub use name::{
+    BadName, CacheName, CertificateId, Incarnation, NodeName, RelayId, RelayName, SiteName,
+};
+pub use policy::tuning::DEFAULT_LONGEST_LEASE;
 pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};
 pub use time::{
-    ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_LEASE, Moment,
-    WallTime,
+    ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_CACHE_LEASE,
+    MAX_LEASE, Moment, WallTime,
 };
 pub use token::{BadOrigin, BadToken, Origin, Token};
 pub use token_bucket::{Rate, TokenBucket};
 pub use version::{BadVersion, Version};
+pub use view::{CacheView, RelayView, Standing};

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::{Origin, Position};
@@ -86,15 +87,22 @@ pub struct Span {
     pub after: Position,
     /// The last position that it describes.
     pub upto: Position,
-    eras: Vec<Era>,
+    eras: SmallVec<[Era; 2]>,
 }
 
 impl Span {
+    /// Describes the log only from `after` on, which is within the span.
+    pub(crate) fn trim(&mut self, after: Position) {
+        let first = self.eras.iter().rposition(|era| era.start <= after).unwrap_or(0);
+        self.eras.drain(..first);
+        self.after = after;
+    }
+
     /// Grows to the end of `next`, if that is the very next stretch of the same log.
     pub(crate) fn join(&mut self, next: &Self) -> bool {
         let continues = next.after == self.upto && next.eras.first() == self.eras.last();
         if continues {
-            self.eras.extend(next.eras.iter().skip(1));
+            self.eras.extend(next.eras.iter().skip(1).copied());
             self.upto = next.upto;
         }
         continues
@@ -212,7 +220,7 @@ impl LogPrefix {
     /// Describes this history from `after` on.
     pub fn span_after(&self, after: Position) -> Span {
         let first = self.eras.iter().rposition(|era| era.start <= after).unwrap_or(0);
-        Span { after, upto: self.position, eras: self.eras[first..].to_vec() }
+        Span { after, upto: self.position, eras: self.eras[first..].into() }
     }
 
     /// Advances to the end of `span`, which may overlap what is already applied.

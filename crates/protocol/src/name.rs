@@ -88,6 +88,31 @@ name! {
     SiteName
 }
 
+/// A relay, by the name that it has proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RelayId {
+    /// The relay that runs inside this node.
+    Node(NodeName),
+    /// A relay in a process of its own.
+    Apart(RelayName),
+}
+
+impl RelayId {
+    /// The name of the relay, or of its node.
+    pub fn as_str(&self) -> &str {
+        match self {
+            Self::Node(name) => name.as_str(),
+            Self::Apart(name) => name.as_str(),
+        }
+    }
+}
+
+impl fmt::Display for RelayId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
 /// The customary name of a numbered node, such as `node-1`.
 impl From<u64> for NodeName {
     fn from(number: u64) -> Self {
@@ -95,7 +120,7 @@ impl From<u64> for NodeName {
     }
 }
 
-/// One run of a cache, named at random. A restart starts a new one.
+/// One run of a cache or of a relay, named at random. A restart starts a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 16]);
 

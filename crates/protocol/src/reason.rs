@@ -9,12 +9,9 @@ pub enum Reason {
     /// It has not yet applied changes that its leases demand.
     #[error("the cache is catching up with the log")]
     CatchingUp,
-    /// A majority of the nodes has not renewed its leases.
+    /// No relay that holds leases from a majority of the nodes has renewed its own.
     #[error("the cache's leases ran out: it is stalled, or cut off from a majority of nodes")]
     NoMajority,
-    /// The nodes withhold leases because it has been delaying writes.
-    #[error("the cache kept delaying writes, and the nodes withhold its leases for now")]
-    Suppressed,
     /// It has left, or another region has taken its place.
     #[error("the cache has stopped")]
     Closed,
@@ -25,12 +22,6 @@ pub enum Reason {
 
 impl Reason {
     /// Every reason.
-    pub const ALL: [Self; 6] = [
-        Self::Starting,
-        Self::CatchingUp,
-        Self::NoMajority,
-        Self::Suppressed,
-        Self::Closed,
-        Self::Held,
-    ];
+    pub const ALL: [Self; 5] =
+        [Self::Starting, Self::CatchingUp, Self::NoMajority, Self::Closed, Self::Held];
 }

@@ -8,22 +8,29 @@ use serde::{Deserialize, Serialize};
 /// No lease is longer, so a node that has forgotten its leases knows how long to wait (N4).
 pub const MAX_LEASE: Duration = Duration::from_secs(2);
 
-/// H4: within this time of a node's first serving, a cache asks it, or begins a fresh dial to it.
-pub const ASKS_WITHIN: Duration = Duration::from_secs(5);
+/// No cache's lease is longer, since a relay counts only so much of its own (T1).
+pub const MAX_CACHE_LEASE: Duration =
+    Duration::from_millis(MAX_LEASE.as_millis() as u64 * USABLE_PERCENT as u64 / 100);
 
-/// H4: a cache reaches a node if a dial and one request take no longer than this.
+/// H4: within this time of a node's first serving, a relay or a cache asks it, or begins a fresh
+/// dial to it.
+pub const ASKS_WITHIN: Duration = Duration::from_millis(3_600);
+
+/// H4: a node is reached if a dial and one request take no longer than this.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 /// H4: how long a new cluster's nodes serve before they take a request.
 pub const FOUNDING_WAIT: Duration = Duration::from_secs(10);
 
-// The cache's clock may be 10% slow, and the node's 10% fast.
+// The relay's clock may be 10% slow, and the node's 10% fast. Then the relay's last lease runs out.
 const _: () = assert!(
-    (ASKS_WITHIN.as_millis() + ANSWERED_WITHIN.as_millis()) * 11 <= FOUNDING_WAIT.as_millis() * 9
+    (ASKS_WITHIN.as_millis() + ANSWERED_WITHIN.as_millis()) * 11 / 9
+        + MAX_CACHE_LEASE.as_millis() * 101 / 100
+        <= FOUNDING_WAIT.as_millis()
 );
 
 /// For this long after a lease has lapsed or a grant's time has come, a check waits rather than fail,
-/// unless its handle says otherwise. This is what lets a lease of 100 ms ride out a stall.
+/// unless its handle says otherwise. This is what lets a lease of 25 ms ride out a stall.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 const NANOS_PER_MS: u64 = 1_000_000;
@@ -33,6 +40,16 @@ const MIN_LEASE: Duration = Duration::from_millis(20);
 
 /// A time daemon may slow the holder's clock by 10%; the rest is for the two oscillators.
 const USABLE_PERCENT: u32 = 88;
+
+/// C2: the part of a lease of this `length` that its holder may count on.
+pub(crate) fn usable(length: Duration) -> Duration {
+    length.saturating_mul(USABLE_PERCENT) / 100
+}
+
+/// The length of a lease of which this much is [`usable`].
+pub(crate) fn with_usable(part: Duration) -> Duration {
+    part.saturating_mul(100) / USABLE_PERCENT
+}
 
 /// A reading of one party's own clock, in nanoseconds.
 ///
@@ -96,7 +113,7 @@ impl WallTime {
     }
 }
 
-/// How long a lease lasts at the node that grants it: never more than [`MAX_LEASE`].
+/// A length that an operator may give a lease: never more than [`MAX_LEASE`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "Duration")]
 pub struct LeaseLength(Duration);
@@ -107,13 +124,13 @@ pub struct LeaseLength(Duration);
 pub struct BadLeaseLength(Duration);
 
 impl LeaseLength {
-    /// What a cache asks for until it has measured its renewals.
+    /// A fixed length that suits most networks.
     pub const DEFAULT: Self = Self(Duration::from_millis(500));
 
     /// The longest that a cache may ask for.
     pub const MAX: Self = Self(MAX_LEASE);
 
-    /// The whole length, which the granting node waits out.
+    /// The whole length, which the grantor waits out.
     pub const fn get(self) -> Duration {
         self.0
     }
@@ -125,7 +142,7 @@ impl LeaseLength {
 
     /// The part of the lease that the holder may answer in (C2).
     pub fn usable(self) -> Duration {
-        self.0 * USABLE_PERCENT / 100
+        usable(self.0)
     }
 }
 

@@ -7,7 +7,7 @@ use crate::{MAX_LEASE, Moment, Position};
 
 /// The recent steps of a position that never goes back. Nothing asks about times longer ago than
 /// [`MAX_LEASE`], so older steps collapse into one.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Timeline {
     steps: VecDeque<(Moment, Position)>,
 }
@@ -28,11 +28,5 @@ impl Timeline {
     pub(crate) fn ago(&self, now: Moment, age: Duration) -> Position {
         let taken = self.steps.partition_point(|&(from, _)| from + age <= now);
         taken.checked_sub(1).map_or(Position::ZERO, |last| self.steps[last].1)
-    }
-
-    /// When the position first exceeded `position`, if it has.
-    pub(crate) fn passed(&self, position: Position) -> Option<Moment> {
-        let below = self.steps.partition_point(|&(_, reached)| reached <= position);
-        self.steps.get(below).map(|&(from, _)| from)
     }
 }

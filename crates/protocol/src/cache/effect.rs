@@ -2,21 +2,21 @@
 
 use bytes::Bytes;
 
-use crate::{Moment, NodeName, Position, Reason, ToFeeder, ToGrantor, WallTime};
+use crate::{Moment, Position, Reason, RelayId, ToRelay, WallTime};
 
 /// One step for the driver. **The order is the protocol:** finish each effect before starting the
 /// next. Only [`Effect::Apply`] may go on in the background, and messages may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
     /// Apply `delta`, publish it as `position`, pass a full fence (C4), and only then call
-    /// [`Replica::published`](super::Replica::published). Deliver no range in the meantime.
+    /// [`Replica::published`](super::Replica::published). Ranges that come meanwhile are queued.
     Apply {
         /// In the index's encoding.
         delta: Bytes,
         /// The position that the state is at afterwards.
         position: Position,
     },
-    /// Publish this deadline, even if it is lower than the last (R2).
+    /// Publish this deadline, even if it is lower than the last (C11).
     SetDeadline(Moment),
     /// Publish that this round is confirmed, even if it is lower than the last (C10).
     SetConfirmed(u64),
@@ -26,14 +26,10 @@ pub enum Effect {
     Explain(Reason),
     /// Zero the deadline and pass a full fence (C5). No deadline follows.
     Close,
-    /// Send this on the lease link to a node.
-    Tell(NodeName, ToGrantor),
-    /// The lease link to this node seems dead: replace it.
-    Redial(NodeName),
-    /// Replace the feed link with one to this node, and send it this first message.
-    Follow(NodeName, ToFeeder),
-    /// Send this on the feed link.
-    Report(ToFeeder),
+    /// Send this on the link to a relay.
+    Tell(RelayId, ToRelay),
+    /// The link to this relay seems dead: replace it.
+    Redial(RelayId),
     /// The incarnation has left because its state is of no more use. Start another from a snapshot.
     Reload(Reload),
 }
@@ -47,7 +43,4 @@ pub enum Reload {
     /// Its state comes from another cluster, or from before a restore (H1).
     #[error("the nodes have a different history from this cache's")]
     Foreign,
-    /// Its machine was put back to a snapshot from before this incarnation left (C5).
-    #[error("the nodes have heard this cache leave, so its machine must have been reverted")]
-    Reverted,
 }

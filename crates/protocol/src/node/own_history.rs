@@ -40,10 +40,20 @@ impl OwnHistory {
         self.own
     }
 
-    /// What the node opens a link with: its own record, or those that replace it. To pass others on
+    /// What the node shows to somebody who holds the `asker`'s history: its own record or those that
+    /// replace it, and whichever replace the asker's, even if the node is empty. To pass others on
     /// would let one stray disk, which one server has seen, stop them all.
-    pub fn shown(&self) -> Vec<SignedRecord> {
-        self.own.into_iter().flat_map(|own| self.foundings.naming(own)).cloned().collect()
+    pub fn shown_to(&self, asker: Option<Origin>) -> Vec<SignedRecord> {
+        let is_shown = |SignedRecord { record, .. }: &&SignedRecord| {
+            self.own.is_some_and(|own| record.names().any(|name| name == own))
+                || asker.is_some_and(|asker| record.replaces.contains(&asker))
+        };
+        self.all().filter(is_shown).cloned().collect()
+    }
+
+    /// Every record that it holds.
+    pub fn all(&self) -> impl Iterator<Item = &SignedRecord> {
+        self.foundings.all()
     }
 
     /// The history that has replaced the node's. It must then grant no lease, take no change and
@@ -75,12 +85,12 @@ mod tests {
         node.adopt(Some(record(1, &[])));
         node.learn(record(3, &[2]));
         assert!(node.serves_caches() && node.is_contested_by(Origin(3)));
-        assert_eq!(node.shown(), [record(1, &[])]);
+        assert_eq!(node.shown_to(None), [record(1, &[])]);
 
         node.learn(record(4, &[1]));
         node.adopt(Some(record(1, &[])));
         assert_eq!((node.serves_caches(), node.retired_by()), (false, Some(Origin(4))));
-        assert_eq!(node.shown(), [record(4, &[1])]);
+        assert_eq!(node.shown_to(None), [record(4, &[1])]);
     }
 
     #[test]
@@ -98,14 +108,14 @@ mod tests {
         let mut node = OwnHistory::default();
         node.learn(record(2, &[1]));
         node.adopt(None);
-        assert!(node.shown().is_empty() && !node.serves_caches());
+        assert!(node.shown_to(None).is_empty() && !node.serves_caches());
     }
 
     #[test]
-    #[should_panic(expected = "keeps the record to itself")]
-    fn known_issue_an_emptied_old_node_passes_no_record_on_until_it_has_caught_up() {
+    fn an_emptied_node_shows_a_record_to_those_whose_history_it_replaces_and_to_no_others() {
         let mut node = OwnHistory::default();
         node.learn(record(2, &[1]));
-        assert!(!node.shown().is_empty(), "it keeps the record to itself");
+        assert_eq!(node.shown_to(Some(Origin(1))), [record(2, &[1])]);
+        assert_eq!(node.shown_to(Some(Origin(3))), []);
     }
 }

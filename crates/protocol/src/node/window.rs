@@ -1,9 +1,8 @@
-//! The recent ranges, from which a feeder serves each cache at its own position (C1).
+//! The recent ranges, from which each follower is served at its own position (C1).
 
 use std::collections::VecDeque;
 
 use crate::Position;
-use crate::policy::Backlog;
 
 /// An unbroken run of encoded ranges, bounded in size.
 #[derive(Debug)]
@@ -43,17 +42,6 @@ impl<T> Window<T> {
     /// The position that the newest range leads to.
     pub fn end(&self) -> Position {
         self.ranges.back().map_or(self.start, |kept| kept.upto)
-    }
-
-    /// What a cache at `applied` lacks, if anything. More than `bulk_bytes` count as bulk.
-    pub fn backlog(&self, applied: Position, bulk_bytes: usize) -> Option<Backlog> {
-        let mut lacking = self.ranges.iter().rev().take_while(|kept| kept.upto > applied);
-        let mut bytes = 0;
-        let is_bulk = lacking.any(|kept| {
-            bytes += kept.bytes;
-            bytes > bulk_bytes
-        });
-        (self.end() > applied).then(|| Backlog { upto: self.end(), is_bulk })
     }
 
     /// The lowest position from which the ranges up to `end` take at most `bytes`.

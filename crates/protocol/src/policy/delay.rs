@@ -95,7 +95,7 @@ impl DelayMeter {
 /// The most that a node's delay may be, among these `delays`, before it counts as slow.
 ///
 /// Only a minority can exceed it, so a cluster that is slow all over has no slow node.
-pub(super) fn tolerated_delay(delays: impl IntoIterator<Item = Duration>) -> Duration {
+fn tolerated_delay(delays: impl IntoIterator<Item = Duration>) -> Duration {
     let mut delays = SmallVec::<[_; 8]>::from_iter(delays);
     delays.sort_unstable();
     let median = delays.get(delays.len() / 2).copied().unwrap_or_default();

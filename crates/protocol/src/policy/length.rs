@@ -1,92 +1,158 @@
-//! How long a lease is.
+//! P3: how long a lease is.
 //!
-//! A lease has to last until the next one arrives. The feeder knows how long that takes, because it
-//! paces the renewals of all its subscribers, so **the feeder sets the length** ([`FeedLoad`]). That
-//! gives every cache the same, from its first relayed lease on, and no cache's stall changes it.
-//!
-//! A cache asks for more only while its own renewal is slow, as TCP backs off after a timeout
-//! ([`LeaseBackoff`]). That covers distance, and ends with the first renewal that is quick.
+//! A lease has to last until the next one arrives, and a write may have to wait for all of it. So each
+//! holder measures how late its own renewals have lately been, and asks for enough to cover twice that.
+//! The grantor adds what it knows of its own round, and keeps any one server from asking for much more
+//! than the fleet needs.
 
 use std::time::Duration;
 
-use super::tuning::{LONGEST_ADAPTIVE, SHORTEST_ADAPTIVE, Scale};
-use crate::{LeaseLength, LeaseRequest, Moment, Renewal};
+use super::tuning::{HEARTBEAT, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
+use crate::time::with_usable;
+use crate::{MAX_CACHE_LEASE, MAX_LEASE, Moment};
 
-/// A grant waits one round for its turn, and has to last for another. A cache relies on two thirds
-/// of a lease before it asks the nodes directly, and the rest is for jitter.
-const ROUNDS: u32 = 4;
+/// The most that a cache asks for by itself.
+const LONGEST_ADAPTIVE: Duration = Duration::from_millis(1_500);
 
-/// The same ahead of a burst, whose bytes hold up the grants behind them.
-const ROUNDS_IN_A_BURST: u32 = 12;
-const LEAST_IN_A_BURST: Duration = Duration::from_millis(500);
+/// A delay fades from memory in this time.
+const DELAY_FADES_IN: Duration = Duration::from_secs(20);
 
-/// A request takes as long as the last one has, and its lease must last for as long again.
-pub(super) const BACKOFF_FACTOR: u32 = 3;
+/// A renewal that is later than this, beyond its distance, met an outage. Longer leases are no cure for those.
+const OUTAGE: Duration = Duration::from_millis(100);
 
-/// How busy a feeder is.
+/// The quickest round trip is that of the last one or two such spells.
+const DISTANCE_SPELL: Duration = Duration::from_secs(2);
+
+/// The same for the longest lease. Every cache renews at least once in such a spell.
+const LONGEST_SPELL: Duration = Duration::from_millis(500);
+
+/// What a relay's lease leaves for a stall on its way to the nodes, until it has seen a longer one.
+const RELAY_SLACK: Duration = Duration::from_millis(40);
+
+/// The lowest or the highest of the values in the last one or two spells.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct FeedLoad {
-    /// The time in which each of its subscribers has one turn.
-    pub round: Duration,
-    /// Whether a large range is about to go out, or is not yet in force.
-    pub burst: bool,
+struct Recent {
+    values: [Option<Duration>; 2],
+    since: Moment,
 }
 
-impl FeedLoad {
-    /// The length of its subscribers' leases.
-    pub(crate) fn length(self) -> Duration {
-        let needed = if self.burst {
-            (self.round * ROUNDS_IN_A_BURST).max(LEAST_IN_A_BURST)
+impl Recent {
+    fn note(
+        &mut self,
+        now: Moment,
+        spell: Duration,
+        value: Duration,
+        pick: fn(Duration, Duration) -> Duration,
+    ) {
+        if now >= self.since + spell {
+            self.values = [None, self.values[0].filter(|_| now < self.since + 2 * spell)];
+            self.since = now;
+        }
+        self.values[0] = Some(self.values[0].map_or(value, |best| pick(best, value)));
+    }
+
+    fn get(&self, pick: fn(Duration, Duration) -> Duration) -> Duration {
+        self.values.into_iter().flatten().reduce(pick).unwrap_or_default()
+    }
+}
+
+/// The longest lease that a table has lately had to grant.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Longest(Recent);
+
+impl Longest {
+    pub(crate) fn note(&mut self, now: Moment, length: Duration) {
+        self.0.note(now, LONGEST_SPELL, length, Duration::max);
+    }
+
+    pub(crate) fn get(&self, now: Moment) -> Duration {
+        if now < self.0.since + 2 * LONGEST_SPELL {
+            self.0.get(Duration::max)
         } else {
-            self.round * ROUNDS
-        };
-        needed.min(LONGEST_ADAPTIVE)
-    }
-
-    /// The request to put to the grantors in place of a cache's own. A fixed length stays as it is.
-    pub fn lengthen(self, asked: LeaseRequest) -> LeaseRequest {
-        let least =
-            if asked.health.renewal == Renewal::Fixed { Duration::ZERO } else { self.length() };
-        LeaseRequest { length: LeaseLength::clamped(asked.length.get().max(least)), ..asked }
+            Duration::ZERO
+        }
     }
 }
 
-/// What an incarnation asks for, if it was given no fixed length.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LeaseBackoff {
-    /// When the newest request that a majority has answered was sent.
-    renewed: Option<Moment>,
-    /// What that majority granted.
-    granted: Duration,
-    /// The round trip to most nodes, if the cache is distant.
-    pub(crate) distance: Option<Duration>,
-}
+/// The round trip to a grantor when nothing queues.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Distance(Recent);
 
-impl LeaseBackoff {
-    /// What to ask for now: enough for renewals as slow as the last, but at most double. A distant
-    /// cache knows what it needs, and would spend several round trips on doubling up to that.
-    pub(crate) fn ask(&self, now: Moment) -> LeaseLength {
-        let age = self.renewed.map_or(Duration::ZERO, |sent| now.since(sent));
-        let needed = (age * BACKOFF_FACTOR).min(self.in_use() * 2);
-        let needed = needed.max(self.distance.unwrap_or_default() * BACKOFF_FACTOR);
-        LeaseLength::clamped(needed.clamp(SHORTEST_ADAPTIVE, LONGEST_ADAPTIVE))
+impl Distance {
+    pub(crate) fn observe(&mut self, now: Moment, round_trip: Duration) {
+        self.0.note(now, DISTANCE_SPELL, round_trip, Duration::min);
     }
 
-    /// Notes that a majority has answered a request that was `sent` then. An answer that withholds
-    /// the lease counts too, since a longer lease is no cure for that.
-    pub(crate) fn renewed(&mut self, sent: Moment, granted: Option<LeaseLength>) {
-        if sent > self.renewed.unwrap_or_default() {
-            self.renewed = Some(sent);
-            self.granted = granted.map_or(Duration::ZERO, LeaseLength::get);
+    pub(crate) fn get(&self) -> Duration {
+        self.0.get(Duration::min)
+    }
+}
+
+/// The longest that a renewal has lately been held up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lateness {
+    peak: Duration,
+    at: Moment,
+}
+
+impl Lateness {
+    pub(crate) fn observe(&mut self, now: Moment, late_by: Duration, distance: Duration) {
+        if late_by <= OUTAGE + distance && late_by > self.get(now) {
+            *self = Self { peak: late_by, at: now };
         }
     }
 
-    /// The length of the leases that the cache holds, or is about to.
-    pub(crate) fn in_use(&self) -> Duration {
-        self.granted.max(SHORTEST_ADAPTIVE)
+    pub(crate) fn get(&self, now: Moment) -> Duration {
+        let left = DELAY_FADES_IN.saturating_sub(now.since(self.at));
+        self.peak.mul_f64(left.div_duration_f64(DELAY_FADES_IN))
+    }
+}
+
+/// The shortest lease that lasts from one grant to the next, for a cache at this `distance`.
+pub(crate) fn least_for_cache(distance: Duration) -> Duration {
+    with_usable(distance.saturating_mul(2)).saturating_add(HEARTBEAT)
+}
+
+/// What a cache asks for.
+pub(crate) fn asked_by_cache(distance: Duration, lateness: Duration) -> Duration {
+    let needed = least_for_cache(distance).saturating_add(HEARTBEAT / 2 + 2 * lateness);
+    needed.clamp(SHORTEST_LEASE, LONGEST_ADAPTIVE)
+}
+
+/// What a relay that trusts its clock asks for, so as to grant the `longest` that its caches do until
+/// its next renewal has come. The second round trip is for a packet that is lost.
+pub(crate) fn asked_by_relay(
+    longest: Duration,
+    distance: Duration,
+    lateness: Duration,
+) -> Duration {
+    let slack = (RELAY_SLACK + distance).max(2 * lateness);
+    with_usable(longest + RELAY_RENEWS_EVERY + distance + slack).min(MAX_LEASE)
+}
+
+/// What a relay goes by when it gives a cache's lease its length.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Limits {
+    /// What the relay's operator allows any cache.
+    pub(crate) longest: Duration,
+    /// What the fleet's median server asks for.
+    pub(crate) usual: Duration,
+    /// The least time from one of a cache's grants to the next.
+    pub(crate) cycle: Duration,
+}
+
+impl Limits {
+    /// A cache for which even the longest lease would be too short gets the shortest. Its checks wait for
+    /// a round trip either way, and so at least the writes need not.
+    pub(crate) fn length(&self, asked: Duration, least: Duration, is_fixed: bool) -> Duration {
+        let longest = self.longest.max(self.usual.saturating_mul(2)).max(4 * self.cycle);
+        let length = if least > longest { SHORTEST_LEASE } else { asked.min(longest) };
+        let for_cycle = if is_fixed { Duration::ZERO } else { self.cycle * 5 / 2 };
+        length.max(for_cycle).min(MAX_CACHE_LEASE)
     }
 
-    pub(crate) fn scale(&self) -> Scale {
-        Scale::adaptive(self.granted)
+    /// How long after a lease of this `length` the next is due.
+    pub(crate) fn next_turn(&self, length: Duration) -> Duration {
+        (length / 4).max(HEARTBEAT).max(self.cycle)
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::Record;
+use super::caches::CacheRow;
 use crate::{Health, Moment};
 
 /// Where an incarnation stands among its server's agents.
@@ -15,7 +15,7 @@ pub(super) enum AgentStatus {
     /// It is a private cache, or has yet to say.
     #[default]
     NoAgent,
-    /// It first asked for a lease at this time, and has replaced nobody yet.
+    /// It first spoke at this time, and has replaced nobody yet.
     Arrived(Moment),
     /// It can replace no further agent. Machines may share a name, and each may have failed.
     Settled,
@@ -24,7 +24,7 @@ pub(super) enum AgentStatus {
 }
 
 impl AgentStatus {
-    /// The incarnation has asked for a lease.
+    /// The incarnation has spoken.
     pub(super) fn hear(&mut self, now: Moment, health: &Health) {
         match self {
             Self::NoAgent if health.is_agent => *self = Self::Arrived(now),
@@ -35,27 +35,27 @@ impl AgentStatus {
 }
 
 /// Pairs each silent agent with the first of its name that arrived after it was last heard.
-pub(super) fn mark_replaced(now: Moment, records: &mut [&mut Record]) {
-    let is_missing = |record: &Record| {
-        matches!(record.agent_status, AgentStatus::Arrived(_) | AgentStatus::Settled)
-            && record.is_silent(now)
+pub(super) fn mark_replaced(now: Moment, rows: &mut [&mut CacheRow]) {
+    let is_missing = |row: &CacheRow| {
+        matches!(row.about.agent_status, AgentStatus::Arrived(_) | AgentStatus::Settled)
+            && row.is_silent(now)
     };
-    let mut missing = Vec::from_iter((0..records.len()).filter(|&it| is_missing(records[it])));
+    let mut missing = Vec::from_iter((0..rows.len()).filter(|&it| is_missing(rows[it])));
     // Oldest first, so that an agent which is itself replaced has already replaced its predecessor.
-    missing.sort_unstable_by_key(|&it| records[it].heard_at());
-    let Some(earliest) = missing.first().map(|&it| records[it].heard_at()) else { return };
-    let arrivals = records.iter().enumerate().filter_map(|(index, it)| match it.agent_status {
-        AgentStatus::Arrived(at) if at > earliest => Some(((it.server()?, at), index)),
+    missing.sort_unstable_by_key(|&it| rows[it].about.heard_at);
+    let Some(earliest) = missing.first().map(|&it| rows[it].about.heard_at) else { return };
+    let arrivals = rows.iter().enumerate().filter_map(|(index, it)| match it.about.agent_status {
+        AgentStatus::Arrived(at) if at > earliest => Some(((it.key.0, at), index)),
         _ => None,
     });
     let mut arrivals = BTreeMap::from_iter(arrivals);
     for old in missing {
-        let Some(server) = records[old].server() else { continue };
-        let mut later = arrivals.range((Excluded((server, records[old].heard_at())), Unbounded));
+        let server = rows[old].key.0;
+        let mut later = arrivals.range((Excluded((server, rows[old].about.heard_at)), Unbounded));
         if let Some((&arrival, &new)) = later.next().filter(|((name, _), _)| *name == server) {
             arrivals.remove(&arrival);
-            records[new].agent_status = AgentStatus::Settled;
-            records[old].agent_status = AgentStatus::Replaced;
+            rows[new].about.agent_status = AgentStatus::Settled;
+            rows[old].about.agent_status = AgentStatus::Replaced;
         }
     }
 }

@@ -1,0 +1,174 @@
+//! What a node knows of its relays besides their leases, and the sums that it makes of that. No answer
+//! depends on it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::book::{Book, Row};
+use crate::policy::tuning::{LATELY, RELAY_PROBES_EVERY, REMEMBER_SILENT};
+use crate::policy::weighted_median;
+use crate::timeline::Timeline;
+use crate::{
+    Census, Fleet, Incarnation, Moment, Position, RelayId, RelayView, Seen, SiteName, Standing,
+    Summary,
+};
+
+/// A relay that has missed a probe is taken to have lost its caches to its neighbours.
+const GONE_AFTER: Duration = RELAY_PROBES_EVERY.saturating_mul(2);
+
+pub(super) type Relays = Book<(RelayId, Incarnation), Relay>;
+type RelayRow = Row<(RelayId, Incarnation), Relay>;
+
+/// One incarnation of a relay.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Relay {
+    pub(super) site: Option<SiteName>,
+    /// That of its last request (T11).
+    pub(super) nonce: u64,
+    pub(super) heard_at: Moment,
+    pub(super) left_at: Option<Moment>,
+    pub(super) is_linked: bool,
+    /// Whether it last asked for more than an empty lease, and what it got.
+    pub(super) wants_lease: bool,
+    pub(super) lease: Duration,
+    pub(super) census: Census,
+    pub(super) summary: Option<Summary>,
+}
+
+/// How many caches rely on a node, and how many of them reach it (R3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkCount {
+    /// The caches of the relays that it has heard lately.
+    pub caches: u32,
+    /// Those whose relay has a link to it. A cache that uses the nodes' own relays needs one too.
+    pub linked: u32,
+}
+
+/// What the relays have said while the node served nobody (D3, D4, D8).
+#[derive(Clone, Debug, Default)]
+pub(super) struct TurnedAway {
+    seen: Seen,
+    /// A site's caches speak to all its relays, so the most that one has heard is their number.
+    servers: BTreeMap<Option<SiteName>, u32>,
+}
+
+impl TurnedAway {
+    pub(super) fn note(&mut self, relay: &Relay, seen: Seen) {
+        let earlier = relay.summary.map_or(seen.answering, |it| it.seen.answering);
+        let answering = seen.answering.saturating_sub(earlier);
+        let servers = self.servers.entry(relay.site).or_default();
+        *servers = seen.servers.max(*servers);
+        let servers = self.servers.values().fold(0, |sum: u32, it| sum.saturating_add(*it));
+        self.seen = Seen { servers, ..self.seen.and(Seen { answering, ..seen }) };
+    }
+
+    pub(super) fn seen(&self) -> Seen {
+        self.seen
+    }
+}
+
+impl RelayRow {
+    fn is_present(&self, now: Moment) -> bool {
+        let is_heard = self.about.is_linked && now.since(self.about.heard_at) < GONE_AFTER;
+        self.about.left_at.is_none() && (is_heard || self.account.holds_lease(now))
+    }
+
+    fn view(&self, now: Moment, log: &Timeline) -> RelayView {
+        let Self { key: (id, _), account, about } = self;
+        let usual =
+            about.summary.map_or(Duration::ZERO, |it| it.round.saturating_add(it.round_trip));
+        let is_idle = !about.wants_lease && self.is_present(now);
+        RelayView {
+            id: *id,
+            site: about.site,
+            applied: account.applied(),
+            standing: Standing::of(now, account, log, usual.min(LATELY), is_idle),
+            lease: about.lease,
+            lease_left: account.last_expiry().since(now),
+            silent_for: now.since(about.heard_at),
+            is_linked: about.is_linked,
+            summary: about.summary,
+        }
+    }
+}
+
+impl Relays {
+    /// The relays that have been heard lately, with what they said.
+    pub(super) fn summaries(&self, now: Moment) -> impl Iterator<Item = (&RelayRow, Summary)> {
+        let present = self.rows().filter(move |row| row.is_present(now));
+        present.filter_map(|row| Some((row, row.about.summary?)))
+    }
+
+    /// P1: how far each relay's servers have got.
+    pub(super) fn votes(&self, now: Moment) -> Vec<(Reverse<Position>, u32)> {
+        let vote = |(row, summary): (&RelayRow, Summary)| {
+            (Reverse(row.account.applied()), summary.servers)
+        };
+        self.summaries(now).map(vote).collect()
+    }
+
+    pub(super) fn fleet(&self, now: Moment) -> Fleet {
+        let mut asked =
+            Vec::from_iter(self.summaries(now).map(|(_, it)| (it.usual_lease, it.servers)));
+        Fleet {
+            caches: self.summaries(now).fold(0, |sum, (_, it)| sum.saturating_add(it.caches)),
+            usual_lease: weighted_median(&mut asked).unwrap_or_default(),
+        }
+    }
+
+    /// `own` is the relay inside this node.
+    pub(super) fn link_count(&self, now: Moment, own: RelayId) -> LinkCount {
+        let [mut caches, mut in_sites, mut in_nodes, mut at_own] = [0u32; 4];
+        for (row, summary) in self.summaries(now) {
+            caches = caches.saturating_add(summary.caches);
+            let linked =
+                if matches!(row.key.0, RelayId::Node(_)) { &mut in_nodes } else { &mut in_sites };
+            *linked = linked.saturating_add(if row.about.is_linked { summary.caches } else { 0 });
+            at_own = if row.key.0 == own { summary.linked } else { at_own };
+        }
+        LinkCount { caches, linked: in_sites.saturating_add(in_nodes.min(at_own)) }
+    }
+
+    /// The caches of a relay that has gone count as fenced only if its site has no other to take them.
+    pub(super) fn census(&self, now: Moment, position: Position) -> Census {
+        let has_relay = |site| self.rows().any(|it| it.about.site == site && it.is_present(now));
+        let of = |row: &RelayRow| {
+            let Census { caches, fenced } = row.about.census;
+            let is_present = row.is_present(now);
+            if is_present && row.account.applied() >= position {
+                row.about.census
+            } else if is_present || !has_relay(row.about.site) {
+                Census { caches: 0, fenced: caches.saturating_add(fenced) }
+            } else {
+                Census::default()
+            }
+        };
+        self.rows().filter(|row| row.about.left_at.is_none()).map(of).sum()
+    }
+
+    /// The incarnation of each relay that was heard last, unless it has left.
+    pub(super) fn views(&self, now: Moment, log: &Timeline) -> Vec<RelayView> {
+        let listed = self.rows().filter(|row| row.about.left_at.is_none());
+        let mut views = Vec::from_iter(listed.map(|row| row.view(now, log)));
+        views.sort_by_key(|it| (it.id, it.silent_for));
+        views.dedup_by(|earlier, kept| {
+            let is_same = earlier.id == kept.id;
+            if is_same && earlier.standing == Standing::Delaying {
+                *kept = RelayView { is_linked: kept.is_linked, summary: kept.summary, ..*earlier };
+            }
+            is_same
+        });
+        views
+    }
+
+    /// Forgets those that have left, have been replaced or are long gone.
+    pub(super) fn prune(&mut self, now: Moment) {
+        let is_heard = |row: &RelayRow| now.since(row.about.heard_at) < LATELY;
+        let heard = BTreeSet::from_iter(self.rows().filter(|it| is_heard(it)).map(|it| it.key.0));
+        self.forget(now, |row| {
+            let is_over = row.about.left_at.is_some() || heard.contains(&row.key.0);
+            !is_heard(row) && is_over || now.since(row.about.heard_at) > REMEMBER_SILENT
+        });
+    }
+}

@@ -1,0 +1,436 @@
+//! P4: which relay is a cache's home, and when it asks that for what.
+//!
+//! The home sends the cache its ranges and its leases, and the cache answers each turn with one request.
+//! It keeps a link to every other relay, and asks each once a second how it is. If the home's next grant
+//! is overdue and the lease is nearly over, the cache moves to the best of those, which answers at once.
+//! It returns to its first choice some seconds after that answers again.
+
+use std::time::Duration;
+
+use super::contact::Contact;
+use super::length::{Lateness, asked_by_cache, least_for_cache};
+use super::rank;
+use crate::{Backoff, Grant, Incarnation, LeaseLength, Moment, Position, Readiness, RelayId, Want};
+
+/// A grant may be this late before the cache thinks of moving.
+const JITTER: Duration = Duration::from_millis(2);
+
+/// It moves when this much of its lease is left besides a round trip, or an eighth if that is more.
+const LAST_MOMENT: Duration = Duration::from_millis(3);
+
+/// How long a relay has for an answer that cannot wait. In an overloaded fleet, moves only add work.
+const PATIENCE: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
+
+/// How long a home may send nothing of the log that it has. Each move starts a long range again.
+const FEED_PATIENCE: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
+
+/// While bytes come this often, the grants are taken to be stuck behind them.
+const FLOWING: Duration = Duration::from_millis(250);
+
+/// A cache without a lease asks this often, so that a check waits for little more than one round trip.
+const ASK_LAPSED_EVERY: Duration = Duration::from_millis(50);
+
+/// A relay that has failed the cache is passed over for between once and twice this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
+
+/// How often the cache looks for a better home.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+/// A relay is far if its round trip is more than twice the nearest's, by this much.
+const NEARBY: Duration = Duration::from_millis(5);
+
+/// The nodes are dialed once a site has had no standby for this long, and kept for longer.
+const DIAL_NODES_AFTER: Duration = Duration::from_millis(250);
+const KEEP_NODES_FOR: Duration = Duration::from_secs(5);
+
+/// After a long outage, the site's relays have this long to reach the nodes before its caches turn to
+/// those. Each would fetch the whole backlog over the site's line.
+const RELAYS_FIRST_FOR: Duration = Duration::from_secs(3);
+
+/// What the policy may know of the rest of its cache.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Situation {
+    pub(crate) deadline: Moment,
+    pub(crate) applied: Position,
+    /// How far the ranges go that have arrived.
+    pub(crate) received: Position,
+    /// The round that a check waits for, if any does.
+    pub(crate) awaited: Option<u64>,
+}
+
+/// A step that the policy calls for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Call {
+    /// With the number of the subscription, if the relay is the home.
+    Ask(RelayId, Want, Option<u32>),
+    Redial(RelayId),
+}
+
+/// The conversation with the present home.
+#[derive(Clone, Debug)]
+struct Stay {
+    contact: usize,
+    /// The request that the home is owed, and whether it cannot wait.
+    owed: Option<bool>,
+    grant_due: Moment,
+    /// When it last sent some of the log, or had no more of it.
+    fed_at: Moment,
+    /// Until then a transfer excuses late grants.
+    flowing_until: Moment,
+    followed_at: Moment,
+    was_empty: bool,
+    asked_round: u64,
+    /// The oldest round that it was asked to confirm and has not, and since when it has sent no lease.
+    confirming: Option<(u64, Moment)>,
+}
+
+/// One incarnation's relays.
+#[derive(Clone, Debug)]
+pub(crate) struct Homes {
+    chooser: Incarnation,
+    fixed: Option<LeaseLength>,
+    has_site: bool,
+    contacts: Vec<Contact>,
+    stay: Option<Stay>,
+    subscription: u32,
+    lateness: Lateness,
+    /// The length of the last lease that was not empty.
+    lease: Duration,
+    /// Moves since the last lease, and since the last range.
+    moves: u32,
+    stalls: u32,
+    review_at: Moment,
+    /// When the site last had a home and a standby, and when it last had not.
+    site_well_at: Moment,
+    site_ill_at: Option<Moment>,
+    next_tick: Moment,
+}
+
+impl Homes {
+    pub(crate) fn new(
+        now: Moment,
+        chooser: Incarnation,
+        fixed: Option<LeaseLength>,
+        has_site: bool,
+    ) -> Self {
+        Self {
+            chooser,
+            fixed,
+            has_site,
+            contacts: Vec::new(),
+            stay: None,
+            subscription: 0,
+            lateness: Lateness::default(),
+            lease: Duration::ZERO,
+            moves: 0,
+            stalls: 0,
+            review_at: now,
+            site_well_at: now,
+            site_ill_at: None,
+            next_tick: now,
+        }
+    }
+
+    pub(crate) fn home(&self) -> Option<&Contact> {
+        self.stay.as_ref().map(|stay| &self.contacts[stay.contact])
+    }
+
+    pub(crate) fn connected(&self) -> impl Iterator<Item = RelayId> {
+        self.contacts.iter().filter(|it| it.is_connected).map(|it| it.id)
+    }
+
+    pub(crate) fn lease(&self) -> Duration {
+        self.lease
+    }
+
+    pub(crate) fn next_tick(&self) -> Moment {
+        self.next_tick
+    }
+
+    pub(crate) fn wants_nodes(&self) -> bool {
+        !self.has_site || self.site_ill_at.is_some()
+    }
+
+    pub(crate) fn uses_nodes(&self) -> bool {
+        !self.has_site || self.home().is_some_and(Contact::is_node)
+    }
+
+    /// Whether fewer than two relays could give it a lease.
+    pub(crate) fn lacks_standby(&self, now: Moment) -> bool {
+        self.contacts.iter().filter(|it| it.is_well(now)).count() < 2
+    }
+
+    /// Whether the home has said that the cache, or the home itself, is behind.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.stay.as_ref().is_some_and(|stay| stay.was_empty)
+            || self.home().is_some_and(|home| home.readiness == Readiness::CatchingUp)
+    }
+
+    /// Whether a round that began now could be put to the home at once.
+    pub(crate) fn can_confirm(&self, now: Moment) -> bool {
+        let Some((stay, home)) = self.stay.as_ref().zip(self.home()) else { return false };
+        let spacing = ((home.distance.get() + home.cycle) / 4).max(2 * JITTER);
+        stay.confirming.is_none() || now >= home.asked_at + spacing
+    }
+
+    pub(crate) fn set_connected(&mut self, relay: RelayId, is_connected: bool) {
+        let index = self.index_of(relay);
+        self.contacts[index].set_connected(is_connected);
+        self.stay.take_if(|stay| stay.contact == index);
+        self.review_at = Moment::ZERO;
+        self.next_tick = Moment::ZERO;
+    }
+
+    /// `relay` has answered a request that was `sent` then.
+    pub(crate) fn hear(&mut self, now: Moment, relay: RelayId, sent: Moment, grant: &Grant) {
+        let index = self.index_of(relay);
+        let contact = &mut self.contacts[index];
+        if contact.readiness != grant.readiness {
+            self.review_at = Moment::ZERO;
+        }
+        contact.hear(now, sent, grant);
+        let Some(lease) = grant.lease else { return };
+        contact.owed_until = contact.owed_until.max(now + lease.length);
+        // Only the answer to a request for a lease announces the next turn.
+        let is_renewal = !grant.next_turn.is_zero();
+        if is_renewal && let Some(late_by) = contact.renewed(now, sent, grant) {
+            self.lateness.observe(now, late_by, contact.distance.get());
+        }
+        let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) else { return };
+        self.moves = 0;
+        let is_asked_since = stay.asked_round > grant.id.round.number;
+        stay.confirming = stay.confirming.filter(|_| is_asked_since).map(|(round, _)| (round, now));
+        if is_renewal {
+            let length = lease.length.saturating_sub(grant.held);
+            stay.was_empty = length.is_zero();
+            self.lease = if stay.was_empty { self.lease } else { length };
+            stay.owed.get_or_insert(false);
+            let is_lapsed = sent + lease.length <= now;
+            let distance = contact.distance.get();
+            let next_request = if is_lapsed { distance.min(ASK_LAPSED_EVERY) } else { distance };
+            stay.grant_due = now + contact.next_turn + next_request + JITTER;
+        }
+    }
+
+    /// Bytes of the log have come from `relay`. Unless they end a range at some position, more will.
+    pub(crate) fn hear_bytes(&mut self, now: Moment, relay: RelayId, upto: Option<Position>) {
+        let index = self.index_of(relay);
+        let contact = &mut self.contacts[index];
+        let is_flowing = upto.is_none_or(|upto| upto < contact.latest);
+        if is_flowing {
+            contact.hear_bytes();
+        }
+        if let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) {
+            stay.fed_at = now;
+            let pause = if is_flowing { FLOWING + contact.distance.get() } else { Duration::ZERO };
+            if is_flowing || now < stay.flowing_until {
+                stay.flowing_until = now + pause.max(JITTER);
+            }
+        }
+    }
+
+    /// A range from `relay` does not continue the log, so one was lost.
+    pub(crate) fn note_gap(&mut self, now: Moment, relay: RelayId) {
+        let Some(home) = self.home().filter(|home| home.id == relay) else { return };
+        let in_flight = 2 * home.distance.get() + PATIENCE.delay(0);
+        if let Some(stay) = self.stay.as_mut().filter(|stay| now >= stay.followed_at + in_flight) {
+            self.subscription += 1;
+            stay.followed_at = now;
+            stay.owed = Some(true);
+        }
+    }
+
+    /// Workers can see more of the log.
+    pub(crate) fn note_published(&mut self) {
+        self.stalls = 0;
+        self.contacts.iter_mut().for_each(|it| it.is_compacted = false);
+        if let Some(stay) = &mut self.stay {
+            stay.owed = Some(stay.was_empty || stay.owed == Some(true));
+        }
+    }
+
+    /// Notes that `relay` lacks the log that the cache needs, and says whether all do that could serve.
+    pub(crate) fn compacted(&mut self, now: Moment, relay: RelayId) -> bool {
+        let index = self.index_of(relay);
+        self.contacts[index].is_compacted = true;
+        self.review_at = Moment::ZERO;
+        self.contacts.iter().all(|it| it.is_compacted || !it.is_well(now))
+    }
+
+    /// Does all that is due.
+    pub(crate) fn tick(&mut self, now: Moment, cache: Situation, mut call: impl FnMut(Call)) {
+        for index in 0..self.contacts.len() {
+            if self.contacts[index].redial_at().is_some_and(|at| at <= now) {
+                call(Call::Redial(self.contacts[index].id));
+                self.set_connected(self.contacts[index].id, false);
+            }
+        }
+        self.reconsider(now, cache);
+        self.ask_home(now, cache, &mut call);
+        let home = self.stay.as_ref().map(|stay| stay.contact);
+        for (index, contact) in self.contacts.iter_mut().enumerate() {
+            let is_owed = now < contact.owed_until && contact.reported < cache.applied;
+            let want = match contact.probe_at() {
+                Some(at) if at <= now => Want::News,
+                Some(_) if is_owed => Want::Nothing,
+                _ => continue,
+            };
+            contact.ask(now, want, cache.applied);
+            call(Call::Ask(contact.id, want, (home == Some(index)).then_some(self.subscription)));
+        }
+        let timers = self.contacts.iter().flat_map(|it| [it.probe_at(), it.redial_at()]);
+        let own = [self.give_up_at(cache), self.stall_at(cache), self.ask_again_at(cache)];
+        let timers = timers.chain(own).flatten().filter(|&at| at > now);
+        self.next_tick = timers.fold(self.review_at.max(now + REVIEW_EVERY), Moment::min);
+    }
+
+    fn reconsider(&mut self, now: Moment, cache: Situation) {
+        if let Some(stay) = &mut self.stay
+            && self.contacts[stay.contact].latest <= cache.received
+        {
+            stay.fed_at = now;
+        }
+        let is_overdue = self.give_up_at(cache).is_some_and(|at| at <= now);
+        let has_stalled = self.stall_at(cache).is_some_and(|at| at <= now);
+        if let Some(stay) = self.stay.as_ref().filter(|_| is_overdue || has_stalled) {
+            let home = &mut self.contacts[stay.contact];
+            let share = (home.rank % 1_000) as u32;
+            home.shunned_until = now + SHUNNED_FOR + SHUNNED_FOR * share / 1_000;
+            self.moves += u32::from(is_overdue);
+            self.stalls += u32::from(has_stalled);
+        } else if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        self.review_site(now);
+        let home = self.stay.as_ref().map(|stay| stay.contact);
+        let best = self.best(now, cache);
+        let is_busy = self.stay.as_ref().is_some_and(|stay| now < stay.flowing_until)
+            && self.home().is_some_and(|home| home.is_well(now) && !home.is_compacted);
+        if is_overdue || has_stalled || best != home && !is_busy {
+            self.move_to(now, best, has_stalled || best != home);
+        }
+    }
+
+    fn review_site(&mut self, now: Moment) {
+        let well = self.contacts.iter().filter(|it| !it.is_node() && it.is_well(now)).count();
+        if well >= 2 {
+            self.site_well_at = now;
+        } else if now >= self.site_well_at + DIAL_NODES_AFTER || well == 0 && !self.lease.is_zero()
+        {
+            self.site_ill_at = Some(now);
+        }
+        let is_away = self.home().is_some_and(Contact::is_node);
+        self.site_ill_at.take_if(|at| now >= *at + KEEP_NODES_FOR && !is_away);
+    }
+
+    fn best(&self, now: Moment, cache: Situation) -> Option<usize> {
+        let site = || self.contacts.iter().filter(|it| !it.is_node() && it.is_connected);
+        let is_long_outage = now >= cache.deadline + RELAYS_FIRST_FOR && site().next().is_some();
+        let is_site_coming = site().any(|it| it.readiness == Readiness::CatchingUp);
+        let is_eligible = |it: &Contact| {
+            let must_wait = is_site_coming || now < it.ready_since + RELAYS_FIRST_FOR;
+            let is_barred = it.is_node() && is_long_outage && must_wait;
+            it.readiness != Readiness::Starting && !it.is_compacted && !is_barred
+        };
+        let well = self.contacts.iter().filter(|it| it.is_well(now));
+        let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();
+        let order = |(_, it): &(usize, &Contact)| {
+            let fitness = (it.is_silent(now), it.readiness.max(Readiness::Reluctant));
+            let is_far = it.distance.get() > 2 * nearest + NEARBY;
+            let is_elsewhere = self.has_site && it.is_node();
+            (fitness, it.shunned_until.max(now), is_elsewhere, is_far, it.readiness, it.rank)
+        };
+        let eligible = self.contacts.iter().enumerate().filter(|(_, it)| is_eligible(it));
+        eligible.min_by_key(order).map(|(index, _)| index)
+    }
+
+    fn move_to(&mut self, now: Moment, index: Option<usize>, follows_anew: bool) {
+        if let Some(left) = self.stay.take().filter(|stay| Some(stay.contact) != index) {
+            let contact = &mut self.contacts[left.contact];
+            // It may have granted leases that are yet to arrive, and is to stop feeding.
+            contact.owed_until = contact.owed_until.max(now + 2 * self.lease + FLOWING);
+            contact.probe_now();
+        }
+        let Some(index) = index else { return };
+        self.subscription += u32::from(follows_anew);
+        let contact = &mut self.contacts[index];
+        if follows_anew {
+            contact.adopt();
+        }
+        self.stay = Some(Stay {
+            contact: index,
+            owed: Some(true),
+            grant_due: now + patience(contact, self.moves),
+            fed_at: now,
+            flowing_until: Moment::ZERO,
+            followed_at: now,
+            was_empty: false,
+            asked_round: 0,
+            confirming: None,
+        });
+    }
+
+    fn ask_home(&mut self, now: Moment, cache: Situation, call: &mut impl FnMut(Call)) {
+        let asks_again = self.ask_again_at(cache).is_some_and(|at| at <= now);
+        let Some(stay) = &mut self.stay else { return };
+        let home = &mut self.contacts[stay.contact];
+        let unasked = cache.awaited.filter(|&round| round > stay.asked_round);
+        if let Some(round) = unasked {
+            stay.asked_round = round;
+            stay.confirming.get_or_insert((round, now));
+        }
+        let want = match stay.owed.take().or(asks_again.then_some(false)) {
+            Some(at_once) => {
+                let distance = home.distance.get();
+                let (length, least) = match self.fixed {
+                    Some(fixed) => (fixed.get(), Duration::ZERO),
+                    None => (
+                        asked_by_cache(distance, self.lateness.get(now)),
+                        least_for_cache(distance),
+                    ),
+                };
+                Want::Lease { length, least, at_once: at_once || unasked.is_some() }
+            }
+            None if unasked.is_some() => Want::Confirmation,
+            None => return,
+        };
+        home.ask(now, want, cache.applied);
+        call(Call::Ask(home.id, want, Some(self.subscription)));
+    }
+
+    /// When the home has failed to renew the lease in time, or to confirm a round.
+    fn give_up_at(&self, cache: Situation) -> Option<Moment> {
+        let (stay, home) =
+            self.stay.as_ref().zip(self.home().filter(|it| it.readiness.grants()))?;
+        let last_moment = cache.deadline - (self.lease / 8).max(LAST_MOMENT) - home.distance.get();
+        let confirming = stay.confirming.filter(|_| cache.awaited.is_some());
+        let unconfirmed = confirming.map(|(_, since)| since + patience(home, self.moves));
+        let at = unconfirmed.into_iter().fold(stay.grant_due.max(last_moment), Moment::min);
+        Some(at.max(stay.flowing_until))
+    }
+
+    /// When the home has kept the log to itself for too long.
+    fn stall_at(&self, cache: Situation) -> Option<Moment> {
+        let (stay, home) = self.stay.as_ref().zip(self.home())?;
+        let is_starved = home.latest > cache.received && cache.received == cache.applied;
+        is_starved.then(|| stay.fed_at + FEED_PATIENCE.delay(self.stalls) + 2 * home.distance.get())
+    }
+
+    fn ask_again_at(&self, cache: Situation) -> Option<Moment> {
+        let home = self.home().filter(|home| home.readiness.grants())?;
+        Some(cache.deadline.max(home.asked_at + ASK_LAPSED_EVERY))
+    }
+
+    fn index_of(&mut self, relay: RelayId) -> usize {
+        self.contacts.iter().position(|it| it.id == relay).unwrap_or_else(|| {
+            self.contacts.push(Contact::new(relay, rank(self.chooser, relay.as_str())));
+            self.contacts.len() - 1
+        })
+    }
+}
+
+/// How long `relay` has for an answer that cannot wait, after so many `moves` without a lease.
+fn patience(relay: &Contact, moves: u32) -> Duration {
+    PATIENCE.delay(moves) + 2 * (relay.distance.get() + relay.cycle)
+}

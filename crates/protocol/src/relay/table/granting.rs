@@ -1,0 +1,198 @@
+//! A table's turns: whose comes next, and the lease that it brings (T1, T2, T7, T9, T10).
+
+use std::time::Duration;
+
+use super::Table;
+use crate::policy::Terms;
+use crate::policy::flow::Sending;
+use crate::relay::link::{Asked, Last, Queue};
+use crate::relay::{Clocks, Step};
+use crate::{Grant, Lease, MAX_CACHE_LEASE, Moment, Position, RequestId, Want};
+
+impl Table {
+    /// The next thing to send. Call it after a sync, until there is none.
+    pub fn next_step(&mut self, now: Clocks) -> Option<Step> {
+        if let Some(step) = self.steps.pop_front() {
+            return Some(step);
+        }
+        while let Some(link) = self.turns.pop_timer(now.raw) {
+            self.schedule(now, link);
+        }
+        while let Some(link) = self.turns.pop(Queue::Urgent) {
+            if let turn @ Some(_) = self.turn(now, link, true) {
+                return turn;
+            }
+        }
+        while self.pacer.next_turn() <= now.raw {
+            let link = self.turns.pop(Queue::Ready)?;
+            if let turn @ Some(_) = self.turn(now, link, false) {
+                return turn;
+            }
+        }
+        None
+    }
+
+    /// T1 and T2: no floor is below the table's vouch, nor before the roster that backs it. What the
+    /// nodes' floors demand is due here too.
+    pub(super) fn least_floor(&self) -> Position {
+        let backing = &self.news.backing;
+        let demanded = if self.trusts_clock { backing.timed_floor } else { backing.round_floor };
+        self.caches.book.vouched().max(self.news.barrier).max(demanded)
+    }
+
+    /// Sets the terms for a request that has arrived before `round` begins.
+    pub(super) fn admit(&mut self, now: Clocks, last: &Last, asked: &mut Asked, round: u64) {
+        let mut terms = Terms { length: Duration::ZERO, floor: Position::ZERO };
+        if let Want::Lease { length, least, .. } = asked.want {
+            let allowed = self.limits.length(length, least, asked.health.has_fixed_lease);
+            let about = &mut self.caches.book[last.row].about;
+            (about.asked, about.lease) = (length, allowed);
+            // Such a lease must also last for the time that its request is held, and cannot be added to.
+            let is_held_within = !self.trusts_clock && !asked.health.has_fixed_lease;
+            let held = if is_held_within { self.limits.next_turn(allowed) } else { Duration::ZERO };
+            let needed = (allowed + held + asked.health.clock.allowance()).min(MAX_CACHE_LEASE);
+            self.longest.note(now.raw, needed);
+            if !self.due.is_behind(asked.arrived, last.applied, allowed) {
+                terms.length = needed;
+            }
+        }
+        let terms =
+            self.overrule.map_or(terms, |overrule| overrule(terms, asked.id.number ^ now.raw.0));
+        asked.length = terms.length.min(MAX_CACHE_LEASE);
+        asked.floor = terms.floor.min(self.history.position());
+        asked.round = round;
+        if !self.trusts_clock {
+            // T10: every copy of the machine that knows the round's nonce must have this record.
+            asked.floor = self.floor(now.raw, asked.floor);
+            asked.length =
+                self.caches.book.record(asked.arrived, last.row, asked.floor, asked.length);
+        }
+        self.slot.wanted = round;
+        if asked.is_urgent() && now.boot >= self.news.backing.until {
+            self.slot.urgent = round;
+        }
+    }
+
+    /// Puts a link into the queues that it belongs in.
+    pub(super) fn schedule(&mut self, now: Clocks, index: usize) {
+        let (backing, end, round) = (self.news.backing, self.history.position(), self.limits.cycle);
+        let Some(link) = self.turns.link(index) else { return };
+        let synced = || link.asked.iter().filter(|it| it.round != Asked::UNSYNCED);
+        let backed = || synced().filter(|it| backing.backs(now.boot, it.round));
+        let is_unbacked = backed().count() < synced().count();
+        let is_urgent = backed().any(Asked::is_urgent);
+        let renewal_at = backed().any(Asked::is_renewal).then_some(link.renew_at);
+        let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
+        let ranges_at = lacking.map(|it| it.flow.free_at(now.raw, round));
+        let is_fed = link.subscription.is_some() && ranges_at.is_none();
+        let turn_at = renewal_at.into_iter().chain(ranges_at).min();
+        let is_ready = turn_at.is_some_and(|at| at <= now.raw);
+        let queues = [
+            (Queue::Unbacked, is_unbacked),
+            (Queue::Urgent, is_urgent),
+            (Queue::Fed, is_fed),
+            (Queue::Ready, is_ready),
+        ];
+        for (queue, _) in queues.into_iter().filter(|&(_, belongs)| belongs) {
+            self.turns.push(queue, index);
+        }
+        if let Some(at) = turn_at.filter(|_| !is_ready) {
+            self.turns.set_timer(index, at);
+        }
+    }
+
+    /// A turn that is `out_of_order` brings only what cannot wait, and the ranges that its floor demands.
+    fn turn(&mut self, now: Clocks, index: usize, out_of_order: bool) -> Option<Step> {
+        let (backing, end, round) = (self.news.backing, self.history.position(), self.limits.cycle);
+        let link = self.turns.link(index)?;
+        let last = link.last?;
+        let is_backed =
+            |it: &Asked| it.round != Asked::UNSYNCED && backing.backs(now.boot, it.round);
+        let offered =
+            link.subscription.as_ref().filter(|it| it.flow.free_at(now.raw, round) <= now.raw);
+        let offered = offered.map(|it| it.offered).filter(|&offered| offered < end);
+        let is_due = out_of_order || offered.is_some() || link.renew_at <= now.raw;
+        let asked =
+            link.take_asked(|it| is_due && is_backed(it) && (it.is_urgent() || !out_of_order));
+        let is_served = self.caches.book[last.row].about.left_at.is_none();
+        let grant = asked.filter(|_| is_served).map(|asked| self.grant(now, &last, &asked));
+        let floor = grant.and_then(|it| it.lease).map(|lease| lease.floor.position);
+        let ranges =
+            offered.filter(|&it| !out_of_order || Some(it) < floor).map(|after| (after, end));
+        let has_turn = grant.is_some() || ranges.is_some();
+        let is_paced = has_turn && !out_of_order && self.pacer.take_turn(now.raw);
+        let link = self.turns.link(index)?;
+        if let Some(grant) = grant.filter(|grant| !grant.next_turn.is_zero()) {
+            link.renew_at = now.raw + grant.next_turn;
+        }
+        if let Some(subscription) = link.subscription.as_mut().filter(|_| ranges.is_some()) {
+            let is_bulk = std::mem::take(&mut subscription.is_new)
+                || subscription.offered < self.news.bulk_upto;
+            let sending = if is_bulk {
+                Sending::Bulk
+            } else if is_paced {
+                Sending::Paced
+            } else {
+                Sending::Free
+            };
+            subscription.flow.send(now.raw, end, sending);
+            subscription.offered = end;
+        }
+        self.schedule(now, index);
+        has_turn.then_some(Step::Turn { link: index, ranges, grant })
+    }
+
+    /// Answers a request that is backed. A lease is on record before the reply exists (T2).
+    fn grant(&mut self, now: Clocks, last: &Last, asked: &Asked) -> Grant {
+        let backing = self.news.backing;
+        let mut floor = self.floor(now.raw, asked.floor);
+        let (length, from_now) = if now.boot < backing.until {
+            // T1, and then T7.
+            let most = asked.length.min(backing.until.since(now.boot));
+            let from_now = self.caches.book.record(now.raw, last.row, floor, most);
+            (now.raw.since(asked.arrived) + from_now, from_now)
+        } else {
+            assert!(
+                asked.round <= backing.round,
+                "T9: the nodes were asked after the request arrived"
+            );
+            floor = floor.max(backing.round_floor);
+            let recorded = if self.trusts_clock { Duration::ZERO } else { asked.length };
+            let length = recorded.min(backing.length);
+            (length, length.min(self.caches.book[last.row].about.lease))
+        };
+        self.caches.book[last.row].note_grant(now.raw, floor);
+        let next_turn =
+            if asked.is_renewal() { self.limits.next_turn(from_now) } else { Duration::ZERO };
+        let lease = Lease { floor: self.history.mark_from(floor), length };
+        Grant { lease: Some(lease), next_turn, ..self.reply(now, last, asked.id, asked.arrived) }
+    }
+
+    /// The floor that the policy wants, or the `least` if that is higher.
+    fn floor(&mut self, now: Moment, least: Position) -> Position {
+        let floor = self.due.floor(now, self.least_floor()).max(least);
+        assert!(
+            floor <= self.history.position(),
+            "T1: a floor is within the log that the relay has"
+        );
+        floor
+    }
+
+    /// An answer without a lease.
+    pub(super) fn reply(&self, now: Clocks, last: &Last, id: RequestId, arrived: Moment) -> Grant {
+        let held = now.raw.since(arrived);
+        Grant {
+            incarnation: last.incarnation,
+            id,
+            lease: None,
+            readiness: self.news.readiness,
+            origin: self.history.origin(),
+            latest: self.history.mark(),
+            held,
+            next_turn: Duration::ZERO,
+            cycle: if self.slot.vouch.is_some() { self.limits.cycle } else { self.news.round_trip },
+            // C8: the other clock may run 10% slow, and the time must not be late.
+            unix_ms: self.news.backing.clock.unix_ms(now.boot - crate::time::usable(held)),
+        }
+    }
+}

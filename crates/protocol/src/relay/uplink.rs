@@ -1,0 +1,119 @@
+//! A relay's leases from one node, and its conversation with that node (C2, C8, T11).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::holding::{GrantorsClock, Held, Unusable};
+use crate::policy::length::{Distance, Lateness};
+use crate::policy::tuning::{REDIAL_AFTER, RELAY_PROBES_EVERY};
+use crate::time::usable;
+use crate::{LogPrefix, MAX_LEASE, Moment, NodeGrant, Position, RequestId};
+
+/// The requests that may be under way to one node.
+const WINDOW: usize = 16;
+
+/// What one node's usable leases come to.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Cover {
+    /// The highest of their floors.
+    pub(super) floor: Position,
+    /// The latest of their ends.
+    pub(super) until: Moment,
+    /// The newest round that one of them is for, when that was asked for, and the length that it got.
+    pub(super) round: u64,
+    pub(super) sent: Moment,
+    pub(super) length: Duration,
+}
+
+/// One node, as a relay sees it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Uplink {
+    pub(super) is_connected: bool,
+    unusable: Unusable,
+    pub(super) cover: Cover,
+    /// It outlasts the link, so that the clock of a node that has died still outvotes a wrong one.
+    pub(super) clock: GrantorsClock,
+    /// The last request to it. A report names its nonce, and the next request follows it.
+    pub(super) last: Option<RequestId>,
+    /// The round of the last request on this link, and when that was sent.
+    pub(super) asked: Option<(u64, Moment)>,
+    /// Until then it may hold a write back for the relay's report.
+    pub(super) owed_until: Moment,
+    pub(super) reported: Position,
+    pub(super) summarized_at: Option<Moment>,
+    unanswered: VecDeque<Moment>,
+    /// When it last granted anything, whether the relay could use that or not.
+    pub(super) granted_at: Option<Moment>,
+    pub(super) distance: Distance,
+    pub(super) lateness: Lateness,
+}
+
+impl Uplink {
+    /// A link has opened or closed. What is held stays valid, and what was asked is given up on.
+    pub(super) fn set_connected(&mut self, is_connected: bool) {
+        self.is_connected = is_connected;
+        self.asked = None;
+        self.summarized_at = None;
+        self.unanswered.clear();
+    }
+
+    /// T5: the relay has forgotten what it granted, so it gives up these leases and never reports for them.
+    pub(super) fn disown(&mut self) {
+        let Self { is_connected, distance, lateness, .. } = *self;
+        *self = Self { is_connected, distance, lateness, ..Self::default() };
+    }
+
+    /// Whether it could be asked now. A request that fills the window may have been lost.
+    pub(super) fn is_free(&self, now: Moment) -> bool {
+        let has_rested = self.asked.is_none_or(|(_, at)| now >= at + RELAY_PROBES_EVERY);
+        self.is_connected && (self.unanswered.len() < WINDOW || has_rested)
+    }
+
+    /// Whether the link has brought no reply for so long that it could not bring a usable one.
+    pub(super) fn is_dead(&self, now: Moment) -> bool {
+        self.unanswered.front().is_some_and(|&sent| now >= sent + REDIAL_AFTER)
+    }
+
+    /// Request `id` is going out, for a lease of this `length`.
+    pub(super) fn ask(&mut self, now: Moment, id: RequestId, length: Duration) {
+        self.last = Some(id);
+        self.asked = Some((id.round.number, now));
+        self.unanswered.push_back(Moment(id.number));
+        if !length.is_zero() {
+            self.owed_until = self.owed_until.max(now + length + REDIAL_AFTER.min(2 * length));
+        }
+    }
+
+    /// It has answered request `id`, and so will answer no earlier one.
+    pub(super) fn answered(&mut self, now: Moment, id: RequestId) {
+        let sent = Moment(id.number);
+        while let Some(earlier) = self.unanswered.pop_front_if(|it| *it <= sent) {
+            if earlier == sent {
+                self.distance.observe(now, now.since(sent).min(REDIAL_AFTER));
+                let distance = self.distance.get();
+                self.lateness.observe(now, now.since(sent + distance), distance);
+            }
+        }
+    }
+
+    /// C2: a lease counts from the moment that its own request was `sent`.
+    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &NodeGrant) {
+        let Some(lease) = grant.lease else { return };
+        self.granted_at = Some(now);
+        self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
+        self.clock.read(grant.id, now, grant.unix_ms);
+    }
+
+    /// From now on, the leases whose floors `history` contains are usable.
+    pub(super) fn note_log(&mut self, history: &LogPrefix) {
+        for Held { lease, sent, round } in self.unusable.take_usable(history) {
+            let length = lease.length.min(MAX_LEASE);
+            let cover = &mut self.cover;
+            cover.floor = cover.floor.max(lease.floor.position);
+            cover.until = cover.until.max(sent + usable(length));
+            if round > cover.round {
+                *cover = Cover { round, sent, length, ..*cover };
+            }
+        }
+    }
+}
