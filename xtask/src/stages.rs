@@ -19,6 +19,9 @@ pub(crate) const STAGES: &[Stage] = &[
     verifying("verify-adaptive", || verify(3, "--duration 220s")),
     verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
     verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
+    verifying("verify-sites", || verify(10, "--duration 220s --sites 2 --distances 20ms,85ms --servers 6")),
+    verifying("verify-sites-fixed", || verify(11, "--lease 500ms --duration 160s --sites 1 --nodes 5 --layout private")),
+    verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")),
     verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
     verifying("verify-restores", || verify(7, "--restores --duration 190s")),
     verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
@@ -111,7 +114,8 @@ const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
 
 fn verify(seed: u64, flags: &str) -> Result<()> {
     let seed = seed + soak::seed().unwrap_or(0);
+    let servers = if flags.contains("--servers") { "" } else { "--servers 4" };
     sh(&format!(
-        "target/bin/inforce-lab verify --servers 4 --checks 8000 --writes 100 --seed {seed} {flags}"
+        "target/bin/inforce-lab verify {servers} --checks 8000 --writes 100 --seed {seed} {flags}"
     ))
 }

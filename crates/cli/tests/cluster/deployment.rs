@@ -8,8 +8,8 @@ use tokio::process::Command;
 
 use crate::harness::{Page, Shell, inforce};
 
-/// The deployment page's machines, and the one that later replaces a node.
-const HOSTS: &str = "node-1 node-2 node-3 node-4 node-5 node-6 web-1 web-2";
+/// The deployment page's machines, the one that later replaces a node, and the relays of a site.
+const HOSTS: &str = "node-1 node-2 node-3 node-4 node-5 node-6 web-1 web-2 east-1 east-2";
 
 const PATIENCE: Duration = Duration::from_mins(10);
 
@@ -37,6 +37,7 @@ async fn the_operators_pages_work_as_printed() {
     runbook.take("A network that loses packets").replay(&mut admin).await;
     backups.take("Backups").replay(&mut admin).await;
     rotate_keys(&mut admin, &mut certificates).await;
+    add_a_site(&mut admin).await;
     restart_everything(&mut admin, &mut runbook, &mut nodes).await;
     lose_every_disk(&mut admin, &mut runbook).await;
     lose_two_nodes(&mut admin, &mut nodes).await;
@@ -72,6 +73,15 @@ async fn rotate_keys(admin: &mut Shell, certificates: &mut Page<'_>) {
     certificates.take("Enrolling servers").replay(admin).await;
     assert_all_differ(&before, &admin.run(keys).await);
     admin.run("everywhere cy allow").await;
+}
+
+/// web-2 stays in that site through all that follows.
+async fn add_a_site(admin: &mut Shell) {
+    Page::of(include_str!("../../../../docs/sites.md")).whole().replay(admin).await;
+    let is_whole = "is_whole() { inforce status | grep -c 'east-[12] *east *current' | grep 2; }
+        follows() { inforce status | grep '^web-2 *current .* east-[12]'; }
+        eventually is_whole; eventually follows; everywhere cy allow";
+    admin.run(is_whole).await;
 }
 
 async fn restart_everything(admin: &mut Shell, runbook: &mut Page<'_>, nodes: &mut Page<'_>) {
@@ -137,6 +147,26 @@ async fn setting_up_again_changes_the_addresses_and_keeps_every_key_and_edit() {
     setup("a=10.0.0.1:7400").await.ended(2, "no port");
     // Its key would be copied to every server.
     setup("a servers").await.ended(2, "cannot be called");
+}
+
+#[tokio::test]
+async fn a_sites_settings_follow_the_common_ones_and_outlast_a_run_that_does_not_name_it() {
+    let home = TempDir::new().unwrap();
+    let setup = async |line| inforce(&format!("setup . {line}")).within(home.path()).run().await;
+    let read = |file| fs::read_to_string(home.path().join(file)).unwrap();
+    setup("a --relay east/e1 --relay east/e2=10.1.0.2").await.succeeded();
+    let edited = read("servers/server.toml").replace("10s", "7s");
+    fs::write(home.path().join("servers/server.toml"), edited).unwrap();
+
+    setup("a b --relay west/w1").await.succeeded();
+    let east: toml::Table = read("sites/east/server.toml").parse().unwrap();
+    assert_eq!(east["site"].as_str(), Some("east"));
+    assert_eq!(east["relay"], vec!["e1=e1:7400", "e2=10.1.0.2:7400"].into());
+    assert_eq!(east["node"], vec!["a=a:7400", "b=b:7400"].into());
+    assert_eq!(east["probe"]["every"].as_str(), Some("7s"));
+    assert!(read("relays/relay.toml").contains("b=b:7400"));
+    setup("a b --relay west/e1").await.ended(2, "the site east has a relay e1");
+    setup("a b --relay west/a").await.ended(2, "a is a.node.inforce already");
 }
 
 #[tokio::test]

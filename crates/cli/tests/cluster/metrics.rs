@@ -1,4 +1,4 @@
-//! docs/metrics.md says just what nodes and agents export, and which alerts use each metric.
+//! docs/metrics.md says just what nodes, relays and agents export, and which alerts use each metric.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -60,6 +60,7 @@ async fn the_reference_lists_just_the_metrics_that_are_exported() {
     let cluster = Cluster::start_with(|config| {
         config.nodes = 1;
         config.servers = 1;
+        config.sites = 1;
         config.node_args = vec![log.clone()];
         config.server.http = true;
         config.server.args = vec![log.clone(), format!("--probe-report={}", report.display())];
@@ -78,6 +79,7 @@ async fn the_reference_lists_just_the_metrics_that_are_exported() {
         seen.extend(exported(&scrape(url).await));
     };
     scrape_until(&node.url, "inforce_archive_lag_seconds").await;
+    scrape_until(&cluster.relays()[0].url, "inforce_relay_ready 1").await;
     node.kill();
     scrape_until(&agent, "inforce_agent_refusing{").await;
 

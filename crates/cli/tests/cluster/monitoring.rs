@@ -35,11 +35,16 @@ impl Prometheus {
             let targets: Vec<_> = urls.iter().map(|url| url.replace("http://", "")).collect();
             json!([{"targets": targets, "labels": {"__scheme__": "http"}}]).to_string()
         };
+        let relays = Vec::from_iter(cluster.relays().iter().map(|relay| {
+            let labels = json!({"__scheme__": "http", "site": relay.site});
+            json!({"targets": [relay.url.replace("http://", "")], "labels": labels})
+        }));
         let files = [
             ("prometheus.yml", shipped("prometheus.yml").replace("15s", "1s")),
             ("alerts.yml", shipped("alerts.yml")),
             ("https-ca.pem", fs::read_to_string(cluster.operator_tls().join("ca.pem")).unwrap()),
             ("nodes.yml", targets(cluster.nodes().iter().map(|it| it.url.clone()).collect())),
+            ("relays.yml", json!(relays).to_string()),
             (
                 "agents.yml",
                 targets(cluster.servers().iter().flat_map(|it| it.url.clone()).collect()),
@@ -133,6 +138,7 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
     let report = probe_dir.path().join("report");
     let cluster = Cluster::start_with(|config| {
         config.servers = 3;
+        config.sites = 1;
         config.server.http = true;
         config.server.args = vec![format!("--probe-report={}", report.display())];
     });
@@ -142,7 +148,7 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
     let _archiver = cluster.archiver().await;
     let _probe = cluster.inforce("probe --report").arg(&report).spawn();
     let busy = cluster.under_load(async |_| {
-        prometheus.sees("sum(up) == 6").await;
+        prometheus.sees("sum(up) == 8").await;
         prometheus.sees("sum(rate(inforce_write_wait_seconds_count[1m])) > 0").await;
     });
     busy.await;
@@ -174,7 +180,8 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
 
     cluster.server(2).kill();
     nodes[2].kill();
-    prometheus.raises(&["AgentDown", "NodeDown", "NoNodeToSpare"]).await;
+    cluster.relays()[1].kill();
+    prometheus.raises(&["AgentDown", "RelayDown", "NodeDown", "NoNodeToSpare"]).await;
 
     let Grant { subject, action, resource } = reader("locum");
     let expires_at = Some(Timestamp::now() + Duration::from_secs(5));
@@ -183,6 +190,7 @@ async fn every_metric_that_we_rely_on_exists_and_real_faults_raise_their_alerts(
     prometheus
         .raises(&["NoMajority", "ServerRefusing", "ManyServersRefusing", "ExpiryOverdue"])
         .await;
+    prometheus.raises(&["RelayNotReady", "SiteWithoutRelay"]).await;
 
     let rules = shipped("alerts.yml");
     let queries = dashboard_queries();
