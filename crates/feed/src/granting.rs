@@ -1,59 +1,74 @@
-//! Drives the protocol's grantor with a clock, and passes its vouches upstream.
+//! Drives the protocol's grantor with a clock, and passes its vouches on.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use inforce_protocol::node::{Grantor, SURVEY_EVERY};
-use inforce_protocol::policy::Suppression;
-use inforce_protocol::{
-    CacheName, LeaseReply, LeaseRequest, Moment, NodeName, Position, Report, SignedRecord, Vouch,
-};
+use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
+use inforce_protocol::{CacheView, Moment, Origin, RelayId, SignedRecord, SiteName, Vouch};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock;
-use crate::relayed::Relays;
 
-/// Where vouches go, and what caches have said. No lock of this crate is held during a call.
-pub trait Upstream: Send + Sync {
+/// The last answer of a relay that has fallen silent is shown for this long.
+const ANSWERS_KEPT_FOR: Duration = Duration::from_secs(3_600);
+
+/// The rest of the node. No lock of the grantor's is held during a call.
+pub trait Cluster: Send + Sync {
     /// The grantor has vouched. Two threads may call in the opposite order to their vouches.
     fn vouch(&self, vouch: Vouch);
-
-    /// A cache has made this report here alone.
-    fn report(&self, report: Report);
-
-    /// N5: puts a request to the other grantors, whose replies go to [`Granting::route`].
-    fn relay(&self, server: CacheName, request: LeaseRequest);
-
-    /// `server` got no lease, because the grantor is starting.
-    fn turned_away(&self, server: CacheName, request: &LeaseRequest);
 
     /// H2: whether the history is held.
     fn is_held(&self) -> bool;
 }
 
-/// One grantor, shared by all the links of its caches.
+/// What relays are told without having asked.
+#[derive(Default)]
+pub(crate) struct Notices {
+    pub(crate) history: OwnHistory,
+    /// The number of the last survey.
+    pub(crate) survey: u64,
+}
+
+/// One relay's last answer to a survey.
+#[derive(Clone, Debug)]
+pub struct SurveyedCaches {
+    /// Who answered.
+    pub relay: RelayId,
+    /// Its site, unless it is in a node.
+    pub site: Option<SiteName>,
+    /// When the answer came.
+    pub at: Instant,
+    /// Its caches at that time.
+    pub caches: Arc<[CacheView]>,
+    pub(crate) survey: u64,
+}
+
+/// The answers, and how many uplinks each relay has open.
+#[derive(Default)]
+pub(crate) struct Surveys {
+    pub(crate) answers: BTreeMap<(Option<SiteName>, RelayId), SurveyedCaches>,
+    pub(crate) linked: BTreeMap<(Option<SiteName>, RelayId), usize>,
+}
+
+/// One grantor, shared by all the uplinks of its relays.
 pub struct Granting {
-    pub(crate) name: NodeName,
     pub(crate) grantor: Mutex<Grantor>,
-    pub(crate) relays: Relays,
-    pub(crate) upstream: Arc<dyn Upstream>,
-    /// The founding records that caches are shown (H1).
-    pub(crate) records: watch::Sender<Vec<SignedRecord>>,
+    cluster: Arc<dyn Cluster>,
+    /// What every uplink passes on unasked.
+    pub(crate) notices: watch::Sender<Notices>,
+    pub(crate) surveys: watch::Sender<Surveys>,
 }
 
 impl Granting {
-    /// A grantor called `name` that has just started (N4). Run [`Self::keep_time`] beside it.
-    pub fn new(name: NodeName, policy: Suppression, upstream: Arc<dyn Upstream>) -> Self {
-        let grantor = Mutex::new(Grantor::with_policy(clock::now(), policy));
-        Self {
-            name,
-            grantor,
-            relays: Relays::default(),
-            upstream,
-            records: watch::Sender::default(),
-        }
+    /// A grantor that has just started (N4). Run [`Self::keep_time`] beside it.
+    pub fn new(cluster: Arc<dyn Cluster>) -> Self {
+        let grantor = Mutex::new(Grantor::new(clock::now()));
+        let (notices, surveys) = Default::default();
+        Self { grantor, cluster, notices, surveys }
     }
 
     /// Looks at the grantor.
@@ -70,7 +85,7 @@ impl Granting {
         let vouch = grantor.vouch(now);
         drop(grantor);
         if let Some(vouch) = vouch {
-            self.upstream.vouch(vouch);
+            self.cluster.vouch(vouch);
         }
         result
     }
@@ -80,35 +95,46 @@ impl Granting {
         self.grantor.lock().is_granting()
     }
 
-    /// The log is about to be applied up to `position`.
-    pub fn expect(&self, position: Position) {
-        self.grantor.lock().expect(clock::now(), position);
+    /// The history that may be passed on, once it is known who is revoked. The state may be far
+    /// behind until leases are granted, and a restore may have lost a revocation until the release (H2).
+    pub fn fed_history(&self) -> Option<Origin> {
+        let served = self.grantor.lock().served();
+        served.filter(|_| !self.cluster.is_held())
     }
 
-    /// Shows these founding records to every cache, now and on each new link (H1).
-    pub fn show(&self, records: Vec<SignedRecord>, serves_caches: bool) {
-        self.grantor.lock().set_serves_caches(serves_caches);
-        self.records.send_replace(records);
+    /// Shows the records of `history` to every relay, now and on each new link (H1).
+    pub fn show(&self, history: OwnHistory) {
+        self.grantor.lock().set_serves_caches(history.serves_caches());
+        self.notices.send_modify(|it| it.history = history);
     }
 
-    /// The records that it shows.
-    pub fn shown(&self) -> Vec<SignedRecord> {
-        self.records.borrow().clone()
+    /// The records that it shows to a member which follows the history `asker`.
+    pub fn shown_to(&self, asker: Option<Origin>) -> Vec<SignedRecord> {
+        self.notices.borrow().history.shown_to(asker)
     }
 
-    /// Says whether replies should tell caches to prefer another feeder.
-    pub fn set_slow(&self, slow: bool) {
-        self.grantor.lock().set_slow(slow);
+    /// Every record that the node holds.
+    pub fn records(&self) -> Vec<SignedRecord> {
+        self.notices.borrow().history.all().into_iter().map(|it| it.clone()).collect()
     }
 
-    /// Keeps the replies of the node that proved to be `from`, each for the cache that asked (N5).
-    pub fn route(&self, from: NodeName, replies: Vec<LeaseReply>) {
-        self.relays.route(from, replies);
-    }
-
-    /// How many subscribers get their leases with the feed.
-    pub fn relayed_caches(&self) -> usize {
-        self.relays.count()
+    /// Asks every relay for its caches, which costs this node nothing at any other time. One that
+    /// does not answer within `patience` is listed with its last answer.
+    pub async fn survey(&self, patience: Duration) -> Vec<SurveyedCaches> {
+        let mut survey = 0;
+        self.notices.send_modify(|it| {
+            it.survey += 1;
+            survey = it.survey;
+        });
+        let have_all_answered = |Surveys { answers, linked }: &Surveys| {
+            linked.keys().all(|relay| answers.get(relay).is_some_and(|it| it.survey >= survey))
+        };
+        _ = timeout(patience, self.surveys.subscribe().wait_for(have_all_answered)).await;
+        self.surveys.send_if_modified(|it| {
+            it.answers.retain(|_, answer| answer.at.elapsed() < ANSWERS_KEPT_FOR);
+            false
+        });
+        self.surveys.borrow().answers.values().cloned().collect()
     }
 
     /// Vouches as leases run out, which no message announces. Leases carry the time in `unix_ms` (C8).
@@ -122,11 +148,5 @@ impl Granting {
             let expiry = self.grantor.lock().next_vouch_by_time(now);
             sleep(expiry.map_or(SURVEY_EVERY, |expiry| expiry.since(now).min(SURVEY_EVERY))).await;
         }
-    }
-
-    /// Takes note of what a cache has told this grantor alone, and passes it on.
-    pub(crate) fn report(&self, report: Report) {
-        self.upstream.report(report);
-        self.update(|grantor, now| grantor.report(now, report));
     }
 }

@@ -1,8 +1,8 @@
-//! Admission control for caches: how fast a server may bring new incarnations, and what it may ask for.
+//! Admission control: how fast a server or a relay may bring new incarnations.
 //!
-//! A node keeps a record of every incarnation that it hears of, and may not drop one that holds a
-//! lease. So the bound is here, before the grantor. A link speaks for one incarnation only, and is
-//! closed if that is not admitted, which to the cache is a lost message and costs only time.
+//! A grantor keeps a record of every incarnation that it hears of, and may not drop one that holds a
+//! lease. So the bound is here, before it. A link that names one too many is closed, which to the
+//! holder is a lost message and costs only time.
 
 mod allowance;
 
@@ -11,12 +11,11 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Instant;
 
-use inforce_link::LinkError;
-use inforce_protocol::{CacheName, Incarnation, Rate, ToGrantor, TokenBucket};
+use inforce_link::{Identity, LinkError};
+use inforce_protocol::{Incarnation, Rate, TokenBucket};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
-pub(crate) use self::allowance::Allowance;
+pub use self::allowance::Allowance;
 
 /// A server may start all its caches this many times over, before its rate limit applies.
 const RESTARTS_AT_ONCE: u32 = 2;
@@ -38,7 +37,7 @@ pub struct Incarnations {
 }
 
 struct Admitted {
-    servers: HashMap<CacheName, Server>,
+    servers: HashMap<Identity, Server>,
     starts: TokenBucket<Instant>,
 }
 
@@ -47,12 +46,6 @@ struct Server {
     known: VecDeque<Incarnation>,
     starts: TokenBucket<Instant>,
     allowance: Arc<Allowance>,
-}
-
-/// The one incarnation that a link may speak for.
-pub(crate) struct Permit {
-    incarnation: Incarnation,
-    pub(crate) allowance: Arc<Allowance>,
 }
 
 impl Incarnations {
@@ -64,12 +57,12 @@ impl Incarnations {
     }
 
     /// Lets a link of `server` speak for `incarnation`, unless that is one new one too many.
-    pub(crate) fn admit(
+    pub fn admit(
         &self,
         now: Instant,
-        server: CacheName,
+        server: &Identity,
         incarnation: Incarnation,
-    ) -> Result<Permit, LinkError> {
+    ) -> Result<(), LinkError> {
         let Admitted { servers, starts } = &mut *self.admitted.lock();
         let server = self.server(now, servers, server);
         if let Some(place) = server.known.iter().position(|&known| known == incarnation) {
@@ -84,24 +77,24 @@ impl Incarnations {
             server.known.pop_front();
         }
         server.known.push_back(incarnation);
-        Ok(Permit { incarnation, allowance: Arc::clone(&server.allowance) })
+        Ok(())
     }
 
-    /// The allowance of `server`, for a link that speaks for no incarnation.
-    pub(crate) fn allowance(&self, now: Instant, server: CacheName) -> Arc<Allowance> {
+    /// The allowance of `server`, which each of its links keeps.
+    pub fn allowance(&self, now: Instant, server: &Identity) -> Arc<Allowance> {
         Arc::clone(&self.server(now, &mut self.admitted.lock().servers, server).allowance)
     }
 
     fn server<'a>(
         &self,
         now: Instant,
-        servers: &'a mut HashMap<CacheName, Server>,
-        name: CacheName,
+        servers: &'a mut HashMap<Identity, Server>,
+        name: &Identity,
     ) -> &'a mut Server {
         if servers.len() >= SERVERS_KEPT && servers.len() == servers.capacity() {
             servers.retain(|_, it| !it.can_be_forgotten(now));
         }
-        servers.entry(name).or_insert_with(|| Server::new(now, self.caches_each))
+        servers.entry(name.clone()).or_insert_with(|| Server::new(now, self.caches_each))
     }
 }
 
@@ -124,27 +117,6 @@ impl Server {
     }
 }
 
-impl Permit {
-    /// Waits until the server's rate limit allows `message`, which must be for this incarnation.
-    pub(crate) async fn pass(
-        &self,
-        incarnation: Incarnation,
-        message: &ToGrantor,
-    ) -> Result<(), LinkError> {
-        if incarnation != self.incarnation {
-            return Err(LinkError::OverLimit);
-        }
-        let wait = match message {
-            ToGrantor::Confirm(..) => self.allowance.book_confirmation(Instant::now()),
-            _ => self.allowance.book_request(Instant::now()),
-        };
-        if !wait.is_zero() {
-            sleep(wait).await;
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -157,7 +129,7 @@ mod tests {
         server: &str,
         ids: std::ops::Range<u128>,
     ) -> usize {
-        let server = server.parse().unwrap();
+        let server = &Identity::Cache(server.parse().unwrap());
         ids.filter(|id| all.admit(now, server, Incarnation(id.to_le_bytes())).is_ok()).count()
     }
 

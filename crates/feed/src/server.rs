@@ -1,122 +1,115 @@
-//! Takes each link that a cache has opened, and serves it on the runtime for its purpose.
+//! Takes each link that a relay has opened, and serves it on the runtime for its purpose.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Link, LinkError};
-use inforce_protocol::{CacheName, FromFeeder, Origin, ToFeeder};
+use inforce_link::{Credentials, Frame, Identity, Link, LinkError, Purpose};
+use inforce_protocol::{RelayId, ToNode};
 use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
 
-use crate::feed::{Feed, Snapshot, Snapshots, Subscriber};
-use crate::granting::Granting;
-use crate::incarnations::Incarnations;
-use crate::lease_link::{qualify, serve_cache};
-use crate::relayed::RelayHandle;
+use crate::feed::{Feed, Follower};
+use crate::{Granting, Lender, Uplink};
 
-/// A cache says what it wants as soon as its link is open.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A relay that has said nothing, or taken nothing, for this long dials again if it ever wakes.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// All that serves caches.
-pub struct CacheServer {
+/// A list of caches takes longer to decode, and so counts as a message for each so many bytes.
+const MESSAGE_BYTES: usize = 1 << 10;
+
+/// All that serves relays.
+pub struct RelayServer {
+    /// The node's, which know the cluster version.
+    pub credentials: Credentials,
     /// Their leases.
     pub granting: Arc<Granting>,
     /// The recent log.
     pub feed: Arc<Feed>,
     /// The whole state.
-    pub snapshots: Snapshots,
-    /// What each server may ask for.
-    pub incarnations: Incarnations,
-    /// Runs the lease links, so that they never queue behind data.
+    pub lender: Arc<Lender>,
+    /// Runs the uplinks, so that they never queue behind data.
     pub lease_runtime: Handle,
     /// Runs the links that follow the log.
     pub feed_runtime: Handle,
 }
 
-impl CacheServer {
-    /// Serves a lease link of the server `name`, in the background.
-    pub fn serve_leases(self: Arc<Self>, name: CacheName, link: Link) {
+impl RelayServer {
+    /// Serves an uplink, in the background.
+    pub fn serve_uplink(self: Arc<Self>, link: Link) {
         hand_over(&self.lease_runtime.clone(), link, async move |link| {
-            serve_cache(&self.granting, &self.feed, &self.incarnations, name, link).await
+            match self.answer(link).await? {}
         });
     }
 
-    /// Serves a feed link of the server `name`: with a snapshot, or with the log.
-    pub async fn serve_feed(
-        self: Arc<Self>,
-        name: CacheName,
-        mut link: Link,
-    ) -> Result<(), LinkError> {
-        match stand_by(&mut link).await? {
-            ToFeeder::Load => {
-                self.lend_snapshot(name, link, async |it, link| it.send(link).await).await?
+    /// Serves a link that follows the log, in the background.
+    pub fn serve_follower(self: Arc<Self>, link: Link) {
+        hand_over(&self.feed_runtime.clone(), link, async move |link| {
+            Follower::serve(&self, link).await
+        });
+    }
+
+    /// Serves a link on which a relay or a cache asks for the whole state.
+    pub async fn lend_snapshot(&self, purpose: Purpose, link: Link) -> Result<(), LinkError> {
+        let has_state = || self.granting.fed_history().is_some();
+        self.lender.serve(purpose, link, self.granting.shown_to(None), has_state).await
+    }
+
+    async fn answer(&self, mut link: Link) -> Result<Infallible, LinkError> {
+        let member = link.peer_certificate().holder.clone();
+        let relay = match member {
+            Identity::Node(name) => RelayId::Node(name),
+            Identity::Relay { name, .. } => RelayId::Apart(name),
+            _ => return Err(LinkError::Forbidden { identity: member.into(), purpose: Purpose::Uplink }),
+        };
+        let incarnations = &self.lender.incarnations;
+        let allowance = incarnations.allowance(Instant::now(), &member);
+        let mut admitted = None;
+        let mut uplink = Uplink::open(self.granting.clone(), relay, member.site());
+        let mut notices = uplink.notices();
+        let mut replies = Vec::new();
+        let mut idle = tokio::time::interval(IDLE_TIMEOUT);
+        let mut has_spoken = true;
+        loop {
+            tokio::select! {
+                biased;
+                frame = link.receive_frame() => {
+                    let frame = frame?;
+                    let message = frame.decode()?;
+                    let named = incarnation_of(&message);
+                    if let Some(new) = named.filter(|it| admitted.replace(*it) != Some(*it)) {
+                        incarnations.admit(Instant::now(), &member, new)?;
+                    }
+                    uplink.hear(message, |reply| replies.push(Frame::encode(&reply)));
+                    has_spoken = true;
+                    let count = frame.size().div_ceil(MESSAGE_BYTES) as u64;
+                    let wait = allowance.book_messages(Instant::now(), count);
+                    if !wait.is_zero() {
+                        sleep(wait).await;
+                    }
+                }
+                _ = notices.changed() => uplink.pass_notices_on(|it| replies.push(Frame::encode(&it))),
+                _ = idle.tick() => if !std::mem::take(&mut has_spoken) {
+                    return Err(LinkError::Silent(IDLE_TIMEOUT));
+                },
             }
-            ToFeeder::Follow { origin, .. } if self.fed_history() != Some(origin) => {}
-            ToFeeder::Follow { incarnation, applied, relayed, .. } => {
-                let allowance =
-                    self.incarnations.admit(Instant::now(), name, incarnation)?.allowance;
-                hand_over(&self.feed_runtime.clone(), link, async move |link| {
-                    let relay = relayed.then(|| {
-                        RelayHandle::open(&self.granting, name, incarnation, allowance.clone())
-                    });
-                    let incarnation = qualify(name, incarnation);
-                    let subscriber =
-                        Subscriber::new(&self.feed, &self.granting, &allowance, incarnation, relay);
-                    subscriber.serve(applied, link).await
-                })
+            if !replies.is_empty() {
+                let sent = timeout(IDLE_TIMEOUT, link.send_frames(&replies)).await;
+                sent.map_err(|_| LinkError::Silent(IDLE_TIMEOUT))??;
+                replies.clear();
             }
-            ToFeeder::Applied(_) | ToFeeder::Renew(_) | ToFeeder::StandBy => {}
         }
-        Ok(())
-    }
-
-    /// Serves a link on which the server `name` asks for a snapshot, and offers to pass it on.
-    pub async fn share_snapshot(&self, name: CacheName, mut link: Link) -> Result<(), LinkError> {
-        let offer = link.receive_within(HELLO_TIMEOUT).await?;
-        self.lend_snapshot(name, link, async |it, link| it.share(name, offer, link).await).await
-    }
-
-    /// Shows the founding records, and then sends a snapshot if it may. It charges the server for as
-    /// much of that as was written, whether the server has read it or not.
-    async fn lend_snapshot(
-        &self,
-        name: CacheName,
-        mut link: Link,
-        send: impl AsyncFnOnce(&Snapshot, Link) -> Result<(), LinkError>,
-    ) -> Result<(), LinkError> {
-        let records = self.granting.records.borrow().clone();
-        link.send(&FromFeeder::Records(records)).await?;
-        if self.fed_history().is_none() {
-            return Ok(());
-        }
-        let allowance = self.incarnations.allowance(Instant::now(), name);
-        allowance.admit_snapshot(Instant::now())?;
-        let snapshot = self.snapshots.recent();
-        let sent = send(&snapshot, link).await;
-        allowance.charge_snapshot(Instant::now(), snapshot.bytes());
-        sent
-    }
-
-    /// The history that caches may be fed, once it is known which servers are revoked. The state may be
-    /// far behind until leases are granted, and a restore may have lost a revocation until the release (H2).
-    fn fed_history(&self) -> Option<Origin> {
-        self.granting
-            .read(|grantor, _| grantor.served())
-            .filter(|_| !self.granting.upstream.is_held())
     }
 }
 
-/// The message that says what a feed link is for. A spare link is kept open until then, unless its
-/// cache sends over twice as many messages as that takes.
-async fn stand_by(link: &mut Link) -> Result<ToFeeder, LinkError> {
-    let mut due = Instant::now();
-    loop {
-        match link.receive_within(HELLO_TIMEOUT).await? {
-            ToFeeder::StandBy if due > Instant::now() + HELLO_TIMEOUT => {
-                return Err(LinkError::OverLimit);
-            }
-            ToFeeder::StandBy => due = due.max(Instant::now()) + ToFeeder::STAND_BY_EVERY / 2,
-            first => return Ok(first),
-        }
+/// The incarnation for which the grantor would keep a record.
+fn incarnation_of(message: &ToNode) -> Option<inforce_protocol::Incarnation> {
+    match message {
+        ToNode::Request(request) => Some(request.report.incarnation),
+        ToNode::Report(report) => Some(report.incarnation),
+        ToNode::Left(incarnation, _) => Some(*incarnation),
+        ToNode::Summary(summary) => Some(summary.incarnation),
+        ToNode::Survey(..) => None,
     }
 }
 

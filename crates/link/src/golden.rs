@@ -3,7 +3,7 @@
 use inforce_golden::Golden;
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{
-    Foundings, FromFeeder, FromGrantor, Head, RecordRequest, ToFeeder, ToGrantor, Version,
+    Foundings, FromFeeder, FromNode, FromRelay, Head, RecordRequest, ToFeeder, ToNode, ToRelay, Version,
 };
 
 use crate::chunk::Chunk;
@@ -17,7 +17,8 @@ fn links() {
         .bytes("a protocol", &Purpose::Feed.protocols(Version::OLDEST).next().unwrap())
         .shape::<Verdict>("the end of a handshake")
         .shape::<Chunk>("a piece of a long message")
-        .shape::<(ToGrantor, FromGrantor)>("a lease link")
+        .shape::<(ToRelay, FromRelay)>("a lease link")
+        .shape::<(ToNode, FromNode)>("an uplink")
         .shape::<(ToFeeder, FromFeeder)>("a feed link")
         .shape::<(Offer, Source, Ticket, Digests, Fallback)>("a share link")
         .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")

@@ -163,7 +163,7 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    /// Whether it asks for nothing but an urgent link. Only a node can end up with one.
+    /// Whether it asks for nothing but an urgent link. Only a node or a relay can end up with one.
     pub(crate) fn is_urgent(&self) -> bool {
         let is_urgent = |protocol| Purpose::offered(protocol).is_some_and(Purpose::is_urgent);
         let protocols = self.start.client_hello().alpn();

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::credentials::Admission;
-use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, Wire};
+use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, Wire, socket};
 
 /// The TLS state that a link's halves share. Neither holds it while waiting.
 pub(crate) type Session = Arc<Mutex<Connection>>;
@@ -94,6 +94,11 @@ impl Link {
     /// Splits the link, so that sending and receiving need not wait for each other.
     pub fn split(self) -> (Sender, Receiver) {
         (self.sender, self.receiver)
+    }
+
+    /// See [`Wire::limit_unsent`].
+    pub fn limit_unsent(&self, bytes: usize) -> Result<(), LinkError> {
+        Ok(socket::limit_unsent(self.receiver.socket.as_ref(), bytes)?)
     }
 
     /// Takes the link off its runtime, for a thread that polls the socket itself.

@@ -9,7 +9,7 @@ use crate::Identity;
 /// The largest frame of all: room for a request of 64 MiB and its envelope.
 pub const MAX_FRAME_BYTES: usize = 96 << 20;
 
-/// Room for the reports of 100,000 caches.
+/// Room for a relay's list of 50,000 caches.
 const MAX_CONTROL_FRAME_BYTES: usize = 8 << 20;
 
 /// Twice the longest lease request. A cache only asks and reports, but does so often, and on
@@ -32,12 +32,16 @@ pub enum Purpose {
     Raft,
     /// An operator's commands to a node's log.
     Operate,
-    /// Vouches and passed-on reports, between nodes.
+    /// Vouches, between nodes.
     Vouch,
-    /// A cache's leases and reports.
+    /// A cache's turns: leases and ranges from a relay, and its reports.
     Lease,
-    /// Snapshots and log ranges, for a cache.
+    /// A snapshot, for a cache or a relay.
     Feed,
+    /// A relay's leases from a node, and its reports.
+    Uplink,
+    /// Ranges, from a node to a relay.
+    Follow,
     /// Segments of the audit trail, between nodes.
     Audit,
     /// The same segments, from a backup to a restored node.
@@ -52,12 +56,14 @@ pub enum Purpose {
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Raft,
         Self::Operate,
         Self::Vouch,
         Self::Lease,
         Self::Feed,
+        Self::Uplink,
+        Self::Follow,
         Self::Audit,
         Self::AuditUpload,
         Self::Share,
@@ -72,17 +78,19 @@ impl Purpose {
             Self::Operate | Self::AuditUpload => {
                 matches!(dialer, Identity::Node(_) | Identity::Operator(_))
             }
-            Self::Lease | Self::Feed | Self::Share => matches!(dialer, Identity::Cache(_)),
-            Self::Enrol => dialer.server().is_some(),
-            Self::Records => {
-                matches!(dialer, Identity::Node(_) | Identity::Operator(_) | Identity::Cache(_))
+            Self::Lease | Self::Share => matches!(dialer, Identity::Cache(_)),
+            Self::Feed => matches!(dialer, Identity::Cache(_) | Identity::Relay { .. }),
+            Self::Uplink | Self::Follow => {
+                matches!(dialer, Identity::Node(_) | Identity::Relay { .. })
             }
+            Self::Enrol => dialer.server().is_some(),
+            Self::Records => !matches!(dialer, Identity::Enrolling(_) | Identity::Issuer(_)),
         }
     }
 
     /// Whether elections, commits or vouches wait for such a link.
     pub fn is_urgent(self) -> bool {
-        matches!(self, Self::Raft | Self::Vouch)
+        matches!(self, Self::Raft | Self::Vouch | Self::Uplink | Self::Follow)
     }
 
     /// The largest frame that `sender` may send, on a link that it has `accepted` or else dialed.
@@ -92,10 +100,12 @@ impl Purpose {
             (Self::Enrol, _) => MAX_ENROL_FRAME_BYTES,
             (Self::Records, _) => MAX_RECORDS_FRAME_BYTES,
             (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
-            (Self::Raft | Self::Feed, _) => MAX_FRAME_BYTES,
-            (Self::Operate | Self::Vouch | Self::Lease | Self::Audit | Self::AuditUpload, _) => {
-                MAX_CONTROL_FRAME_BYTES
+            (Self::Feed | Self::Follow, Identity::Relay { .. }) if !accepted => {
+                MAX_CACHE_FRAME_BYTES
             }
+            (Self::Raft | Self::Feed | Self::Follow, _) => MAX_FRAME_BYTES,
+            (Self::Operate | Self::Vouch | Self::Lease | Self::Uplink, _)
+            | (Self::Audit | Self::AuditUpload, _) => MAX_CONTROL_FRAME_BYTES,
         }
     }
 
@@ -129,6 +139,8 @@ impl fmt::Display for Purpose {
             Self::Vouch => "vouch",
             Self::Lease => "lease",
             Self::Feed => "feed",
+            Self::Uplink => "uplink",
+            Self::Follow => "follow",
             Self::Audit => "audit",
             Self::AuditUpload => "audit-upload",
             Self::Share => "share",

@@ -50,29 +50,38 @@ impl Sender {
 
     /// Sends several frames, with one system call if they are small.
     pub async fn send_frames(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
-        if let Some(bytes) = frames.iter().map(Frame::size).find(|&bytes| bytes > self.limit) {
-            return Err(LinkError::TooLarge { bytes, limit: self.limit });
-        }
-        self.admission.confirm()?;
-        self.queued.extend(frames.iter().map(|frame| frame.0.clone()));
+        self.queue(frames)?;
         let revoked = self.admission.revoked();
         let flushed = revoked.run_until_cancelled(poll_fn(|context| self.poll_flush(context)));
         Ok(flushed.await.ok_or(LinkError::Revoked)??)
     }
 
-    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    pub(crate) fn queue(&mut self, frames: &[Frame]) -> Result<(), LinkError> {
+        if let Some(bytes) = frames.iter().map(Frame::size).find(|&bytes| bytes > self.limit) {
+            return Err(LinkError::TooLarge { bytes, limit: self.limit });
+        }
+        self.admission.confirm()?;
+        self.queued.extend(frames.iter().map(|frame| frame.0.clone()));
+        Ok(())
+    }
+
+    pub(crate) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
             ready!(self.socket.as_ref().poll_write_ready(context))?;
+            if self.write_once()? {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+
+    /// Returns whether the kernel has everything.
+    pub(crate) fn write_once(&mut self) -> io::Result<bool> {
             let mut tls = self.session.lock();
             encrypt(&mut self.queued, &mut tls)?;
             match tls.write_tls(&mut NonBlocking(&self.socket)) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
-                    return Poll::Ready(Err(error));
-                }
-                _ if self.queued.is_empty() && !tls.wants_write() => return Poll::Ready(Ok(())),
-                _ => {}
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+                _ => Ok(self.queued.is_empty() && !tls.wants_write()),
             }
-        }
     }
 }
 

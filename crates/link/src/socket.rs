@@ -65,6 +65,15 @@ pub(crate) fn age(socket: &TcpStream) -> Duration {
     Duration::from_millis(getsockopt(socket, TcpInfo).map_or(0, |[.., ms]| ms.into()))
 }
 
+/// About how many bytes have been sent and not acknowledged. The last segment does not count, since
+/// its acknowledgement may be put off.
+pub(crate) fn unacknowledged(socket: &impl AsFd) -> usize {
+    let bytes = |[_, _, _, _, mss, _, segments, ..]: TcpInfoWords| {
+        segments.saturating_sub(1) as usize * mss as usize
+    };
+    getsockopt(socket, TcpInfo).map_or(0, bytes)
+}
+
 /// The idle links of a machine that has lost its power must not count against its quota for ever.
 pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     setsockopt(socket, sockopt::TcpKeepIdle, &PROBE_AFTER_SECONDS)?;

@@ -40,8 +40,19 @@ impl Spool {
 
     /// Sends all but the first `skipped` frames, waiting for those that are yet to come.
     pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
+        self.send_in_turn(link, skipped, || std::future::ready(())).await
+    }
+
+    /// The same, but each frame waits for its `turn`.
+    pub async fn send_in_turn<F: Future<Output = ()>>(
+        &self,
+        link: &mut Link,
+        skipped: usize,
+        turn: impl Fn() -> F,
+    ) -> Result<(), LinkError> {
         let mut next = skipped;
         while let Some(frame) = self.frame(next).await {
+            turn().await;
             timeout(SEND_TIMEOUT, link.send_frame(&frame))
                 .await
                 .map_err(|_| LinkError::TimedOut)??;

@@ -139,6 +139,11 @@ impl Wire {
         Ok(socket::limit_unsent(&self.socket, bytes)?)
     }
 
+    /// About how many bytes have left the socket, and may still be queued somewhere on their way.
+    pub fn bytes_under_way(&self) -> usize {
+        socket::unacknowledged(&self.socket)
+    }
+
     /// What the other end has proved.
     pub fn peer_certificate(&self) -> &Certificate {
         self.admission.certificate()

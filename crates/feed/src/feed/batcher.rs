@@ -1,30 +1,27 @@
 //! Cutting the applied log into ranges.
 //!
-//! After one range the next waits a while, so batches grow under load and a lone write goes at once.
+//! A lone write becomes a range at once, on the thread that applied it. If another follows sooner
+//! than the relays should be disturbed again, or is long to encode, it is left to a thread of the
+//! batcher's own. That joins the small ones, and gives each large one a range to itself, so that all
+//! nodes cut a burst alike.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
 use inforce_index::Delta;
-use inforce_protocol::node::Window;
-use inforce_protocol::policy::LONGEST_ROUND;
-use inforce_protocol::{Head, LogPrefix, Position};
+use inforce_protocol::{Head, LogPrefix, Position, Range, SMALL_RANGE_BYTES};
+use parking_lot::Mutex;
 
-use super::{BURST_BYTES, EncodedRange, Feed, SavedRanges};
+use super::saved::{SAVED_BYTES, SavedRanges};
+use super::{Feed, Recent};
+use crate::{Granting, Window};
 
-/// A change waits for the next range before any subscriber's turn can take it. More ranges would
-/// shorten that wait, and cost every cache their headers.
-const RANGES_A_ROUND: u32 = 8;
-
-/// About 2,000 changes, as the log holds them.
-const BURST_COMMAND_BYTES: usize = 64 << 10;
-
-/// How often the batcher looks whether a burst is in force.
-const LOOK_AGAIN: Duration = Duration::from_millis(2);
+/// A delta of this many assignments is encoded in less time than a thread takes to wake.
+const QUICK_ASSIGNMENTS: usize = 64;
 
 /// Applied batches that may wait while a long range is encoded. Beyond these, the log waits.
 const QUEUE: usize = 1024;
@@ -33,43 +30,49 @@ enum Step {
     /// The state has advanced to this head, by this delta.
     Applied(Head, Delta),
     /// The state has jumped to this head, by a snapshot, and these ranges lead up to it.
-    Restored(Head, Window<EncodedRange>),
-    /// A snapshot is taken here, so a range must end here. The sender is dropped once one does.
-    Pinned(SyncSender<()>),
+    Restored(Head, Window),
+    /// A snapshot is taken here, and is to be saved with the last ranges.
+    Pinned(SyncSender<(Position, Vec<Range>)>),
 }
 
-/// The way into the feed, whose ranges are cut and encoded on a thread of its own.
+/// The way into the feed.
 pub struct Batcher {
     steps: SyncSender<Step>,
-    feed: Arc<Feed>,
+    shared: Arc<Shared>,
     saved: SavedRanges,
 }
 
-impl Batcher {
-    pub(super) fn start(feed: Arc<Feed>, saved: SavedRanges) -> io::Result<Self> {
-        let (steps, queue) = sync_channel(QUEUE);
-        let pending = Pending {
-            feed: Arc::clone(&feed),
-            from: Head::default(),
-            upto: Head::default(),
-            delta: Delta::default(),
-            cut_at: Instant::now(),
-            burst_upto: Position::ZERO,
-        };
-        thread::Builder::new().name("batcher".into()).spawn(move || pending.run(&queue))?;
-        Ok(Self { steps, feed, saved })
-    }
+struct Shared {
+    cutter: Mutex<Cutter>,
+    /// The steps that were left to the thread, and that it has not finished with.
+    queued: AtomicUsize,
+}
 
-    /// Commands of this many `bytes` are about to be applied, up to `upto`. Applying a burst takes
-    /// long enough for its leases to be granted meanwhile.
-    pub fn expect(&self, upto: Position, bytes: usize) {
-        if bytes > BURST_COMMAND_BYTES {
-            self.feed.announce_burst(upto);
-        }
+impl Batcher {
+    pub(super) fn start(
+        feed: Arc<Feed>,
+        granting: Arc<Granting>,
+        saved: SavedRanges,
+    ) -> io::Result<Self> {
+        let (steps, queue) = sync_channel(QUEUE);
+        let cutter =
+            Cutter { feed, granting, head: Head::default(), uncut: None, next_cut: Instant::now() };
+        let shared = Arc::new(Shared { cutter: Mutex::new(cutter), queued: AtomicUsize::new(0) });
+        let theirs = Arc::clone(&shared);
+        thread::Builder::new().name("batcher".into()).spawn(move || theirs.run(&queue))?;
+        Ok(Self { steps, shared, saved })
     }
 
     /// The log has been applied up to `head`, which took this `delta`.
     pub fn add(&self, head: Head, delta: Delta) {
+        if delta.len() <= QUICK_ASSIGNMENTS
+            && self.shared.queued.load(SeqCst) == 0
+            && let Some(mut cutter) = self.shared.cutter.try_lock()
+            && cutter.next_cut <= Instant::now()
+        {
+            cutter.take(Step::Applied(head, delta));
+            return cutter.cut();
+        }
         self.send(Step::Applied(head, delta));
     }
 
@@ -81,87 +84,90 @@ impl Batcher {
 
     /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
     pub fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
-        let (done, cut) = sync_channel(0);
-        self.send(Step::Pinned(done));
-        let feed = Arc::clone(&self.feed);
+        let (found, last) = sync_channel(1);
+        self.send(Step::Pinned(found));
         let saved = self.saved.clone();
         move || {
-            _ = cut.recv();
-            if let Err(error) = saved.save(&feed.window, &history) {
+            let save = |(start, ranges)| saved.save(&history, start, ranges);
+            if let Err(error) = last.recv().map_err(io::Error::other).and_then(save) {
                 tracing::warn!(%error, "could not save the last ranges: a restart may take longer");
             }
         }
     }
 
     fn send(&self, step: Step) {
+        self.shared.queued.fetch_add(1, SeqCst);
         self.steps.send(step).expect("the batcher outlives its queue");
     }
 }
 
-/// What has been applied since the last range.
-struct Pending {
-    feed: Arc<Feed>,
-    from: Head,
-    upto: Head,
-    delta: Delta,
-    cut_at: Instant,
-    /// The end of the last range that held a burst.
-    burst_upto: Position,
-}
-
-impl Pending {
-    fn run(mut self, steps: &Receiver<Step>) {
+impl Shared {
+    fn run(&self, steps: &Receiver<Step>) {
         while let Ok(first) = steps.recv() {
-            self.take(first);
-            loop {
-                let paced = self.feed.round() / RANGES_A_ROUND;
-                let wait = match self.cut_at.elapsed() {
-                    waited if waited < paced => paced - waited,
-                    waited if waited < LONGEST_ROUND && self.is_in_burst() => LOOK_AGAIN,
-                    _ => break,
-                };
-                steps.recv_timeout(wait).into_iter().for_each(|step| self.take(step));
+            let mut cutter = self.cutter.lock();
+            let mut next = Some(first);
+            while let Some(step) = next {
+                cutter.take(step);
+                self.queued.fetch_sub(1, SeqCst);
+                let wait = cutter.next_cut.checked_duration_since(Instant::now());
+                next = wait.and_then(|wait| steps.recv_timeout(wait).ok());
             }
-            self.cut();
+            cutter.cut();
         }
     }
+}
 
-    /// No later write can be in force before a burst is. Until then, more ranges would only take
-    /// time and bandwidth from the caches that are still busy with it.
-    fn is_in_burst(&self) -> bool {
-        !self.feed.is_in_force(self.burst_upto)
-    }
+struct Cutter {
+    feed: Arc<Feed>,
+    granting: Arc<Granting>,
+    head: Head,
+    /// What has been applied since the last range.
+    uncut: Option<Range>,
+    next_cut: Instant,
+}
 
+impl Cutter {
     fn take(&mut self, step: Step) {
         match step {
+            Step::Applied(head, _) if head.history.position() <= self.head.history.position() => {}
+            // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
             Step::Applied(head, delta) => {
-                self.upto = head;
-                self.delta.merge(delta);
+                let range = head.range_since(&self.head, delta.encode().into());
+                let is_large = range.delta.len() > SMALL_RANGE_BYTES;
+                let join = |uncut: &mut Range| {
+                    uncut.delta.len() + range.delta.len() <= SMALL_RANGE_BYTES && uncut.join(&range)
+                };
+                if !self.uncut.as_mut().is_some_and(join) {
+                    self.cut();
+                    self.uncut = Some(range);
+                }
+                self.head = head;
+                if is_large {
+                    self.cut();
+                }
             }
-            Step::Pinned(_done) => self.cut(),
+            Step::Pinned(found) => {
+                self.cut();
+                _ = found.send(self.feed.recent.borrow().window.last(SAVED_BYTES));
+            }
             Step::Restored(head, window) => {
-                self.feed.window.send_replace(window);
-                self.from = head.clone();
-                self.upto = head;
-                self.delta = Delta::default();
+                self.uncut = None;
+                self.head = head.clone();
+                self.feed.change(|recent| *recent = Recent { window, head });
             }
         }
     }
 
     fn cut(&mut self) {
-        let upto = self.upto.history.position();
-        if upto > self.from.history.position() {
-            // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
-            let taken = std::mem::take(&mut self.delta);
-            let delta = Bytes::from(taken.encode());
-            let range = EncodedRange::new(self.upto.range_since(&self.from, delta));
-            if range.bytes() > BURST_BYTES {
-                self.burst_upto = upto;
-                self.feed.announce_burst(upto);
-            }
-            self.cut_at = range.at;
-            self.feed.window.send_modify(|window| range.push_to(window, upto));
-            self.from = self.upto.clone();
-        }
+        let Some(range) = self.uncut.take() else { return };
+        let spacing = self.granting.update(|grantor, now| {
+            grantor.fed(now, range.span.upto, range.delta.len());
+            grantor.range_spacing()
+        });
+        self.next_cut = Instant::now() + spacing;
+        self.feed.change(|recent| {
+            recent.window.push(range);
+            recent.head = self.head.clone();
+        });
     }
 }

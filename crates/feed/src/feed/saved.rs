@@ -5,31 +5,23 @@
 //! download the state at once. The file is only a shortcut: if it is missing, damaged, or belongs to
 //! another snapshot or release, it is ignored.
 
-use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
-use inforce_files::AtomicFile;
-use inforce_link::Frame;
-use inforce_protocol::node::Window;
-use inforce_protocol::{FromFeeder, LogPrefix, Position, Version};
-use serde::Serialize;
-use tokio::sync::watch;
+use inforce_protocol::{LogPrefix, Position, Range, Version};
 
-use super::{EncodedRange, WINDOW_BYTES};
+use crate::{WINDOW_BYTES, Window};
 
 const DIRECTORY: &str = "feed";
 const FILE: &str = "ranges";
+const MAGIC: &str = "inforce ranges 2\n";
 
 /// About twice what a cache lets its checkpoint fall behind, as the window weighs ranges.
-const SAVED_BYTES: usize = 32 << 20;
+pub(super) const SAVED_BYTES: usize = 32 << 20;
 
-/// The batcher waits while this many ranges are copied.
-const RANGES_A_LOCK: usize = 256;
+/// The wire's version, the snapshot's history, the position before the first range, and the ranges.
+type Contents = (Version, LogPrefix, Position, Vec<Range>);
 
-/// The file: a hash of the rest; the wire's version, the snapshot's history and the position before
-/// the first range; and then the ranges' messages.
 #[derive(Clone)]
 pub(super) struct SavedRanges {
     directory: PathBuf,
@@ -42,109 +34,75 @@ impl SavedRanges {
         Ok(Self { directory })
     }
 
-    /// Saves the last ranges up to the end of `history`, where one of them must end. Blocks.
+    /// Saves the `ranges` that lead from `start` to the end of `history`. Blocks.
     pub(super) fn save(
         &self,
-        window: &watch::Sender<Window<EncodedRange>>,
         history: &LogPrefix,
+        start: Position,
+        ranges: Vec<Range>,
     ) -> io::Result<()> {
-        let end = history.position();
-        let mut copied = window.borrow().start_of_last(SAVED_BYTES, end);
-        let mut body = Vec::new();
-        append(&mut body, &(Version::NEWEST, history, copied))?;
-        while copied < end {
-            let window = window.borrow();
-            let ranges = window.after(copied).ok_or(io::Error::other("they are gone already"))?;
-            let ranges = ranges.take_while(|&(upto, _)| upto <= end).take(RANGES_A_LOCK);
-            let some: Vec<_> = ranges.map(|(upto, range)| (upto, range.frames.clone())).collect();
-            drop(window);
-            copied = some.last().ok_or(io::Error::other("none ends at the snapshot"))?.0;
-            for frame in some.iter().flat_map(|(_, frames)| frames) {
-                append(&mut body, &frame.decode::<FromFeeder>().map_err(io::Error::other)?)?;
-            }
-        }
+        let contents: Contents = (Version::NEWEST, history.clone(), start, ranges);
+        let body = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
         inforce_files::remove_drafts(&self.directory)?;
-        let mut file = AtomicFile::create(&self.directory.join(FILE))?;
-        file.write_all(blake3::hash(&body).as_bytes())?;
-        file.write_all(&body)?;
-        file.commit()
+        inforce_files::write_checked(&self.directory.join(FILE), MAGIC, &body)
     }
 
     /// A window that ends where `history` does, with the ranges that were saved for it. Blocks.
-    pub(super) fn load(&self, history: &LogPrefix) -> Window<EncodedRange> {
+    pub(super) fn load(&self, history: &LogPrefix) -> Window {
         self.read(history).unwrap_or_else(|| Window::new(history.position(), WINDOW_BYTES))
     }
 
-    fn read(&self, history: &LogPrefix) -> Option<Window<EncodedRange>> {
-        let file = fs::read(self.directory.join(FILE)).ok()?;
-        let (hash, body) = file.split_first_chunk()?;
-        let ((version, saved_for, start), mut rest): ((Version, LogPrefix, Position), _) =
-            postcard::take_from_bytes(body).ok()?;
-        let is_spoken = Version::NEWEST.and_older().any(|it| it == version);
-        if blake3::hash(body) != *hash || !is_spoken || saved_for != *history {
+    fn read(&self, history: &LogPrefix) -> Option<Window> {
+        let body = inforce_files::read_checked(&self.directory.join(FILE), MAGIC).ok()??;
+        let (version, saved_for, start, ranges): Contents = postcard::from_bytes(&body).ok()?;
+        if !Version::NEWEST.and_older().any(|it| it == version) || saved_for != *history {
             return None;
         }
         let mut window = Window::new(start, WINDOW_BYTES);
-        let mut frames = Vec::new();
-        while !rest.is_empty() {
-            let message: FromFeeder;
-            (message, rest) = postcard::take_from_bytes(rest).ok()?;
-            frames.push(Frame::encode(&message));
-            if let FromFeeder::Range(last) = message {
-                let range = EncodedRange { at: Instant::now(), frames: frames.drain(..).collect() };
-                range.push_to(&mut window, last.span.upto);
-            }
-        }
-        Some(window)
+        ranges.into_iter().for_each(|range| window.push(range));
+        (window.end() == history.position()).then_some(window)
     }
-}
-
-fn append(body: &mut Vec<u8>, value: &impl Serialize) -> io::Result<()> {
-    postcard::to_io(value, body).map(drop).map_err(io::Error::other)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use inforce_protocol::{Author, Head};
 
     use super::*;
-    use crate::feed::PART_BYTES;
+    use crate::PART_BYTES;
 
-    /// The window after 3 entries of this term, each a range in several parts, and each history.
-    fn feed(term: u64) -> (watch::Sender<Window<EncodedRange>>, Vec<LogPrefix>) {
-        let mut window = Window::new(Position::ZERO, WINDOW_BYTES);
+    /// The ranges of 3 entries of this term, each in several parts, and the history after each.
+    fn log(term: u64) -> (Vec<Range>, Vec<LogPrefix>) {
         let mut head = Head::default();
-        let histories = (0..3).map(|entry| {
+        let next = |entry| {
             let before = head.clone();
             head.history.append(Author::Leader { term, run_id: 1 });
-            let range = head.range_since(&before, vec![entry; 2 * PART_BYTES].into());
-            EncodedRange::new(range).push_to(&mut window, head.history.position());
-            head.history.clone()
-        });
-        let histories = histories.collect();
-        (watch::Sender::new(window), histories)
+            (head.range_since(&before, vec![entry; 2 * PART_BYTES].into()), head.history.clone())
+        };
+        (0..3).map(next).unzip()
     }
 
-    fn frames(window: &Window<EncodedRange>) -> Option<Vec<Box<[Frame]>>> {
-        Some(window.after(Position::ZERO)?.map(|(_, range)| range.frames.clone()).collect())
+    fn ranges(window: &Window) -> Option<Vec<Range>> {
+        Some(window.after(Position::ZERO).ok()?.map(|it| it.range.clone()).collect())
     }
 
     #[test]
     fn ranges_come_back_only_whole_and_with_the_snapshot_that_they_lead_to() {
         let data = tempfile::tempdir().unwrap();
         let saved = SavedRanges::open(data.path()).unwrap();
-        let (window, histories) = feed(1);
-        saved.save(&window, &histories[1]).unwrap();
-        let expected = frames(&window.borrow()).unwrap();
-        assert_eq!(frames(&saved.load(&histories[1])).unwrap(), expected[..2]);
+        let (expected, histories) = log(1);
+        saved.save(&histories[1], Position::ZERO, expected[..2].to_vec()).unwrap();
+        assert_eq!(ranges(&saved.load(&histories[1])).unwrap(), expected[..2]);
 
-        for other in [&histories[0], &histories[2], &feed(2).1[1]] {
-            assert_eq!(frames(&saved.load(other)), None);
+        for other in [&histories[0], &histories[2], &log(2).1[1]] {
+            assert_eq!(ranges(&saved.load(other)), None);
         }
         let path = saved.directory.join(FILE);
         let mut damaged = fs::read(&path).unwrap();
         damaged[PART_BYTES] ^= 1;
         fs::write(&path, damaged).unwrap();
-        assert_eq!(frames(&saved.load(&histories[1])), None);
+        assert_eq!(ranges(&saved.load(&histories[1])), None);
     }
 }

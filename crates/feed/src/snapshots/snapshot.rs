@@ -1,4 +1,4 @@
-//! One snapshot, and how a cache gets it: from this node, or from another cache under its digests.
+//! One snapshot, and how a cache gets it: from this process, or from another cache under its digests.
 
 use std::net::SocketAddr;
 use std::sync::OnceLock;
@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
+
+use crate::Shares;
 
 /// A cache that loads from another can fall back on this node for so long.
 pub(super) const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
@@ -59,8 +61,14 @@ impl Snapshot {
     }
 
     /// Sends all of it.
-    pub(crate) async fn send(&self, mut link: Link) -> Result<(), LinkError> {
-        self.until_withdrawn(self.frames.send(&mut link, 0)).await
+    pub(crate) async fn send(&self, mut link: Link, shares: &Shares) -> Result<(), LinkError> {
+        self.until_withdrawn(self.send_rest(&mut link, 0, shares)).await
+    }
+
+    async fn send_rest(&self, link: &mut Link, skipped: usize, shares: &Shares) -> Result<(), LinkError> {
+        link.limit_unsent(Shares::UNSENT_BYTES)?;
+        let download = shares.begin(link.peer_certificate().holder.clone());
+        self.frames.send_in_turn(link, skipped, || download.turn()).await
     }
 
     /// Sends it, or says which cache will and what exactly that one must send.
@@ -69,6 +77,7 @@ impl Snapshot {
         name: CacheName,
         offer: Offer,
         mut link: Link,
+        shares: &Shares,
     ) -> Result<(), LinkError> {
         let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
         let source = self.sharers.lock().join(name, address, offer.ticket);
@@ -79,7 +88,7 @@ impl Snapshot {
                 let standing_by = timeout(STANDING_BY, self.stand_by(&mut link));
                 skipped = standing_by.await.map_err(|_| LinkError::TimedOut)??;
             }
-            self.frames.send(&mut link, skipped).await?;
+            self.send_rest(&mut link, skipped, shares).await?;
             // While frames are on their way the cache is still loading, and others can join it.
             link.receive_within(HANGING_UP).await
         })

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 pub(crate) use self::snapshot::Snapshot;
-use super::PART_BYTES;
+use crate::PART_BYTES;
 
 /// Each is as large as the state, and one slow reader is enough to keep it. A least speed would
 /// not do instead: in a large wave every reader is slow.
@@ -32,21 +32,21 @@ pub trait PinnedState {
 
 /// Makes snapshots when they are asked for.
 pub struct Snapshots {
-    pin: Arc<dyn Fn() -> Box<dyn PinnedState> + Send + Sync>,
+    pin: Arc<dyn Fn() -> Option<Box<dyn PinnedState>> + Send + Sync>,
     kept: Mutex<Kept>,
 }
 
 impl Snapshots {
-    /// `pin` gives the latest state. It is called on a thread that may block.
-    pub fn new<S: PinnedState + 'static>(pin: impl Fn() -> S + Send + Sync + 'static) -> Self {
-        Self { pin: Arc::new(move || Box::new(pin())), kept: Mutex::default() }
+    /// `pin` gives the latest state, if there is one. It is called on a thread that may block.
+    pub fn new<S: PinnedState + 'static>(pin: impl Fn() -> Option<S> + Send + Sync + 'static) -> Self {
+        Self { pin: Arc::new(move || Some(Box::new(pin()?))), kept: Mutex::default() }
     }
 
     /// A snapshot that others are loading, or else a new one.
     pub(crate) fn recent(&self) -> Arc<Snapshot> {
         self.kept.lock().recent_or(|frames| {
             let pin = Arc::clone(&self.pin);
-            spawn_blocking(move || write(pin(), Parts(frames)));
+            spawn_blocking(move || pin().map(|state| write(state, Parts(frames))));
         })
     }
 }

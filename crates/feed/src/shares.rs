@@ -1,0 +1,187 @@
+//! Gives each server one share of the bandwidth, however many links it downloads on.
+//!
+//! TCP shares a line equally among connections. So every server may send on the same number of them
+//! at a time: as many as the server with the fewest downloads has. Its links take those lanes in
+//! turn, by the clock, so a link that has stalled holds up nobody but its own server. A server that
+//! downloads alone is not slowed at all, and there is no allowance that broken links could use up.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use inforce_link::Identity;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// A link keeps its lane for this long, which is long enough to use it.
+const SLICE: Duration = Duration::from_millis(25);
+
+/// But each has a turn within this time, or its cache would take it for dead.
+const LONGEST_CYCLE: Duration = Duration::from_millis(200);
+
+/// The downloads that are under way. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Shares(Arc<Mutex<Downloads>>);
+
+#[derive(Debug)]
+struct Downloads {
+    began: Instant,
+    last_id: u64,
+    /// The ids of each member's, in rising order.
+    members: HashMap<Identity, Vec<u64>>,
+    /// How many members have each number of downloads.
+    counts: BTreeMap<usize, usize>,
+}
+
+/// One link's download of a snapshot, or of the log's past. It ends when this is dropped.
+#[derive(Debug)]
+pub struct Download {
+    shares: Shares,
+    member: Identity,
+    id: u64,
+}
+
+impl Default for Shares {
+    fn default() -> Self {
+        let (members, counts) = Default::default();
+        Self(Arc::new(Mutex::new(Downloads { began: Instant::now(), last_id: 0, members, counts })))
+    }
+}
+
+impl Shares {
+    /// What a downloading link should let wait in the kernel, so that it stops when its turn ends.
+    pub const UNSENT_BYTES: usize = 128 << 10;
+
+    /// Begins a download by `member`.
+    pub fn begin(&self, member: Identity) -> Download {
+        let mut downloads = self.0.lock();
+        downloads.last_id += 1;
+        let id = downloads.last_id;
+        downloads.change(&member, |ids| ids.push(id));
+        Download { shares: self.clone(), member, id }
+    }
+}
+
+impl Downloads {
+    fn change(&mut self, member: &Identity, change: impl FnOnce(&mut Vec<u64>)) {
+        let mut ids = self.members.remove(member).unwrap_or_default();
+        match self.counts.get_mut(&ids.len()) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.counts.remove(&ids.len())),
+        }
+        change(&mut ids);
+        if !ids.is_empty() {
+            *self.counts.entry(ids.len()).or_default() += 1;
+            self.members.insert(member.clone(), ids);
+        }
+    }
+}
+
+impl Download {
+    /// How long to wait before asking again, unless the link may send now.
+    pub fn wait(&self) -> Option<Duration> {
+        let downloads = self.shares.0.lock();
+        let ids = &downloads.members[&self.member];
+        let lanes = downloads.counts.keys().next().copied().unwrap_or(1);
+        let turns = ids.len().div_ceil(lanes) as u32;
+        let slice = SLICE.min(LONGEST_CYCLE / turns).as_nanos();
+        let now = downloads.began.elapsed().as_nanos();
+        let first = (now / slice * lanes as u128 % ids.len() as u128) as usize;
+        let place = ids.binary_search(&self.id).expect("it is listed until it is dropped");
+        let has_lane = (place + ids.len() - first) % ids.len() < lanes;
+        (!has_lane).then(|| Duration::from_nanos((slice - now % slice) as u64))
+    }
+
+    /// Returns once the link may send.
+    pub async fn turn(&self) {
+        while let Some(wait) = self.wait() {
+            sleep(wait).await;
+        }
+    }
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        self.shares.0.lock().change(&self.member, |ids| ids.retain(|&id| id != self.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// This takes 1 ms at 1 Gbit/s, which is the timer's resolution.
+    const PIECE_BYTES: usize = 125_000;
+
+    fn server(name: &str) -> Identity {
+        Identity::Cache(name.parse().unwrap())
+    }
+
+    /// Downloads on a line of 1 Gbit/s which, like TCP, gives each connection an equal share.
+    /// Returns the longest time for which the link was quiet.
+    async fn download(line: &tokio::sync::Mutex<()>, link: Download, bytes: usize) -> Duration {
+        let mut longest_quiet = Duration::ZERO;
+        for _ in 0..bytes / PIECE_BYTES {
+            let asked = Instant::now();
+            link.turn().await;
+            longest_quiet = longest_quiet.max(asked.elapsed());
+            let _sending = line.lock().await;
+            sleep(Duration::from_millis(1)).await;
+        }
+        longest_quiet
+    }
+
+    /// How long a server takes to catch up, while another downloads on so many `links`.
+    async fn catch_up_beside(links: usize) -> Duration {
+        let (shares, line) = (Shares::default(), Default::default());
+        let began = Instant::now();
+        let greedy = (0..links).map(|_| download(&line, shares.begin(server("greedy")), 100 * MIB));
+        tokio::select! {
+            _ = join_all(greedy) => {}
+            _ = download(&line, shares.begin(server("ward")), 100 * MIB) => {}
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_takes_one_share_of_the_network_however_many_links_it_has() {
+        assert!(catch_up_beside(1).await < Duration::from_secs(2), "the network is too slow");
+        let took = catch_up_beside(64).await;
+        assert!(took < Duration::from_millis(2_500), "64 links held it up for {took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn none_of_a_servers_64_links_falls_quiet_while_they_share_one_lane() {
+        let (shares, line) = (Shares::default(), Default::default());
+        let _other = shares.begin(server("ward"));
+        let links = Vec::from_iter((0..64).map(|_| shares.begin(server("web"))));
+        let quiet = join_all(links.into_iter().map(|it| download(&line, it, 3 * MIB))).await;
+        assert!(quiet.iter().all(|it| *it < 2 * LONGEST_CYCLE), "{quiet:?}");
+    }
+
+    /// Each link carries 60 MiB a second, and for 30 s breaks half-way through what it lacks.
+    #[tokio::test(start_paused = true)]
+    async fn a_servers_8_private_caches_catch_up_in_time_whatever_broken_links_have_taken() {
+        let shares = Shares::default();
+        let carry = async |mib| {
+            let link = shares.begin(server("ward"));
+            for _ in 0..mib {
+                link.turn().await;
+                sleep(Duration::from_secs(1) / 60).await;
+            }
+        };
+        let breaking = async {
+            loop {
+                join_all((0..8).map(|_| carry(50))).await;
+            }
+        };
+        _ = timeout(Duration::from_secs(30), breaking).await;
+        timeout(Duration::from_secs(5), join_all((0..8).map(|_| carry(100)))).await.unwrap();
+        assert!(shares.0.lock().members.is_empty());
+    }
+}
