@@ -20,6 +20,7 @@ mod init;
 mod node;
 mod probe;
 mod query;
+mod relay;
 mod release;
 mod restore;
 mod roster;
@@ -66,6 +67,7 @@ pub(crate) enum Command {
     Setup(setup::Args),
     Init(init::Args),
     Node(node::Args),
+    Relay(relay::Args),
     Agent(agent::Args),
     #[command(subcommand)]
     Roster(roster::Command),
@@ -117,6 +119,7 @@ impl Command {
             Self::Release(args) => block_on(release::run(args, output))?,
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,
+            Self::Relay(args) => relay::run(args, output)?,
             Self::Agent(args) => block_on(agent::run(args, output))?,
             Self::Completions(args) => completions::run(&args)?,
         }

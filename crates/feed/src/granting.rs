@@ -1,6 +1,6 @@
 //! Drives the protocol's grantor with a clock, and passes its vouches on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +44,8 @@ pub struct SurveyedCaches {
     pub at: Instant,
     /// Its caches at that time.
     pub caches: Arc<[CacheView]>,
+    /// Whether it answers the survey that it is listed in.
+    pub is_fresh: bool,
     pub(crate) survey: u64,
 }
 
@@ -52,6 +54,8 @@ pub struct SurveyedCaches {
 pub(crate) struct Surveys {
     pub(crate) answers: BTreeMap<(Option<SiteName>, RelayId), SurveyedCaches>,
     pub(crate) linked: BTreeMap<(Option<SiteName>, RelayId), usize>,
+    /// Those that have missed a survey and answered none since. No survey waits for them.
+    pub(crate) silent: BTreeSet<(Option<SiteName>, RelayId)>,
 }
 
 /// One grantor, shared by all the uplinks of its relays.
@@ -126,15 +130,18 @@ impl Granting {
             it.survey += 1;
             survey = it.survey;
         });
-        let have_all_answered = |Surveys { answers, linked }: &Surveys| {
-            linked.keys().all(|relay| answers.get(relay).is_some_and(|it| it.survey >= survey))
+        let awaited = |Surveys { answers, linked, silent }: &Surveys| {
+            let has_answered = |relay| answers.get(relay).is_some_and(|it| it.survey >= survey);
+            let awaited = linked.keys().filter(|it| !has_answered(it) && !silent.contains(it));
+            Vec::from_iter(awaited.copied())
         };
-        _ = timeout(patience, self.surveys.subscribe().wait_for(have_all_answered)).await;
-        self.surveys.send_if_modified(|it| {
+        _ = timeout(patience, self.surveys.subscribe().wait_for(|it| awaited(it).is_empty())).await;
+        self.surveys.send_modify(|it| {
+            it.silent.extend(awaited(it));
             it.answers.retain(|_, answer| answer.at.elapsed() < ANSWERS_KEPT_FOR);
-            false
         });
-        self.surveys.borrow().answers.values().cloned().collect()
+        let list = |it: &SurveyedCaches| SurveyedCaches { is_fresh: it.survey >= survey, ..it.clone() };
+        self.surveys.borrow().answers.values().map(list).collect()
     }
 
     /// Vouches as leases run out, which no message announces. Leases carry the time in `unix_ms` (C8).

@@ -34,8 +34,12 @@ impl Uplink {
         if let ToNode::Survey(survey, caches) = message {
             let survey = survey.min(self.survey);
             let at = Instant::now();
-            let answer = SurveyedCaches { relay, site, at, caches: caches.into(), survey };
-            return self.granting.surveys.send_modify(|it| _ = it.answers.insert((site, relay), answer));
+            let answer =
+                SurveyedCaches { relay, site, at, caches: caches.into(), is_fresh: true, survey };
+            return self.granting.surveys.send_modify(|surveys| {
+                surveys.silent.remove(&(site, relay));
+                surveys.answers.insert((site, relay), answer);
+            });
         }
         let grant = self.granting.update(|grantor, now| grantor.hear(now, relay, site, &message));
         if let ToNode::Request(request) = message {

@@ -5,12 +5,14 @@
 //! about that gets no link, and can only slow the nodes' handshakes as a shared queue would.
 
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
@@ -19,10 +21,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::handshake::{HANDSHAKE_GRACE, Hello};
 use crate::pool::Place;
 use crate::reloader::RECHECK_INTERVAL;
-use crate::{Acceptor, Credentials, Identity, Link, Purpose};
+use crate::{Acceptor, Credentials, FileBudget, Identity, Link, Purpose};
 
 /// Accepting fails when the machine is out of files. Links that end meanwhile free some.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+
+/// A whole fleet dials at once when a node or a relay comes back.
+const BACKLOG: u32 = 4096;
 
 /// Links that may wait to be served. Beyond these, their handshakes keep their places.
 const QUEUE: usize = 256;
@@ -36,6 +41,15 @@ pub struct Limits {
     pub links: usize,
     /// Links of one purpose, under one certificate's name.
     pub links_each: usize,
+}
+
+impl Limits {
+    /// What this process's files allow. A cache holds one link of each purpose at most.
+    pub fn of_this_process(caches_per_server: NonZeroU32) -> Self {
+        let FileBudget { handshakes, links, .. } = FileBudget::of_this_process();
+        tracing::info!(links, "the limit on open files leaves room for this many links");
+        Self { handshakes, links, links_each: caches_per_server.get() as usize }
+    }
 }
 
 /// A link that a peer has dialed, once its handshake is done.
@@ -57,6 +71,14 @@ pub struct Listener {
 }
 
 impl Listener {
+    /// A socket to [`start`](Self::start) with, on the current runtime.
+    pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    }
+
     /// Starts accepting on the current runtime, where it also shakes hands with nodes. Every other
     /// handshake is left to the runtime for the `crowd`.
     pub fn start(

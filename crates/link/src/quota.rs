@@ -31,12 +31,13 @@ impl Quota {
     }
 
     /// Nodes are few and trusted, and caches must not crowd them out, so they have no limit.
+    /// A whole site hangs on a relay, so that has only its own.
     pub(crate) fn take(self: &Arc<Self>, member: &Identity, purpose: Purpose) -> Option<Slot> {
         let mut open = self.open.lock();
         let key = (member.clone(), purpose);
         let held = open.each.get(&key).copied().unwrap_or(0);
-        if (held >= self.each || open.in_all >= self.in_all) && !matches!(member, Identity::Node(_))
-        {
+        let is_full = open.in_all >= self.in_all && member.site().is_none();
+        if (held >= self.each || is_full) && !matches!(member, Identity::Node(_)) {
             return None;
         }
         open.each.insert(key.clone(), held + 1);

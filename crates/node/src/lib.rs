@@ -1,12 +1,11 @@
-//! A log node: it orders changes, grants leases, vouches, and feeds caches.
+//! A log node: it orders changes, grants leases, vouches, and feeds relays, one of which it runs.
 //!
 //! A write comes in through [`http`], and `write` proposes it to the log. Every node's `machine`
 //! applies it to the `state` and records it for the `audit` trail. [`inforce_feed`] sends the delta to
-//! the caches, which report back to the `leases`. Those vouch, and the write returns once a
+//! the relays, which report their caches' progress to the `leases`. Those vouch, and the write returns once a
 //! majority of the nodes has vouched.
 
 mod audit;
-mod cache_server;
 mod founding;
 #[cfg(test)]
 mod golden;
@@ -25,6 +24,7 @@ mod revocations;
 mod right_of_way;
 mod roster;
 mod runtimes;
+mod serving;
 mod shared_state;
 mod upgrade;
 mod write;

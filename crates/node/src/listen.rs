@@ -1,12 +1,13 @@
-//! Accepts links from other nodes, caches and operators, and routes each by its purpose.
+//! Accepts links from other nodes, relays, caches and operators, and routes each by its purpose.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_feed::{CacheServer, hand_over};
+use inforce_feed::{RelayServer, hand_over};
 use inforce_link::{Arrival, Credentials, Identity, Limits, Link, LinkError, Listener, Purpose};
 use inforce_log::Log;
+use inforce_relay::Relay;
 use tokio::net::TcpListener;
 
 use crate::audit::{self, Audit};
@@ -24,7 +25,8 @@ pub(crate) struct Services {
     pub(crate) log: Log,
     pub(crate) audit: Arc<Audit>,
     pub(crate) leases: Arc<Leases>,
-    pub(crate) caches: Arc<CacheServer>,
+    pub(crate) relays: Arc<RelayServer>,
+    pub(crate) relay: Arc<Relay>,
     pub(crate) registrar: Registrar,
 }
 
@@ -67,12 +69,11 @@ async fn greet(
                 leases::serve_peer(&node.leases, peer, link).await
             });
         }
-        (Purpose::Lease, Identity::Cache(name)) => node.caches.clone().serve_leases(name, link),
-        (Purpose::Feed, Identity::Cache(name)) => {
-            node.caches.clone().serve_feed(name, link).await?
-        }
-        (Purpose::Share, Identity::Cache(name)) => node.caches.share_snapshot(name, link).await?,
-        (Purpose::Lease | Purpose::Feed | Purpose::Share | Purpose::Vouch, identity) => {
+        (Purpose::Uplink, _) => node.relays.clone().serve_uplink(link),
+        (Purpose::Follow, _) => node.relays.clone().serve_follower(link),
+        (Purpose::Feed | Purpose::Share, _) => node.relays.lend_snapshot(purpose, link).await?,
+        (Purpose::Lease, Identity::Cache(server)) => node.relay.serve_cache(server, link)?,
+        (Purpose::Lease | Purpose::Vouch, identity) => {
             return Err(LinkError::Forbidden { identity: identity.into(), purpose });
         }
     }

@@ -28,7 +28,7 @@ pub(crate) struct Service {
     /// One of its disks hangs.
     pub(crate) stalled: bool,
     pub(crate) waiting: bool,
-    /// The caches that hold a lease from it or have lately, even if a feeder relayed that.
+    /// The caches and separate relays that rely on the nodes.
     pub(crate) caches: u32,
     /// Those of them that have a link of their own to it.
     pub(crate) linked: u32,

@@ -1,20 +1,23 @@
 //! One async runtime for each kind of traffic (bulkheads), so that leases never queue behind data.
 
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
+use inforce_link::Listener;
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 
 /// A node's runtimes, besides the log's and the HTTP API's. They last as long as the process.
 #[derive(Clone, Debug)]
 pub(crate) struct Runtimes {
-    /// Vouches, and what nodes tell each other. Every write waits for these, so they do not queue
-    /// behind a whole fleet's renewals.
+    /// Vouches, what nodes tell each other, and the leases of the node's own relay. Every write waits
+    /// for these, so they do not queue behind the other relays' renewals.
     pub(crate) vouches: Handle,
-    /// Lease requests.
+    /// The relays' requests and reports.
     pub(crate) leases: Handle,
-    /// Ranges to caches, and their reports.
+    /// Ranges to relays, and to the node's own from other nodes.
     pub(crate) feeds: Handle,
     /// Accepting connections, and handshakes with other nodes, which an election waits for.
     pub(crate) reception: Handle,
@@ -32,6 +35,12 @@ impl Runtimes {
             feeds: runtime("feeds", 2)?,
             arrivals: runtime("arrivals", (cores / 4).clamp(1, 8))?,
         })
+    }
+
+    /// The node's port, on the runtime that accepts from it.
+    pub(crate) fn bind(&self, address: SocketAddr) -> io::Result<TcpListener> {
+        let _runtime = self.reception.enter();
+        Listener::bind(address)
     }
 }
 

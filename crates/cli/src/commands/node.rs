@@ -11,18 +11,16 @@ use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::NodeAddress;
 use inforce_node::http::{self, Access, Provider, ProviderConfig};
 use inforce_node::{Config, Node};
-use inforce_protocol::LeaseLength;
 use rustix::fs::Mode;
 use tokio::time::timeout;
 
 use crate::https::Https;
-use crate::member::Member;
+use crate::member::{Granting, Member};
 use crate::output::Output;
 use crate::startup::{
-    become_member, purge_in_the_background, reserve_open_files, start_again, told_to_stop,
+    become_member, go_first, purge_in_the_background, reserve_open_files, start_again, told_to_stop,
     wait_for_port,
 };
-use crate::times::lease_length;
 use crate::watermarks;
 
 /// Run one log node
@@ -44,7 +42,7 @@ pub(crate) struct Args {
     /// come. Keep it the same until the machine reboots [default: /dev/shm/inforce-watermarks-UID]
     #[arg(long, value_name = "DIR")]
     watermark_dir: Option<PathBuf>,
-    /// Where other nodes and the caches reach it.
+    /// Where other nodes, relays and caches reach it.
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
     /// Another node, to be asked when the disk knows of none.
@@ -62,13 +60,8 @@ pub(crate) struct Args {
     /// How long the certificates last that it issues to enrolled servers.
     #[arg(long, value_name = "TIME", default_value = "90d", value_parser = humantime::parse_duration)]
     certificate_lifetime: Duration,
-    /// The most caches that may run under one certificate's name: private ones, or agents.
-    #[arg(long, value_name = "N", default_value = "64")]
-    caches_per_server: NonZeroU32,
-    /// Grant leases of up to this length even to a server that has delayed writes, and let writes wait
-    /// for a round trip of up to a third of it. Set it if a few servers are far more distant than the rest.
-    #[arg(long, value_name = "TIME", value_parser = lease_length)]
-    trusted_lease: Option<LeaseLength>,
+    #[command(flatten)]
+    granting: Granting,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
     #[arg(long, value_name = "ADDR")]
     http: Endpoint,
@@ -147,11 +140,8 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     purge_in_the_background()?;
     // The log's library makes its files by the umask, and they hold names.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    // Threads inherit this, so it comes before any is started.
     let niceness = rustix::process::getpriority_process(None)?;
-    if let Err(error) = rustix::process::nice(NICENESS) {
-        tracing::debug!(%error, "running at the usual priority");
-    }
+    go_first();
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -171,10 +161,6 @@ enum Ending {
     Stopped,
     Reverted,
 }
-
-/// A whole fleet's leases hang on a node's few threads. Where it shares its machine and is allowed
-/// to, it asks to be scheduled ahead of whatever else is busy there.
-const NICENESS: i32 = -10;
 
 /// For HTTP and the log. Leases and feeds have threads of their own.
 const MAX_THREADS: usize = 4;
@@ -197,7 +183,6 @@ async fn serve(args: Args) -> Result<Ending> {
     wait_for_port(&Endpoint::Tcp(listen)).await;
     let listener = Listener::bind(&http, https.files())?;
     let min_retention = args.audit_min_retention;
-    let caches_per_server = args.caches_per_server;
     let watermark =
         watermarks::place(args.watermark_dir.as_deref(), &member.tls, credentials.identity())?;
     let config = Config {
@@ -211,8 +196,8 @@ async fn serve(args: Args) -> Result<Ending> {
         snapshot_every,
         min_retention,
         certificate_lifetime: args.certificate_lifetime,
-        caches_per_server,
-        trusted_lease: args.trusted_lease,
+        caches_per_server: args.granting.caches_per_server,
+        longest_lease: args.granting.longest_lease(),
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
@@ -232,9 +217,12 @@ async fn serve(args: Args) -> Result<Ending> {
         }
         error = node.stopped() => return Err(error.into()),
     }
-    if node.log().status().leader == Some(node.name()) {
-        _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
-    }
+    let hand_over = async {
+        if node.log().status().leader == Some(node.name()) {
+            _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
+        }
+    };
+    tokio::join!(node.leave(), hand_over);
     _ = timeout(STOP_TIMEOUT, node.log().stop()).await;
     Ok(Ending::Stopped)
 }

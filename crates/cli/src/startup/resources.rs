@@ -30,3 +30,13 @@ pub(crate) fn reserve_open_files() {
     // Without it the table still grows by itself.
     _ = fcntl_dupfd_cloexec(io::stdin(), files as RawFd - 1);
 }
+
+/// Many servers' leases hang on a few threads of a node or a relay. Where that shares its machine and
+/// is allowed to, it asks to be scheduled ahead of whatever else is busy there. Threads inherit this,
+/// so call it before starting any.
+pub(crate) fn go_first() {
+    const NICENESS: i32 = -10;
+    if let Err(error) = rustix::process::nice(NICENESS) {
+        tracing::debug!(%error, "running at the usual priority");
+    }
+}

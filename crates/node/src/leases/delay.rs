@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use inforce_feed::clock;
 use inforce_log::Log;
+use inforce_relay::Relay;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Leases;
@@ -20,15 +21,15 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const HAND_OVER_EVERY: Duration = Duration::from_secs(60);
 
 /// Run this on the feeds' threads, so that a backlog there counts as delay.
-pub(super) async fn probe_peers(leases: Arc<Leases>) -> Infallible {
+pub(crate) async fn probe_peers(leases: Arc<Leases>, relay: Arc<Relay>) -> Infallible {
     loop {
         let due = leases.meter.lock().next_probe();
         sleep(due.since(clock::now())).await;
         let probe = leases.meter.lock().probe(clock::now());
-        leases.upstream.outbox.probe(probe);
+        leases.cluster.outbox.probe(probe);
         let slow = leases.meter.lock().is_slow();
-        leases.granting.set_slow(slow);
         if leases.slow.swap(slow, Ordering::Relaxed) != slow {
+            relay.set_slow(slow);
             tracing::info!(slow, delay = ?leases.delay(), "compared with the other nodes");
         }
     }

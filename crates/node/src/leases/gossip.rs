@@ -1,22 +1,21 @@
-//! Nodes tell each other their vouches, and pass on in bulk what caches have reported and asked.
+//! Nodes tell each other their vouches, and now and then how they are.
 //!
-//! The listener dials, so that it is the one to notice a dead link and replace it.
+//! A write waits for vouches, so the thread that makes one sends it. The listener dials, so that it is
+//! the one to notice a dead link and replace it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use inforce_feed::clock;
-use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Sender};
+use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, SharedSender};
 use inforce_log::ClockReport;
 use inforce_protocol::policy::Probe;
-use inforce_protocol::{
-    CacheName, Gossip, LeaseReply, LeaseRequest, NodeAddress, NodeName, Report, Vouch,
-};
+use inforce_protocol::{NodeAddress, NodeName, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, broadcast};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,174 +24,123 @@ use super::tally::Finding;
 use crate::pauses::{Ping, Pong};
 use crate::peers::{PEER_TIMEOUT, Service};
 
-/// After a message, reports gather for this long before the next. A vouch or a probe never waits.
-const GATHER: Duration = Duration::from_millis(2);
-
 /// A node with no news says so this often.
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
 const REDIAL_BACKOFF: Duration = Duration::from_millis(50);
 
-/// What may wait for a slow peer. Dropping the rest costs only time: each message repeats the
-/// vouch, and each lease request repeats the cache's report.
-const MAX_MESSAGES: usize = 256;
-const MAX_REPORTS: usize = 100_000;
-const MAX_REQUESTS: usize = 20_000;
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Message {
-    gossip: Gossip,
+    /// The sender's highest. Each message repeats it, so a link that is replaced loses none.
+    vouch: Vouch,
+    in_force: Finding,
+    heartbeat: Option<Heartbeat>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
     service: Service,
     wall_clock: ClockReport,
     probe: Option<Probe>,
-    in_force: Finding,
     ping: Option<Ping>,
 }
 
-/// What a [`Message`] asked of one peer.
+/// What a [`Heartbeat`] asked of one peer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
-    replies: Vec<LeaseReply>,
     echo: Option<Probe>,
     pong: Option<Pong>,
 }
 
-/// What this node has yet to tell the others.
+/// The peers that listen to this node, and what it has yet to tell them.
+#[derive(Default)]
 pub(super) struct Outbox {
-    unsent: Mutex<Gossip>,
+    audience: Mutex<Audience>,
     probe: Mutex<Option<Probe>>,
-    reported: Notify,
-    urgent: Notify,
-    messages: broadcast::Sender<Frame>,
+    is_heartbeat_due: Notify,
 }
 
-impl Default for Outbox {
-    fn default() -> Self {
-        Self {
-            unsent: Mutex::default(),
-            probe: Mutex::default(),
-            reported: Notify::new(),
-            urgent: Notify::new(),
-            messages: broadcast::Sender::new(MAX_MESSAGES),
-        }
+#[derive(Default)]
+struct Audience {
+    peers: Vec<Weak<SharedSender>>,
+    vouch: Vouch,
+}
+
+impl Audience {
+    /// Encodes the message once, for all the peers.
+    fn tell(&mut self, in_force: Finding, heartbeat: Option<Heartbeat>) {
+        let frame = Frame::encode(&Message { vouch: self.vouch, in_force, heartbeat });
+        self.peers.retain(|peer| peer.upgrade().inspect(|peer| peer.send(&frame)).is_some());
     }
 }
 
 impl Outbox {
-    pub(super) fn pass_on(&self, report: Report) {
-        let mut unsent = self.unsent.lock();
-        if unsent.reports.is_empty() {
-            self.reported.notify_one();
-        }
-        if unsent.reports.len() < MAX_REPORTS {
-            unsent.reports.push(report);
-        }
-    }
-
-    pub(super) fn relay(&self, server: CacheName, request: LeaseRequest) {
-        let mut unsent = self.unsent.lock();
-        if unsent.requests.is_empty() {
-            self.reported.notify_one();
-        }
-        if unsent.requests.len() < MAX_REQUESTS {
-            unsent.requests.push((server, request));
-        }
-    }
-
-    pub(super) fn announce(&self, vouch: Vouch) {
-        let mut unsent = self.unsent.lock();
+    pub(super) fn announce(&self, vouch: Vouch, in_force: Finding) {
+        let mut audience = self.audience.lock();
         // Two threads may get here in the opposite order to their vouches.
-        if vouch.position() > unsent.vouch.position() {
-            unsent.vouch = vouch;
-            self.urgent.notify_one();
+        if vouch.position() > audience.vouch.position() {
+            audience.vouch = vouch;
+            audience.tell(in_force, None);
         }
     }
 
     pub(super) fn probe(&self, probe: Probe) {
         *self.probe.lock() = Some(probe);
-        self.urgent.notify_one();
-    }
-
-    async fn await_news(&self) {
-        let reports = async {
-            sleep(GATHER).await;
-            timeout(HEARTBEAT, self.reported.notified()).await.ok();
-        };
-        tokio::select! {
-            () = self.urgent.notified() => {}
-            () = reports => {}
-        }
-    }
-
-    fn take(&self) -> Gossip {
-        let mut unsent = self.unsent.lock();
-        let vouch = unsent.vouch;
-        std::mem::replace(&mut unsent, Gossip { vouch, ..Gossip::default() })
+        self.is_heartbeat_due.notify_one();
     }
 }
 
-/// Encodes each message once, for all the peers that are listening.
-pub(super) async fn publish(leases: Arc<Leases>) -> Infallible {
+pub(super) async fn send_heartbeats(leases: Arc<Leases>) -> Infallible {
     let peer_clocks = &leases.peers.pauses.peer_clocks;
+    let outbox = &leases.cluster.outbox;
     loop {
         tokio::select! {
-            () = leases.upstream.outbox.await_news() => {}
+            () = outbox.is_heartbeat_due.notified() => {}
             () = peer_clocks.is_awaited.notified() => {}
+            () = sleep(HEARTBEAT) => {}
         }
-        let in_force = leases.upstream.tally.lock().finding();
-        let message = Message {
-            in_force,
+        let heartbeat = Heartbeat {
             ping: peer_clocks.ping(),
-            gossip: leases.upstream.outbox.take(),
             service: leases.service(),
             wall_clock: leases.peers.wall_clock.report(),
-            probe: leases.upstream.outbox.probe.lock().take(),
+            probe: outbox.probe.lock().take(),
         };
-        leases.upstream.outbox.messages.send(Frame::encode(&message)).ok();
+        let in_force = leases.cluster.tally.lock().finding();
+        outbox.audience.lock().tell(in_force, Some(heartbeat));
     }
 }
 
-/// Serves a `peer` that has dialed. Its answers to relayed requests come back on the same link.
+/// Serves a `peer` that has dialed, until it is gone or too far behind.
 pub(crate) async fn serve_peer(
     leases: &Leases,
     peer: NodeName,
     link: Link,
 ) -> Result<(), LinkError> {
     let (sender, mut receiver) = link.split();
-    let route_answers = async {
+    let sender = Arc::new(SharedSender::new(sender));
+    leases.cluster.outbox.audience.lock().peers.push(Arc::downgrade(&sender));
+    // A peer that has just started grants nothing until it has the time.
+    leases.cluster.outbox.is_heartbeat_due.notify_one();
+    let hear_answers = async {
         loop {
-            let Answer { replies, echo, pong } = receiver.receive().await?;
+            let Answer { echo, pong } = receiver.receive().await?;
             if let Some(pong) = pong {
                 leases.peers.pauses.hear(peer, pong);
             }
-            leases.granting.route(peer, replies);
             if let Some(probe) = echo {
                 leases.meter.lock().echo(clock::now(), probe);
             }
         }
     };
     tokio::select! {
-        ended = tell_peer(leases, sender) => ended,
-        ended = route_answers => ended,
+        ended = sender.keep_flushing(PEER_TIMEOUT) => match ended? {},
+        ended = hear_answers => ended,
     }
-}
-
-/// Sends messages to a peer until it is gone or too far behind.
-async fn tell_peer(leases: &Leases, mut link: Sender) -> Result<(), LinkError> {
-    let mut messages = leases.upstream.outbox.messages.subscribe();
-    // A peer that has just started grants nothing until it has the time.
-    leases.upstream.outbox.urgent.notify_one();
-    while let Ok(message) = messages.recv().await {
-        timeout(PEER_TIMEOUT, link.send_frame(&message))
-            .await
-            .map_err(|_| LinkError::TimedOut)??;
-    }
-    Ok(())
 }
 
 /// Listens to every other node that the log names, as that changes.
 pub(super) async fn hear_peers(leases: Arc<Leases>, dialer: Dialer) {
-    let mut membership = leases.upstream.membership.subscribe();
+    let mut membership = leases.cluster.membership.subscribe();
     let mut listeners = BTreeMap::new();
     membership.mark_changed();
     while membership.changed().await.is_ok() {
@@ -217,7 +165,7 @@ async fn follow(leases: Arc<Leases>, dialer: Dialer, peer: NodeAddress) {
 async fn keep_hearing(leases: &Leases, dialer: &Dialer, peer: &NodeAddress) -> Infallible {
     loop {
         let Err(error) = hear(leases, dialer, peer).await;
-        leases.upstream.tally.lock().forget_finding(peer.name);
+        leases.cluster.tally.lock().forget_finding(peer.name);
         tracing::debug!(%peer, %error, "no vouches from this node for now");
         sleep(REDIAL_BACKOFF).await;
     }
@@ -231,23 +179,22 @@ async fn hear(
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     loop {
-        let Message { gossip, service, wall_clock, probe, in_force, ping } =
-            link.receive_within(PEER_TIMEOUT).await?;
+        let Message { vouch, in_force, heartbeat } = link.receive_within(PEER_TIMEOUT).await?;
+        {
+            let mut tally = leases.cluster.tally.lock();
+            tally.hear(peer.name, vouch);
+            tally.hear_finding(peer.name, in_force);
+        }
+        let Some(Heartbeat { service, wall_clock, probe, ping }) = heartbeat else { continue };
         leases.hear_clock(peer.name, wall_clock);
         dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
         }
-        let replies = leases.granting.update(|grantor, now| -> Vec<LeaseReply> {
-            gossip.reports.iter().for_each(|&report| grantor.report(now, report));
-            gossip.requests.iter().map(|&(server, it)| grantor.request(now, server, it)).collect()
-        });
-        leases.upstream.tally.lock().hear(peer.name, gossip.vouch);
-        leases.upstream.tally.lock().hear_finding(peer.name, in_force);
         leases.peers.hear(peer.name, service);
-        if !replies.is_empty() || probe.is_some() || ping.is_some() {
+        if probe.is_some() || ping.is_some() {
             let pong = ping.map(|it| leases.peers.pauses.peer_clocks.answer(it));
-            let answer = Answer { replies, echo: probe, pong };
+            let answer = Answer { echo: probe, pong };
             timeout(PEER_TIMEOUT, link.send(&answer)).await.map_err(|_| LinkError::TimedOut)??;
         }
     }

@@ -1,0 +1,43 @@
+//! Where a node's grantor sends its vouches.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use inforce_feed::Cluster;
+use inforce_protocol::{Membership, NodeName, Vouch};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::gossip::Outbox;
+use super::tally::Tally;
+
+pub(super) struct ToCluster {
+    name: NodeName,
+    /// Held for as long as the grantor exists, so that no successor's silence begins too soon (N4).
+    _lock: File,
+    /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
+    pub(super) tally: Mutex<Tally>,
+    pub(super) outbox: Outbox,
+    pub(super) membership: watch::Sender<Arc<Membership>>,
+}
+
+impl ToCluster {
+    pub(super) fn new(name: NodeName, lock: File) -> Self {
+        let (tally, outbox, membership) = Default::default();
+        Self { name, _lock: lock, tally, outbox, membership }
+    }
+}
+
+impl Cluster for ToCluster {
+    fn vouch(&self, vouch: Vouch) {
+        let mut tally = self.tally.lock();
+        tally.hear(self.name, vouch);
+        let in_force = tally.finding();
+        drop(tally);
+        self.outbox.announce(vouch, in_force);
+    }
+
+    fn is_held(&self) -> bool {
+        self.membership.borrow().held
+    }
+}
