@@ -42,12 +42,16 @@ pub(crate) struct Granting {
     /// The longest lease that a server may have if the others need less, and so the most that its
     /// silence costs a write. Raise it for a few distant servers that have no relay near them
     /// [default: 100ms]
-    #[arg(long, alias = "trusted-lease", value_name = "TIME", value_parser = lease_length)]
+    #[arg(long, value_name = "TIME", value_parser = lease_length)]
     longest_lease: Option<LeaseLength>,
+    /// The earlier name of --longest-lease, which could only raise it.
+    #[arg(long, hide = true, value_name = "TIME", value_parser = lease_length)]
+    trusted_lease: Option<LeaseLength>,
 }
 
 impl Granting {
     pub(crate) fn longest_lease(&self) -> Duration {
-        self.longest_lease.map_or(DEFAULT_LONGEST_LEASE, LeaseLength::get)
+        let trusted = self.trusted_lease.map(LeaseLength::get).unwrap_or_default();
+        self.longest_lease.map_or(DEFAULT_LONGEST_LEASE.max(trusted), LeaseLength::get)
     }
 }
