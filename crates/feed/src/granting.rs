@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
-use inforce_protocol::{CacheView, Moment, Origin, RelayId, SignedRecord, SiteName, Vouch};
+use inforce_protocol::{CacheView, Moment, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -68,9 +68,9 @@ pub struct Granting {
 }
 
 impl Granting {
-    /// A grantor that has just started (N4). Run [`Self::keep_time`] beside it.
-    pub fn new(cluster: Arc<dyn Cluster>) -> Self {
-        let grantor = Mutex::new(Grantor::new(clock::now()));
+    /// The grantor of the node `name`, which has just started (N4). Run [`Self::keep_time`] beside it.
+    pub fn new(name: NodeName, cluster: Arc<dyn Cluster>) -> Self {
+        let grantor = Mutex::new(Grantor::new(clock::now(), name));
         let (notices, surveys) = Default::default();
         Self { grantor, cluster, notices, surveys }
     }
@@ -119,7 +119,7 @@ impl Granting {
 
     /// Every record that the node holds.
     pub fn records(&self) -> Vec<SignedRecord> {
-        self.notices.borrow().history.all().into_iter().map(|it| it.clone()).collect()
+        self.notices.borrow().history.all().cloned().collect()
     }
 
     /// Asks every relay for its caches, which costs this node nothing at any other time. One that

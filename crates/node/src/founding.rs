@@ -110,12 +110,11 @@ impl Records {
                 "history {own} has been replaced by {replacer}: this node will not serve it"
             );
         }
-        let renew = |it: SignedRecord| match history.own() == Some(it.record.history) {
-            true => self.sign(it.record),
-            false => it,
-        };
-        self.granting
-            .show(history.shown().into_iter().map(renew).collect(), history.serves_caches());
+        let mut shown = history.clone();
+        if let Some(own) = history.all().find(|it| Some(it.record.history) == history.own()) {
+            shown.adopt(Some(self.sign(own.record.clone())));
+        }
+        self.granting.show(shown);
     }
 
     /// Caches heed a record that has no signature too, so it is shown in any case.

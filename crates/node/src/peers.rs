@@ -66,7 +66,7 @@ impl Peers {
 
     /// What this node is doing, whose `grantor` that is.
     pub(crate) fn own_service(&self, grantor: &Grantor, now: Moment) -> Service {
-        let LinkCount { caches, linked } = grantor.link_count();
+        let LinkCount { caches, linked } = grantor.link_count(now);
         Service {
             granting: grantor.is_granting(),
             vouching: grantor.is_vouching(now),

@@ -128,7 +128,7 @@ async fn accept(mut listener: Listener, relay: Arc<Relay>, region: Arc<Region>) 
     }
 }
 
-async fn greet(relay: &Relay, region: &Region, arrival: Arrival) -> Result<(), LinkError> {
+async fn greet(relay: &Arc<Relay>, region: &Region, arrival: Arrival) -> Result<(), LinkError> {
     let Arrival { peer, purpose, link } = arrival;
     match (purpose, peer) {
         (Purpose::Lease, Identity::Cache(server)) => relay.serve_cache(server, link),

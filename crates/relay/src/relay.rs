@@ -83,6 +83,8 @@ pub struct Relay {
 struct Seating {
     threads: HashMap<CacheName, usize>,
     servers: Vec<usize>,
+    /// A thread is started when it gets its first server.
+    started: usize,
 }
 
 impl Relay {
@@ -112,7 +114,6 @@ impl Relay {
             turns: AtomicU64::new(0),
             seating: Mutex::new(Seating { servers: vec![0; threads.get()], ..Seating::default() }),
         });
-        (0..threads.get()).try_for_each(|index| turns::start(relay.clone(), index))?;
         let leases = &relay.runtimes.leases;
         leases.spawn(relay.clone().keep_time());
         leases.spawn(node_links::keep_linked(relay.clone()));
@@ -121,8 +122,14 @@ impl Relay {
     }
 
     /// Gives a cache of `server` its turns on `link`, in the background.
-    pub fn serve_cache(&self, server: CacheName, link: Link) -> Result<(), LinkError> {
-        let thread = self.seating.lock().thread_of(server);
+    pub fn serve_cache(self: &Arc<Self>, server: CacheName, link: Link) -> Result<(), LinkError> {
+        let mut seating = self.seating.lock();
+        let thread = seating.thread_of(server);
+        while seating.started <= thread {
+            turns::start(self.clone(), seating.started)?;
+            seating.started += 1;
+        }
+        drop(seating);
         self.mailboxes[thread].post(Mail::Link(server, Box::new(link.into_wire()?)));
         Ok(())
     }
@@ -148,7 +155,7 @@ impl Relay {
 
     /// Every cache that it knows of.
     pub(crate) async fn caches(&self) -> Vec<CacheView> {
-        let used = self.seating.lock().servers.partition_point(|&servers| servers > 0);
+        let used = self.seating.lock().started;
         let ask = |mailbox: &Mailbox| {
             let (answer, answered) = oneshot::channel();
             mailbox.post(Mail::Survey(answer));

@@ -1,4 +1,4 @@
-//! The links on which founding records reach a node: from caches, other nodes and operators.
+//! The links on which founding records reach a node: from caches, relays, other nodes and operators.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
 use inforce_log::{Log, Phase};
-use inforce_protocol::{NodeAddress, Position, RecordRequest};
+use inforce_protocol::{CacheName, NodeAddress, Position, RecordRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Records;
@@ -18,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 impl Records {
-    /// Answers the requests of `peer`. A cache gets one to a link, which bounds the checks of
+    /// Answers the requests of `peer`. A cache or a relay gets one to a link, which bounds the checks of
     /// signatures that it can cause by the handshakes that it can make.
     pub(crate) async fn serve(
         self: &Arc<Self>,
@@ -27,7 +27,7 @@ impl Records {
         mut link: Link,
     ) -> Result<(), LinkError> {
         loop {
-            match (link.receive_within(TIMEOUT).await?, peer.server()) {
+            match (link.receive_within(TIMEOUT).await?, carrier(&peer)) {
                 (RecordRequest::Carry(mut records), Some(server)) => {
                     records.truncate(RecordRequest::MAX_CARRIED);
                     let heads = records.iter().map(|it| it.record.history);
@@ -45,7 +45,7 @@ impl Records {
                         purpose: Purpose::Records,
                     });
                 }
-                (RecordRequest::Show, None) => link.send(&self.granting.shown()).await?,
+                (RecordRequest::Show(asker), None) => link.send(&self.granting.shown_to(asker)).await?,
                 (RecordRequest::List, None) => {
                     let mut histories = self.heard.lock().all();
                     histories.extend(self.own());
@@ -73,10 +73,18 @@ impl Records {
         let dialing = timeout(TIMEOUT, dialer.dial(member, Purpose::Records));
         let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
         loop {
-            link.send(&RecordRequest::Show).await?;
+            link.send(&RecordRequest::Show(self.own())).await?;
             self.learn(link.receive_within(TIMEOUT).await?);
             sleep(ASK_EVERY).await;
         }
+    }
+}
+
+/// The server in whose name `peer` carries records. A relay stands for all of its own.
+fn carrier(peer: &Identity) -> Option<CacheName> {
+    match peer {
+        Identity::Relay { name, .. } => name.as_str().parse().ok(),
+        _ => peer.server(),
     }
 }
 

@@ -92,8 +92,8 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "1 while it is much slower than the other nodes",
         api.leases.is_slow().into(),
     );
-    let relayed = api.leases.granting.relayed_caches() as u64;
-    scrape.gauge("relayed_caches", "Caches whose leases ride on its feed", relayed);
+    let relayed = api.node.relay.summary().caches.into();
+    scrape.gauge("relayed_caches", "Caches whose home is this node's relay", relayed);
     let now_ms = api.peers.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);

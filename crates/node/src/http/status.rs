@@ -8,8 +8,7 @@ use inforce_api::{
     StoppedProvider, Waits,
 };
 use inforce_log::{CachesSeen, Phase};
-use inforce_protocol::node::{CacheView, Standing};
-use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Version};
+use inforce_protocol::{CacheView, NodeAddress, NodeName, Position, Roster, Standing, Version};
 use inforce_state::{AppliedRights, FoundingKind};
 
 use super::Api;
@@ -156,7 +155,7 @@ impl Api {
         if credentials.cluster_version() == Version::NEWEST {
             return Vec::new();
         }
-        let members = upgrade::not_speaking(Version::NEWEST, credentials, nodes);
+        let members = upgrade::not_speaking(Version::NEWEST, credentials, &self.leases, nodes);
         members.into_iter().take(WAITING_NAMED).collect()
     }
 
@@ -297,7 +296,7 @@ fn cache_status(cache: &CacheView) -> CacheStatus {
         _ if cache.refusing => CacheState::Refusing,
         Standing::Current => CacheState::Current,
         Standing::Delaying => CacheState::Lagging,
-        Standing::Suppressed | Standing::Lapsed => CacheState::Refusing,
+        Standing::Lapsed => CacheState::Refusing,
     };
     CacheStatus {
         name: cache.name,

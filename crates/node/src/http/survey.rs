@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_api::Status;
-use inforce_protocol::node::CacheView;
+use inforce_protocol::CacheView;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -34,7 +34,7 @@ impl Api {
             None => {}
         }
         let began = Instant::now();
-        let mut caches = self.leases.caches();
+        let mut caches = CacheView::merge(self.leases.caches().await.into_iter().map(|it| it.2));
         caches.sort_unstable_by_key(|cache| cache.name);
         last.insert(Arc::new(Survey { began, status: self.status(&caches), caches })).clone()
     }

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use inforce_feed::SurveyedCaches;
 use inforce_log::CachesSeen;
-use inforce_protocol::node::RelayView;
-use inforce_protocol::{CacheView, GRACE_PERIOD, Position, RelayId, SiteName, Standing, Version};
+use inforce_protocol::{CacheView, GRACE_PERIOD, Position, RelayId, RelayView, SiteName, Standing, Version};
 use tokio::time::{sleep, timeout};
 
 use super::Leases;
@@ -43,7 +42,7 @@ impl Leases {
         let seen = self.granting.read(|grantor, _| grantor.seen());
         CachesSeen {
             count: seen.servers as usize,
-            answering: seen.answering.into(),
+            answering: seen.answering,
             highest: seen.highest,
             term: seen.term,
             generation: seen.generation.0,

@@ -92,11 +92,7 @@ impl Peer {
             }
             ToRelay::Request(_) if self.incarnation.is_some() => return Err(LinkError::OverLimit),
             ToRelay::Request(request) => *self.incarnation.insert(request.incarnation),
-            ToRelay::Left(incarnation) => {
-                // A cache that has left under one name may go on under another (C11).
-                self.incarnation.take_if(|it| *it == incarnation);
-                incarnation
-            }
+            ToRelay::Left(incarnation) => incarnation,
         };
         let server = &self.wire.peer_certificate().holder;
         relay.lender.incarnations.admit(Instant::now(), server, named)
