@@ -34,8 +34,8 @@ impl Api {
             None => {}
         }
         let began = Instant::now();
-        let mut caches = CacheView::merge(self.leases.caches().await.into_iter().map(|it| it.2));
-        caches.sort_unstable_by_key(|cache| cache.name);
+        let views = self.leases.caches().await.into_iter().map(|(.., cache)| (cache, ()));
+        let caches = Vec::from_iter(CacheView::merge(views.collect()).into_iter().map(|it| it.0));
         last.insert(Arc::new(Survey { began, status: self.status(&caches), caches })).clone()
     }
 }
