@@ -104,8 +104,8 @@ mod tests {
 
     use futures_util::FutureExt;
     use inforce_protocol::{
-        Health, Incarnation, LeaseLength, LeaseRequest, Mark, Pause, Position, RequestId, Round,
-        ToFeeder,
+        CacheRequest, Generation, Health, Incarnation, Mark, Origin, Position, RequestId, Round,
+        ToRelay, Want,
     };
     use tokio::net::TcpListener;
 
@@ -131,21 +131,14 @@ mod tests {
     }
 
     fn longest_request() -> Frame {
-        let health = Health {
-            running_for: Duration::MAX,
-            pause: Some(Pause { age: Duration::MAX, lasted: Duration::MAX, was_cut: true }),
-            distance: Some(Duration::MAX),
-            unheard_for: Duration::MAX,
-            term: u64::MAX,
-            generation: Some(inforce_protocol::Generation(u64::MAX)),
-            ..Health::default()
-        };
-        Frame::encode(&ToFeeder::Renew(LeaseRequest {
+        Frame::encode(&ToRelay::Request(CacheRequest {
             incarnation: Incarnation([0; 16]),
             id: RequestId { number: u64::MAX, round: Round { number: u64::MAX, nonce: u64::MAX } },
-            length: LeaseLength::clamped(Duration::from_millis(1_999)),
+            origin: Origin(u64::MAX),
             applied: Mark { position: Position(u64::MAX), hash: u64::MAX },
-            health,
+            want: Want::Lease { length: Duration::MAX, least: Duration::MAX, at_once: true },
+            follow: Some(u32::MAX),
+            health: Health { term: u64::MAX, generation: Some(Generation(u64::MAX)), ..Health::default() },
         }))
     }
 
@@ -160,7 +153,7 @@ mod tests {
             Ok::<_, LinkError>(())
         });
         loop {
-            if let Err(error) = node.receive::<ToFeeder>().await {
+            if let Err(error) = node.receive::<ToRelay>().await {
                 return error;
             }
         }

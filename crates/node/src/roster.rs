@@ -3,6 +3,7 @@
 
 mod plan;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inforce_api::{Administration, Drain, Progress, RosterChange};
@@ -77,7 +78,7 @@ impl RosterDriver<'_> {
             match self.unless_unheard(next(&view)?, &view).await {
                 Step::Done => return progress(None),
                 Step::Wait(lack) if Instant::now() >= deadline => {
-                    return progress(Some(self.name_a_cache(lack)));
+                    return progress(Some(self.name_a_cache(lack).await));
                 }
                 Step::Wait(_) => {
                     sleep(POLL).await;
@@ -126,12 +127,18 @@ impl RosterDriver<'_> {
         Ok(())
     }
 
-    /// The other nodes only count their links. But a cache that takes all its leases through its
-    /// feeder has no link to this node either.
-    fn name_a_cache(&self, lack: String) -> String {
-        let unlinked = self.reader.leases.caches().into_iter().filter(|cache| cache.unlinked);
-        match unlinked.map(|cache| cache.name).min() {
-            Some(server) => format!("{lack}; {server} has no link to {}", self.writer.name),
+    /// The other nodes only count their links. But a server or a relay that reaches too few nodes may
+    /// have no link to this one either.
+    async fn name_a_cache(&self, lack: String) -> String {
+        let leases = &self.reader.leases;
+        let links = self.writer.credentials.open_links();
+        let linked = BTreeSet::from_iter(links.iter().filter_map(|(peer, _)| peer.server()));
+        let caches = leases.caches().await.into_iter();
+        let servers = caches.filter(|(_, site, it)| site.is_none() && !it.refusing).map(|it| it.2.name);
+        let server = servers.filter(|it| !linked.contains(it)).min().map(|it| it.to_string());
+        let relay = leases.relays().into_iter().find(|it| !it.is_linked && it.site.is_some());
+        match server.or(relay.map(|it| it.id.to_string())) {
+            Some(member) => format!("{lack}; {member} has no link to {}", self.writer.name),
             None => lack,
         }
     }

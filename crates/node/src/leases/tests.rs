@@ -7,7 +7,7 @@ use inforce_link::{Authority, Credentials, Identity};
 use inforce_log::WallClock;
 use inforce_protocol::ClockSetting::Steady;
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Author, Incarnation, LeaseLength, LeaseRequest, MAX_LEASE, Roster};
+use inforce_protocol::{Author, Incarnation, MAX_LEASE, RelayId, RelayRequest, Report, Roster, ToNode};
 use tokio::runtime::Builder;
 
 use super::*;
@@ -15,8 +15,7 @@ use super::*;
 impl Leases {
     /// As if the node had just started, it grants nothing until it is given a read index again.
     pub(crate) fn start_again(&self) {
-        let policy = Suppression::trusting(None);
-        self.granting.update(|grantor, now| *grantor = Grantor::with_policy(now, policy));
+        self.granting.update(|grantor, now| *grantor = Grantor::new(now, self.name));
     }
 }
 
@@ -26,17 +25,17 @@ fn name(nth: usize) -> NodeName {
 
 /// The time in the lease that the node grants, if it grants one.
 fn lease(leases: &Leases) -> Option<u64> {
-    let request = LeaseRequest {
+    let report = Report {
         incarnation: Incarnation([1; 16]),
-        id: Default::default(),
-        length: LeaseLength::clamped(MAX_LEASE),
+        nonce: 0,
         applied: Default::default(),
-        health: Default::default(),
+        census: Default::default(),
     };
-    let reply = leases
-        .granting
-        .update(|grantor, now| grantor.request(now, "ward".parse().unwrap(), request));
-    reply.floor.is_ok().then_some(reply.unix_ms)
+    let request = RelayRequest { report, id: Default::default(), follows: 0, origin: None, length: MAX_LEASE };
+    let relay = RelayId::Node(name(0));
+    let hear = |grantor: &mut Grantor, now| grantor.hear(now, relay, None, &ToNode::Request(request));
+    let grant = leases.granting.update(hear)?;
+    grant.lease.map(|_| grant.unix_ms)
 }
 
 /// This node's clock is a minute behind, as are those that it hears before the last.
@@ -54,7 +53,6 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
             name(0),
             data.path(),
             lock,
-            Suppression::trusting(None),
             &dialer,
             &runtimes,
             Steady,
@@ -94,7 +92,7 @@ fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_la
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
     let leases =
-        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
+        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
     leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
@@ -121,7 +119,7 @@ fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
     let leases =
-        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
+        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     leases.hear_finding(name(1), Position(7));
 
     let leader = Cell::new(None);
@@ -145,7 +143,7 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
     let leases =
-        start(name(0), data.path(), lock, Suppression::trusting(None), &dialer, &runtimes, Steady);
+        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     assert!(!leases.are_all_granting());
 
     let roster = Roster((0..3).map(name).collect());

@@ -10,7 +10,6 @@ use inforce_feed::Feed;
 use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
 use inforce_protocol::ClockSetting::Steady;
-use inforce_protocol::policy::Suppression;
 use inforce_rights::Actor;
 use inforce_state::command;
 use parking_lot::Mutex;
@@ -42,13 +41,12 @@ fn start() -> Lone {
         name,
         data.path(),
         lock,
-        Suppression::trusting(None),
         &dialer,
         &runtimes,
         Steady,
     );
     leases.confirm_read_index(Position::ZERO);
-    let (feed, batcher) = Feed::start(data.path(), leases.watch_in_force()).unwrap();
+    let (feed, batcher) = Feed::start(data.path(), leases.granting.clone()).unwrap();
     let (trail_writer, trail) = TrailWriter::start(&data.path().join("audit")).unwrap();
     let state = State::empty().unwrap();
     let machine = Machine {

@@ -56,7 +56,7 @@ impl Cluster {
             min_retention: Duration::ZERO,
             certificate_lifetime: Authority::DEFAULT_LIFETIME,
             caches_per_server: NonZeroU32::new(64).unwrap(),
-            trusted_lease: None,
+            longest_lease: inforce_protocol::DEFAULT_LONGEST_LEASE,
             clock: inforce_protocol::ClockSetting::Steady,
         };
         let nodes = peers.iter().zip(&sockets).map(|it| Node::start(config(it)).unwrap());

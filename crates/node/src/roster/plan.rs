@@ -155,8 +155,8 @@ impl View {
 
     /// What `node` still has to do before the fleet can rely on it.
     ///
-    /// The fleet is every cache that holds leases, by whatever way. Each must reach `node` by
-    /// itself, because the node that relays its leases today may be the one that is about to stop.
+    /// The fleet is every cache that holds leases. Each one's relay must reach `node`. So must a
+    /// cache that has no site, because the node whose relay serves it may be about to stop.
     fn lack(&self, node: &NodeName, ignore_caches: bool) -> Option<String> {
         let caches = |node: &NodeName| self.services.get(node).map_or(0, |it| it.caches);
         let fleet = self.roster.reached_by_majority(caches);
