@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::Upstream;
 
 /// One node being down is no reason to wait before trying the next.
-pub(crate) const FAILURES_BEFORE_BACKOFF: u32 = 2;
+const FAILURES_BEFORE_BACKOFF: u32 = 2;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), LONGEST_PAUSE);
@@ -69,9 +69,15 @@ impl HedgedDials {
 
 /// Waits for a time that grows with the number of `failures` in a row.
 pub async fn pause(failures: u32) {
-    if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_BACKOFF) {
-        sleep(jittered(BACKOFF.delay(doublings))).await;
+    if failures >= FAILURES_BEFORE_BACKOFF {
+        sleep(delay(failures)).await;
     }
+}
+
+/// How long that is.
+pub(crate) fn delay(failures: u32) -> Duration {
+    let doublings = failures.checked_sub(FAILURES_BEFORE_BACKOFF);
+    doublings.map_or(Duration::ZERO, |doublings| jittered(BACKOFF.delay(doublings)))
 }
 
 fn jittered(span: Duration) -> Duration {

@@ -1,7 +1,5 @@
 //! What one incarnation of a cache leaves to the next.
 
-use std::ops::Range;
-
 use inforce_index::machine::HostWatch;
 use inforce_index::{Predecessor, RESTART_WAIT, boottime};
 use inforce_protocol::{Moment, NodeAddress};
@@ -12,8 +10,6 @@ use crate::records::Records;
 pub(crate) struct Handover {
     /// The nodes to load from.
     pub(crate) nodes: Vec<NodeAddress>,
-    /// The last incarnation's last pause, for the next to tell the nodes of.
-    pub(crate) last_pause: Option<Range<Moment>>,
     /// The host's clock as it was before the next incarnation began to load.
     pub(crate) host_watch: HostWatch,
     pub(crate) records: Records,
@@ -27,7 +23,6 @@ impl Handover {
         let records = Records::new(config.dialer.clone());
         Self {
             nodes: config.nodes.clone(),
-            last_pause: None,
             host_watch: HostWatch::default(),
             records,
             predecessor: None,

@@ -41,15 +41,16 @@ impl Lapses {
         }
     }
 
-    pub(crate) fn set_deadline(&mut self, gate: &Gate, now: Moment, deadline: Moment) {
-        gate.set_deadline(deadline);
+    /// A distant cache's deadline is always past, but its checks are answered while that keeps rising.
+    pub(crate) fn note_deadline(&mut self, gate: &Gate, now: Moment, deadline: Moment) {
         self.tick(gate, now);
-        if deadline <= now {
-            self.deadline = self.deadline.min(now);
+        let lapsed_at = self.deadline.min(now);
+        if deadline <= lapsed_at || now >= deadline + GRACE_PERIOD {
+            self.deadline = lapsed_at;
             return;
         }
         if let Some(reason) = self.logged.take() {
-            let refused_ms = now.since(self.deadline).as_millis() as u64;
+            let refused_ms = now.since(lapsed_at).as_millis() as u64;
             tracing::info!(refused_ms, %reason, "stopped refusing checks");
         }
         self.deadline = deadline;

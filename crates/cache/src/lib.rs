@@ -8,23 +8,21 @@ mod backoff;
 mod checkpoint;
 mod config;
 mod driver;
-mod feed;
-mod feed_link;
 mod handover;
+mod inbox;
 mod lapses;
-mod lease_links;
+mod links;
 mod load;
+mod need;
 mod records;
 mod region_dir;
 mod rounds;
 mod running;
 mod seeds;
-mod spare;
 mod state;
 mod supervisor;
 #[cfg(test)]
 mod test_authority;
-mod timer;
 mod upstream;
 
 /// What a relay does just as a cache does.

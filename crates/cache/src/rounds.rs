@@ -1,11 +1,11 @@
 //! What a cache does for its checks on a machine whose clock may stop (C10, C11).
 //!
-//! It begins a round as soon as a check waits for one and a majority has answered the last, so the
+//! It begins a round as soon as a check waits for one and its relay has answered the last, so the
 //! checks that arrive during one round trip share the next. If the host offers its clock, it also
 //! reads that before anything is sent, and most checks then need no round.
 
-use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -13,12 +13,12 @@ use inforce_index::machine::{HostAnchor, HostClock, HostWatch, MachineClock, fre
 use inforce_index::{Gate, boottime};
 use inforce_protocol::cache::Replica;
 use inforce_protocol::{ClockTrust, Incarnation, Moment, Round};
-use tokio::sync::watch;
 
+use crate::inbox::Door;
 use crate::state::new_incarnation;
 
 /// A round begins this often even if nobody asks, if the cache is awake anyway. It costs no message,
-/// and lets a cache that reaches only its feeder answer by the renewals that the feeder relays.
+/// and lets ordinary renewals answer a check whose call was lost.
 const LONGEST_ROUND: Duration = Duration::from_millis(20);
 
 /// Two readings that lie further apart than this are taken again, or a thread that lost its core
@@ -36,8 +36,8 @@ pub(crate) fn read_host(host: &dyn HostClock, watch: &mut HostWatch) -> Option<H
 /// One incarnation's rounds.
 pub(crate) struct Rounds {
     /// The newest round that a check has waited for.
-    awaited: watch::Receiver<u64>,
-    /// The newest round that was put to the nodes at once.
+    awaited: Arc<AtomicU64>,
+    /// The newest round that was put to a relay at once.
     served: u64,
     /// The oldest such round that is not confirmed, and when it began.
     timed: Option<(u64, Moment)>,
@@ -52,26 +52,23 @@ impl Rounds {
         clock: &MachineClock,
         watch: HostWatch,
         gate: &Gate,
+        door: Door,
     ) -> io::Result<Option<Self>> {
         if clock.trust() == ClockTrust::Steady {
             return Ok(None);
         }
-        let (tell, awaited) = watch::channel(0);
+        let awaited = Arc::new(AtomicU64::new(0));
+        let told = Arc::clone(&awaited);
         let bell = gate.bell();
-        let listen = move || bell.listen(|round| _ = tell.send_replace(round));
+        let listen = move || {
+            bell.listen(|round| {
+                told.store(round, Ordering::Release);
+                door.ring();
+            });
+        };
         thread::Builder::new().name("inforce-bell".into()).spawn(listen)?;
         let host = clock.host().map(|host| (host, watch));
         Ok(Some(Self { awaited, served: 0, timed: None, current: 0, began_at: Moment::ZERO, host }))
-    }
-
-    /// Returns once a check has called for a round.
-    pub(crate) async fn called(rounds: &mut Option<Self>) {
-        if let Some(rounds) = rounds
-            && rounds.awaited.changed().await.is_ok()
-        {
-            return;
-        }
-        pending().await
     }
 
     /// How long checks have waited for `round`, which is now confirmed, if any have.
@@ -80,21 +77,19 @@ impl Rounds {
         Some(boottime().since(began_at))
     }
 
-    /// Call it after each event, and before the replica's effects are carried out.
+    /// Call it after each batch of events, and before the replica's effects are carried out.
     /// If the replica had to be renamed, this returns the incarnation that it was.
-    pub(crate) fn advance(&mut self, gate: &Gate, replica: &mut Replica) -> Option<Incarnation> {
-        let renamed = self.host.as_mut().and_then(|(host, watch)| {
-            gate.set_host_anchor(read_host(&**host, watch));
-            let now = boottime();
-            watch.take_break(now).then(|| replica.rename(now, new_incarnation()))
-        });
-        self.begin_if_due(gate, replica);
-        renamed
+    pub(crate) fn watch_host(&mut self, gate: &Gate, replica: &mut Replica) -> Option<Incarnation> {
+        let (host, watch) = self.host.as_mut()?;
+        gate.set_host_anchor(read_host(&**host, watch));
+        let now = boottime();
+        watch.take_break(now).then(|| replica.rename(now, new_incarnation()))
     }
 
-    fn begin_if_due(&mut self, gate: &Gate, replica: &mut Replica) {
+    /// Call it before each of the replica's ticks.
+    pub(crate) fn begin_if_due(&mut self, gate: &Gate, replica: &mut Replica) {
         let now = boottime();
-        let is_awaited = *self.awaited.borrow_and_update() > self.served;
+        let is_awaited = self.awaited.load(Ordering::Acquire) > self.served;
         if is_awaited && replica.can_begin_round(now) || now >= self.began_at + LONGEST_ROUND {
             self.current += 1;
             self.began_at = now;

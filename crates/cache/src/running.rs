@@ -1,13 +1,13 @@
-//! Starts and stops a cache's thread, and reports the cache's progress.
+//! Starts and stops a cache's threads, and reports the cache's progress.
 
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use inforce_protocol::{ClockTrust, FoundingRecord, NodeName, Position};
+use inforce_protocol::{ClockTrust, FoundingRecord, Position, RelayId};
 use tokio::runtime::Builder;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
@@ -23,7 +23,7 @@ pub enum CacheError {
     /// The region could not be made or written. A mere lack of shared memory stops no cache.
     #[error(transparent)]
     Region(#[from] inforce_index::WriteError),
-    /// The cache's thread or timer could not be started, or another cache owns its directory.
+    /// The cache's threads could not be started, or another cache owns its directory.
     #[error("cannot start the cache: {0}")]
     Start(#[from] io::Error),
     /// A bug.
@@ -38,8 +38,10 @@ pub struct Progress {
     pub record: Option<FoundingRecord>,
     /// The position that workers can see.
     pub position: Position,
-    /// The node that the log comes from.
-    pub feeder: Option<NodeName>,
+    /// The relay that its leases and the log come from.
+    pub relay: Option<RelayId>,
+    /// The length of its last lease.
+    pub lease: Duration,
     /// Snapshots downloaded since the start.
     pub snapshots: u64,
     /// How often the nodes have turned out to have another history (H1).
@@ -87,12 +89,20 @@ impl RunningCache {
         let (publish, progress) =
             watch::channel(Progress { clock: config.clock.trust(), ..Progress::default() });
         let supervisor = Supervisor { config, board, stop: Arc::clone(&stop), progress: publish };
-        let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
-            // Spawned, because the runtime polls every socket each time it returns to `block_on`.
-            let ended = runtime.block_on(runtime.spawn(supervisor.run()));
+        let tasks = runtime.handle().clone();
+        let (finish, finished) = oneshot::channel::<()>();
+        let errands = thread::Builder::new().name("inforce-errands".into()).spawn(move || {
+            runtime.block_on(finished).ok();
             // A checkpoint or a load that is still under way is of no more use.
             runtime.shutdown_background();
-            ended.unwrap_or(Err(CacheError::Panicked))
+        })?;
+        let thread = thread::Builder::new().name("inforce-cache".into()).spawn(move || {
+            if let Err(error) = inforce_index::prefer_short_slices() {
+                tracing::debug!(%error, "the cache runs with the usual time slices");
+            }
+            let ended = tasks.block_on(supervisor.run());
+            drop(finish);
+            errands.join().map_err(|_| CacheError::Panicked).and(ended)
         })?;
         Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
     }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use inforce_index::machine::HostWatch;
 use inforce_index::{Predecessor, RESTART_WAIT, Reader, WriteError, boottime, close_abandoned};
-use inforce_protocol::Moment;
 use inforce_protocol::cache::Reload;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -14,14 +13,14 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::checkpoint::Checkpoints;
-use crate::driver::Driver;
+use crate::driver::{Driver, Surroundings};
 use crate::handover::Handover;
 use crate::lapses::Lapses;
 use crate::load::Download;
 use crate::region_dir::RegionDir;
 use crate::rounds::read_host;
 use crate::state::State;
-use crate::{Board, CacheError, Config, Layout, Progress, lease_links};
+use crate::{Board, CacheError, Config, Layout, Progress, links};
 
 /// A killed agent keeps its lock until the kernel has torn it down, which a restart can outrun.
 const LOCK_ATTEMPTS: u32 = 100;
@@ -46,10 +45,9 @@ pub(crate) struct Supervisor {
 }
 
 impl Supervisor {
-    /// Runs until told to stop.
+    /// Runs until told to stop. It blocks its thread while it serves, so it must have one to itself.
     pub(crate) async fn run(self) -> Result<(), CacheError> {
         let _tell_owner = self.stop.drop_guard_ref();
-        let started = boottime();
         let mut dir = self.config.layout.path().map(RegionDir::of).transpose()?;
         let mut handover = Handover::new(&self.config);
         if let Some(path) = self.config.layout.path() {
@@ -61,7 +59,7 @@ impl Supervisor {
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
         handover.records.post_on(self.board.clone());
-        let mut lapses = Lapses::new(started);
+        let mut lapses = Lapses::new(boottime());
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {
             lapses.loading(boottime());
@@ -71,7 +69,7 @@ impl Supervisor {
             }
             let began = Instant::now();
             let ended =
-                self.run_incarnation(started, &mut checkpoints, &mut handover, &mut lapses).await;
+                self.run_incarnation(&mut checkpoints, &mut handover, &mut lapses).await;
             if let Err(CacheError::Region(error @ WriteError::NoRoom { needed_mb })) = ended {
                 if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
                     pause = FIRST_PAUSE_FOR_ROOM;
@@ -108,7 +106,6 @@ impl Supervisor {
     /// Loads the state and serves it, until told to stop or until it must be loaded again.
     async fn run_incarnation(
         &self,
-        started: Moment,
         checkpoints: &mut Checkpoints,
         handover: &mut Handover,
         lapses: &mut Lapses,
@@ -126,9 +123,8 @@ impl Supervisor {
         }
         let _watch = self.publish(&state, &end)?;
         handover.predecessor = None;
-        Driver::new(&self.config, &end, &self.progress, started, state, checkpoints, lapses)
-            .run(handover)
-            .await
+        let Self { config, progress, .. } = self;
+        Driver::new(Surroundings { config, progress, checkpoints, handover, lapses }, state)?.run(&end)
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.
@@ -177,12 +173,11 @@ impl Supervisor {
         }
         let closed = closed?;
         if let Some(predecessor) = closed.as_ref().and_then(Predecessor::incarnation) {
-            for node in &self.config.nodes {
-                tokio::spawn(lease_links::tell_left(
-                    self.config.dialer.clone(),
-                    node.clone(),
-                    predecessor,
-                ));
+            let Config { dialer, nodes, .. } = &self.config;
+            let has_relays = self.config.relays().next().is_some();
+            let nodes = nodes.iter().filter(|_| !has_relays).cloned().map(Into::into);
+            for relay in self.config.relays().chain(nodes) {
+                tokio::spawn(links::tell_left(dialer.clone(), relay, predecessor));
             }
         }
         Ok(closed)

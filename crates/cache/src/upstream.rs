@@ -3,7 +3,7 @@
 use std::fmt;
 
 use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
-use inforce_protocol::{NodeAddress, RelayName, SiteName};
+use inforce_protocol::{NodeAddress, RelayId, RelayName, SiteName};
 
 /// A relay or a node, and the address that it listens on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,6 +15,11 @@ pub struct Upstream {
 }
 
 impl Upstream {
+    /// What the rules call it.
+    pub fn id(&self) -> RelayId {
+        self.site.map_or(RelayId::Node(self.at.name), |_| RelayId::Apart(self.relay_name()))
+    }
+
     /// Who must be at the other end.
     pub fn identity(&self) -> Identity {
         match self.site {
