@@ -36,7 +36,7 @@ def test_it_grants_and_revokes(fake):
 
 
 def test_it_refuses_when_told_to_and_takes_writes_meanwhile(fake):
-    for reason in ["no_majority", "suppressed", "catching_up"]:
+    for reason in ["no_majority", "starting", "catching_up"]:
         assert fake.fake("refuse", reason) == "done"
         assert fake.check("ana") == ["not_current", reason]
         assert fake.many([("ana", "read", "ward/4")], wait_ms=10) == ["not_current", reason]

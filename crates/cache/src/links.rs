@@ -97,7 +97,11 @@ impl Links {
     }
 
     /// Takes the end of a dial, and returns the relay if its link is now open.
-    pub(crate) fn dialed(&mut self, number: u64, wire: Result<Box<Wire>, LinkError>) -> Option<RelayId> {
+    pub(crate) fn dialed(
+        &mut self,
+        number: u64,
+        wire: Result<Box<Wire>, LinkError>,
+    ) -> Option<RelayId> {
         let slot = self.slots.iter_mut().find(|slot| slot.is_dialing(number))?;
         let watched = wire.and_then(|wire| {
             let added = epoll::add(&self.epoll, &*wire, EventData::new_u64(number), EventFlags::IN);
@@ -142,7 +146,8 @@ impl Links {
         wires.retain(|wire| rustix::net::shutdown(&**wire, rustix::net::Shutdown::Write).is_ok());
         let end = boottime() + LEAVE_TIMEOUT;
         while !wires.is_empty() && boottime() < end {
-            let mut sockets = Vec::from_iter(wires.iter().map(|it| PollFd::new(&**it, PollFlags::IN)));
+            let mut sockets =
+                Vec::from_iter(wires.iter().map(|it| PollFd::new(&**it, PollFlags::IN)));
             poll(&mut sockets, Some(&timespec(end.since(boottime())))).ok();
             let is_open = |read| matches!(read, Ok(1..) | Err(Errno::AGAIN | Errno::INTR));
             wires.retain(|wire| is_open(rustix::io::read(&**wire, &mut [0; 16 << 10])));

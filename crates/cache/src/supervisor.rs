@@ -68,8 +68,7 @@ impl Supervisor {
                 handover.records.post();
             }
             let began = Instant::now();
-            let ended =
-                self.run_incarnation(&mut checkpoints, &mut handover, &mut lapses).await;
+            let ended = self.run_incarnation(&mut checkpoints, &mut handover, &mut lapses).await;
             if let Err(CacheError::Region(error @ WriteError::NoRoom { needed_mb })) = ended {
                 if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
                     pause = FIRST_PAUSE_FOR_ROOM;
@@ -124,7 +123,8 @@ impl Supervisor {
         let _watch = self.publish(&state, &end)?;
         handover.predecessor = None;
         let Self { config, progress, .. } = self;
-        Driver::new(Surroundings { config, progress, checkpoints, handover, lapses }, state)?.run(&end)
+        Driver::new(Surroundings { config, progress, checkpoints, handover, lapses }, state)?
+            .run(&end)
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.

@@ -15,7 +15,7 @@
 //! A check that starts after a change was acknowledged reflects that change, or is refused. It
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
 //! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
-//! On a virtual machine that trusts no clock, each check waits for a round trip to the nodes.
+//! On a virtual machine that trusts no clock, each check waits for a round trip to its relay.
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 //! With the feature `conditions`, a model's conditions are evaluated. That allocates.
 

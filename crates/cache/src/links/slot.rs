@@ -91,7 +91,10 @@ impl Dialing {
                 sleep(pause).await;
             }
             let link = backoff::dial(&dialer, &to, Purpose::Lease, 0).await;
-            door.deliver(Delivery::Dialed(number, link.and_then(|it| it.into_wire().map(Box::new))));
+            door.deliver(Delivery::Dialed(
+                number,
+                link.and_then(|it| it.into_wire().map(Box::new)),
+            ));
         });
         Dial { number, begins: boottime() + pause, _task: AbortOnDropHandle::new(task) }
     }
@@ -147,7 +150,8 @@ impl Slot {
 
     pub(super) fn hurry(&mut self, now: Moment, dialing: &mut Dialing) {
         self.dials.retain(|dial| dial.begins <= now);
-        if !self.is_open() && self.dials.last().is_none_or(|dial| now >= dial.begins + STUCK_AFTER) {
+        if !self.is_open() && self.dials.last().is_none_or(|dial| now >= dial.begins + STUCK_AFTER)
+        {
             self.dials.push(dialing.start(&self.upstream, Duration::ZERO));
         }
     }

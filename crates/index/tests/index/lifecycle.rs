@@ -22,10 +22,10 @@ fn take_over(place: &std::path::Path) -> Option<inforce_protocol::Incarnation> {
 fn a_new_region_refuses_and_says_why() {
     let writer = Writer::create(None, Origin(1), INCARNATION).unwrap();
     assert_eq!(check(&writer.reader(), ANA_READS_CHART), Err(ReadError::Lapsed(Reason::Starting)));
-    writer.gate().explain(Reason::Suppressed);
+    writer.gate().explain(Reason::CatchingUp);
     assert_eq!(
         check(&writer.reader(), ANA_READS_CHART),
-        Err(ReadError::Lapsed(Reason::Suppressed))
+        Err(ReadError::Lapsed(Reason::CatchingUp))
     );
 }
 
