@@ -3,15 +3,16 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use inforce_faults::{Flow, Wipe};
+use inforce_faults::{Flow, ProcessFault, Wipe};
 use inforce_local::Process;
-use inforce_protocol::MAX_LEASE;
+use inforce_protocol::{DEFAULT_LONGEST_LEASE, MAX_LEASE};
 use inforce_worker::{Cache, Reason, Refusal};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, eventually, final_log, lease_if_fixed, logged, reader};
+use crate::harness::{Cluster, LEASE, Worker, eventually, final_log, lease_if_fixed, leases_are_fixed, logged, reader};
+use crate::in_force::SLACK;
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
@@ -118,77 +119,39 @@ async fn a_checkpoint_from_before_the_nodes_snapshots_is_still_of_use_after_a_po
     assert_eq!(log.matches("downloaded a snapshot").count(), 1, "{log}");
 }
 
-#[tokio::test]
-async fn an_agent_that_keeps_crashing_is_suppressed_until_it_stops() {
-    const DOWNTIME: Duration = Duration::from_secs(1);
-    const UPTIME: Duration = Duration::from_secs(2);
+/// One server fails so many `times`, and is `down` and then `up` for that long each time.
+async fn flapping_costs_little(fault: ProcessFault, times: usize, down: Duration, up: Duration) {
     let cluster = Cluster::start(3).await;
     let server = cluster.server(0);
     let mut worker = cluster.worker(0);
     let ana = reader("ana");
-    let crashes = async |_: &_| {
-        for crash in 0..5 {
-            server.kill();
-            sleep(DOWNTIME).await;
-            server.start().unwrap();
-            sleep(UPTIME).await;
-            match crash {
-                0 => assert_eq!(worker.check(&ana).await, Deny, "one crash is forgiven"),
-                1 => {}
-                _ => assert_eq!(worker.check(&ana).await, Refused, "after crash {crash}"),
-            }
+    let longest = if leases_are_fixed() { LEASE } else { DEFAULT_LONGEST_LEASE };
+    let flaps = async |_: &_| {
+        for (time, expected) in (0..times).zip([Allow, Deny].into_iter().cycle()) {
+            let change = if expected == Allow { ana.clone().grant() } else { ana.clone().revoke() };
+            assert!(fault.inject(&[&server]).await);
+            let outage = async {
+                sleep(down).await;
+                fault.heal(&server).unwrap();
+                sleep(up).await;
+            };
+            let waited = Duration::from_millis(tokio::join!(cluster.write([change]), outage).0.waited_ms);
+            assert!(waited < longest + SLACK, "fault {time} cost a write {waited:?}");
+            assert_eq!(worker.check(&ana).await, expected, "after fault {time}");
         }
-        sleep(Duration::from_secs(5) - UPTIME).await;
-        assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last start");
     };
-    cluster.under_load(crashes).await;
+    cluster.under_load(flaps).await;
 }
 
-/// No node finds it silent for a lease, and each healthy period clears its debt.
 #[tokio::test]
-async fn an_agent_that_keeps_pausing_briefly_is_suppressed_until_it_stops() {
-    const PAUSE: Duration = Duration::from_millis(750);
-    const HEALTHY: Duration = Duration::from_millis(2_200);
-    let cluster = Cluster::start(3).await;
-    let server = cluster.server(0);
-    let mut worker = cluster.worker(0);
-    let ana = reader("ana");
-    let pauses = async |_: &_| {
-        for pause in 0..7 {
-            server.freeze();
-            sleep(PAUSE).await;
-            server.thaw();
-            sleep(HEALTHY).await;
-            match pause {
-                0 => assert_eq!(worker.check(&ana).await, Deny, "one pause is forgiven"),
-                1..5 => {}
-                _ => assert_eq!(worker.check(&ana).await, Refused, "after pause {pause}"),
-            }
-        }
-        sleep(Duration::from_secs(5) - HEALTHY).await;
-        assert_eq!(worker.check(&ana).await, Deny, "five seconds after its last pause");
-    };
-    cluster.under_load(pauses).await;
+async fn an_agent_that_keeps_crashing_costs_writes_one_lease_and_answers_in_between() {
+    flapping_costs_little(ProcessFault::Kill, 5, Duration::from_secs(1), Duration::from_secs(2)).await;
 }
 
-/// As under a backup of its machine. No suppression could last until the next pause.
 #[tokio::test]
-async fn an_agent_whose_pauses_are_far_apart_is_never_suppressed() {
-    let cluster = Cluster::start(3).await;
-    let server = cluster.server(0);
-    let mut worker = cluster.worker(0);
-    let ana = reader("ana");
-    let pauses = async |_: &_| {
-        for pause in 0..5 {
-            server.freeze();
-            sleep(Duration::from_millis(1_100)).await;
-            server.thaw();
-            sleep(Duration::from_secs(1)).await;
-            assert_eq!(worker.check(&ana).await, Deny, "after pause {pause}");
-            sleep(Duration::from_millis(3_400)).await;
-        }
-    };
-    cluster.under_load(pauses).await;
+async fn an_agent_that_keeps_pausing_costs_writes_one_lease_and_answers_in_between() {
+    let [pause, healthy] = [750, 1_000].map(Duration::from_millis);
+    flapping_costs_little(ProcessFault::Freeze, 7, pause, healthy).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{Cluster, LEASE, Worker, eventually, leases_are_fixed, logged, reader};
 
 /// For the commit, the vouches and the scheduler, on top of a lease.
-const SLACK: Duration = Duration::from_millis(500);
+pub(crate) const SLACK: Duration = Duration::from_millis(500);
 
 #[tokio::test]
 async fn every_worker_sees_a_change_on_its_first_check_after_the_acknowledgement() {
