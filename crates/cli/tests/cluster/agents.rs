@@ -11,7 +11,9 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, LEASE, Worker, eventually, final_log, lease_if_fixed, leases_are_fixed, logged, reader};
+use crate::harness::{
+    Cluster, LEASE, Worker, eventually, final_log, lease_if_fixed, leases_are_fixed, logged, reader,
+};
 use crate::in_force::SLACK;
 
 #[tokio::test]
@@ -135,7 +137,8 @@ async fn flapping_costs_little(fault: ProcessFault, times: usize, down: Duration
                 fault.heal(&server).unwrap();
                 sleep(up).await;
             };
-            let waited = Duration::from_millis(tokio::join!(cluster.write([change]), outage).0.waited_ms);
+            let waited =
+                Duration::from_millis(tokio::join!(cluster.write([change]), outage).0.waited_ms);
             assert!(waited < longest + SLACK, "fault {time} cost a write {waited:?}");
             assert_eq!(worker.check(&ana).await, expected, "after fault {time}");
         }
@@ -145,7 +148,8 @@ async fn flapping_costs_little(fault: ProcessFault, times: usize, down: Duration
 
 #[tokio::test]
 async fn an_agent_that_keeps_crashing_costs_writes_one_lease_and_answers_in_between() {
-    flapping_costs_little(ProcessFault::Kill, 5, Duration::from_secs(1), Duration::from_secs(2)).await;
+    flapping_costs_little(ProcessFault::Kill, 5, Duration::from_secs(1), Duration::from_secs(2))
+        .await;
 }
 
 #[tokio::test]
