@@ -49,7 +49,11 @@ impl Feed {
     }
 
     /// See [`Window::next_after`].
-    pub fn next_after(&self, position: Position, max_bytes: usize) -> Result<Option<Stretch>, Gone> {
+    pub fn next_after(
+        &self,
+        position: Position,
+        max_bytes: usize,
+    ) -> Result<Option<Stretch>, Gone> {
         let window = &self.recent.borrow().window;
         window.next_after(position, window.end(), max_bytes)
     }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
-use inforce_protocol::{CacheView, Moment, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch};
+use inforce_protocol::{
+    CacheView, Moment, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -140,7 +142,8 @@ impl Granting {
             it.silent.extend(awaited(it));
             it.answers.retain(|_, answer| answer.at.elapsed() < ANSWERS_KEPT_FOR);
         });
-        let list = |it: &SurveyedCaches| SurveyedCaches { is_fresh: it.survey >= survey, ..it.clone() };
+        let list =
+            |it: &SurveyedCaches| SurveyedCaches { is_fresh: it.survey >= survey, ..it.clone() };
         self.surveys.borrow().answers.values().map(list).collect()
     }
 

@@ -60,7 +60,12 @@ impl RelayServer {
         let relay = match member {
             Identity::Node(name) => RelayId::Node(name),
             Identity::Relay { name, .. } => RelayId::Apart(name),
-            _ => return Err(LinkError::Forbidden { identity: member.into(), purpose: Purpose::Uplink }),
+            _ => {
+                return Err(LinkError::Forbidden {
+                    identity: member.into(),
+                    purpose: Purpose::Uplink,
+                });
+            }
         };
         let incarnations = &self.lender.incarnations;
         let allowance = incarnations.allowance(Instant::now(), &member);

@@ -38,7 +38,9 @@ pub struct Snapshots {
 
 impl Snapshots {
     /// `pin` gives the latest state, if there is one. It is called on a thread that may block.
-    pub fn new<S: PinnedState + 'static>(pin: impl Fn() -> Option<S> + Send + Sync + 'static) -> Self {
+    pub fn new<S: PinnedState + 'static>(
+        pin: impl Fn() -> Option<S> + Send + Sync + 'static,
+    ) -> Self {
         Self { pin: Arc::new(move || Some(Box::new(pin()?))), kept: Mutex::default() }
     }
 

@@ -221,7 +221,8 @@ pub(crate) mod tests {
     fn ranges_from(window: &Window, mut sent: u64) -> usize {
         let mut count = 0;
         let mut has = sent;
-        while let Some(next) = window.next_after(Position(sent), window.end(), PART_BYTES).unwrap() {
+        while let Some(next) = window.next_after(Position(sent), window.end(), PART_BYTES).unwrap()
+        {
             for &entry in next.range.delta.as_chunks().0 {
                 assert!(u64::from_le_bytes(entry) <= has + 1, "an entry is left out");
                 has = has.max(u64::from_le_bytes(entry));

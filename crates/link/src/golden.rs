@@ -3,7 +3,8 @@
 use inforce_golden::Golden;
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{
-    Foundings, FromFeeder, FromNode, FromRelay, Head, RecordRequest, ToFeeder, ToNode, ToRelay, Version,
+    Foundings, FromFeeder, FromNode, FromRelay, Head, RecordRequest, ToFeeder, ToNode, ToRelay,
+    Version,
 };
 
 use crate::chunk::Chunk;

@@ -138,7 +138,11 @@ mod tests {
             applied: Mark { position: Position(u64::MAX), hash: u64::MAX },
             want: Want::Lease { length: Duration::MAX, least: Duration::MAX, at_once: true },
             follow: Some(u32::MAX),
-            health: Health { term: u64::MAX, generation: Some(Generation(u64::MAX)), ..Health::default() },
+            health: Health {
+                term: u64::MAX,
+                generation: Some(Generation(u64::MAX)),
+                ..Health::default()
+            },
         }))
     }
 

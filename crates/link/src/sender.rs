@@ -76,12 +76,12 @@ impl Sender {
 
     /// Returns whether the kernel has everything.
     pub(crate) fn write_once(&mut self) -> io::Result<bool> {
-            let mut tls = self.session.lock();
-            encrypt(&mut self.queued, &mut tls)?;
-            match tls.write_tls(&mut NonBlocking(&self.socket)) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
-                _ => Ok(self.queued.is_empty() && !tls.wants_write()),
-            }
+        let mut tls = self.session.lock();
+        encrypt(&mut self.queued, &mut tls)?;
+        match tls.write_tls(&mut NonBlocking(&self.socket)) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(self.queued.is_empty() && !tls.wants_write()),
+        }
     }
 }
 

@@ -134,7 +134,8 @@ impl RosterDriver<'_> {
         let links = self.writer.credentials.open_links();
         let linked = BTreeSet::from_iter(links.iter().filter_map(|(peer, _)| peer.server()));
         let caches = leases.caches().await.into_iter();
-        let servers = caches.filter(|(_, site, it)| site.is_none() && !it.refusing).map(|it| it.2.name);
+        let servers =
+            caches.filter(|(_, site, it)| site.is_none() && !it.refusing).map(|it| it.2.name);
         let server = servers.filter(|it| !linked.contains(it)).min().map(|it| it.to_string());
         let relay = leases.relays().into_iter().find(|it| !it.is_linked && it.site.is_some());
         match server.or(relay.map(|it| it.id.to_string())) {

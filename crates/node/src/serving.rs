@@ -47,7 +47,11 @@ pub(crate) fn start(
     let relay = Relay::start(inforce_relay::Config {
         dialer: dialer.clone(),
         nodes: Vec::new(),
-        own_node: Some(OwnNode { name: leases.name, granting: granting.clone(), feed: feed.clone() }),
+        own_node: Some(OwnNode {
+            name: leases.name,
+            granting: granting.clone(),
+            feed: feed.clone(),
+        }),
         clock: MachineClock::of(terms.clock).trust(),
         longest_lease: terms.longest_lease,
         threads: NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN),

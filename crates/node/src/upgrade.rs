@@ -43,7 +43,8 @@ pub(crate) async fn raise_version(writer: Arc<Writer>) {
         // A node that grants has applied every earlier change to the list of nodes (N4).
         if writer.leads()
             && writer.leases.is_granting()
-            && let Some(version) = newer.find(|&it| not_speaking(it, credentials, &writer.leases, nodes).is_empty())
+            && let Some(version) =
+                newer.find(|&it| not_speaking(it, credentials, &writer.leases, nodes).is_empty())
             && let Err(error) = writer.log.propose(Command::Upgrade(version).encode()).await
         {
             tracing::debug!(%error, "cannot raise the cluster version");

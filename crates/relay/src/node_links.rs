@@ -61,7 +61,8 @@ pub(crate) async fn keep_linked(relay: Arc<Relay>) {
             tasks.entry(node.clone()).or_insert_with(|| {
                 let keep = |purpose| keep_open(relay.clone(), node.clone(), purpose);
                 let uplink = relay.runtimes.leases.spawn(keep(Purpose::Uplink));
-                [uplink, relay.runtimes.feeds.spawn(keep(Purpose::Follow))].map(AbortOnDropHandle::new)
+                [uplink, relay.runtimes.feeds.spawn(keep(Purpose::Follow))]
+                    .map(AbortOnDropHandle::new)
             });
         }
     }
@@ -181,7 +182,9 @@ async fn hear_grants(entry: &Entry<'_>, mut link: Receiver) -> Result<Infallible
         loop {
             match link.receive().await? {
                 FromNode::Grant(grant) => relay.with_upstream(|it, now| it.grant(now, node, grant)),
-                FromNode::Records(records) => relay.with_upstream(|it, _| it.records(node, records)),
+                FromNode::Records(records) => {
+                    relay.with_upstream(|it, _| it.records(node, records))
+                }
                 FromNode::Survey(number) => _ = survey.send_replace(number),
             }
         }
@@ -211,8 +214,12 @@ async fn hear_ranges(entry: &Entry<'_>, mut link: Receiver) -> Result<Infallible
         let message = link.receive_or_progress().await?;
         match message.map(|it| parts.assemble(it)).transpose()?.flatten() {
             None => relay.with_upstream(|it, now| it.bytes_arrived(now, node)),
-            Some(FromFeeder::Range(range)) => relay.with_upstream(|it, now| it.range(now, node, range)),
-            Some(FromFeeder::Start(head)) => relay.with_upstream(|it, now| it.start(now, node, head)),
+            Some(FromFeeder::Range(range)) => {
+                relay.with_upstream(|it, now| it.range(now, node, range))
+            }
+            Some(FromFeeder::Start(head)) => {
+                relay.with_upstream(|it, now| it.start(now, node, head))
+            }
             Some(FromFeeder::Compacted) => relay.with_upstream(|it, now| it.compacted(now, node)),
             // V1: before any range of that version can be sent to an older cache.
             Some(FromFeeder::Version(version)) => relay.dialer.credentials().upgrade(version),
@@ -227,7 +234,10 @@ pub(crate) struct Parts(BytesMut);
 
 impl Parts {
     /// Keeps a part, and gives any other message back. A range then has all of its delta.
-    pub(crate) fn assemble(&mut self, message: FromFeeder) -> Result<Option<FromFeeder>, LinkError> {
+    pub(crate) fn assemble(
+        &mut self,
+        message: FromFeeder,
+    ) -> Result<Option<FromFeeder>, LinkError> {
         match message {
             FromFeeder::Part(_) if self.0.len() > MAX_DELTA_BYTES => {
                 Err(LinkError::TooLarge { bytes: self.0.len(), limit: MAX_DELTA_BYTES })

@@ -184,7 +184,10 @@ async fn fetch(
                 if (range.span.after..range.span.upto).contains(&earlier.end()) =>
             {
                 // The last may reach beyond the relay's own head.
-                range.membership.as_ref().inspect(|it| relay.dialer.credentials().revoke(&it.revoked));
+                range
+                    .membership
+                    .as_ref()
+                    .inspect(|it| relay.dialer.credentials().revoke(&it.revoked));
                 earlier.push(range);
             }
             Some(FromFeeder::Compacted) => return Ok(Err(Gone)),

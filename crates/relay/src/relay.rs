@@ -161,7 +161,12 @@ impl Relay {
             mailbox.post(Mail::Survey(answer));
             answered
         };
-        join_all(self.mailboxes[..used].iter().map(ask)).await.into_iter().flatten().flatten().collect()
+        join_all(self.mailboxes[..used].iter().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .collect()
     }
 }
 

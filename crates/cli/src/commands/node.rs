@@ -18,8 +18,8 @@ use crate::https::Https;
 use crate::member::{Granting, Member};
 use crate::output::Output;
 use crate::startup::{
-    become_member, go_first, purge_in_the_background, reserve_open_files, start_again, told_to_stop,
-    wait_for_port,
+    become_member, go_first, purge_in_the_background, reserve_open_files, start_again,
+    told_to_stop, wait_for_port,
 };
 use crate::watermarks;
 

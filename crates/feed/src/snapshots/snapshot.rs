@@ -65,7 +65,12 @@ impl Snapshot {
         self.until_withdrawn(self.send_rest(&mut link, 0, shares)).await
     }
 
-    async fn send_rest(&self, link: &mut Link, skipped: usize, shares: &Shares) -> Result<(), LinkError> {
+    async fn send_rest(
+        &self,
+        link: &mut Link,
+        skipped: usize,
+        shares: &Shares,
+    ) -> Result<(), LinkError> {
         link.limit_unsent(Shares::UNSENT_BYTES)?;
         let download = shares.begin(link.peer_certificate().holder.clone());
         self.frames.send_in_turn(link, skipped, || download.turn()).await

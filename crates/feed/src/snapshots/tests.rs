@@ -42,7 +42,14 @@ async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
     let snapshot = snapshot.clone();
     tokio::spawn(async move {
         let link = acceptor.accept(listener.accept().await?.0).await?.link;
-        snapshot.share(name, Offer { port: 1, ticket: Ticket([0; 16]) }, link, &crate::Shares::default()).await
+        snapshot
+            .share(
+                name,
+                Offer { port: 1, ticket: Ticket([0; 16]) },
+                link,
+                &crate::Shares::default(),
+            )
+            .await
     });
     let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());
     let mut link = dialer.dial(&node, Purpose::Share).await.unwrap();

@@ -45,7 +45,9 @@ impl Records {
                         purpose: Purpose::Records,
                     });
                 }
-                (RecordRequest::Show(asker), None) => link.send(&self.granting.shown_to(asker)).await?,
+                (RecordRequest::Show(asker), None) => {
+                    link.send(&self.granting.shown_to(asker)).await?
+                }
                 (RecordRequest::List, None) => {
                     let mut histories = self.heard.lock().all();
                     histories.extend(self.own());

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use inforce_feed::SurveyedCaches;
 use inforce_log::CachesSeen;
-use inforce_protocol::{CacheView, GRACE_PERIOD, Position, RelayId, RelayView, SiteName, Standing, Version};
+use inforce_protocol::{
+    CacheView, GRACE_PERIOD, Position, RelayId, RelayView, SiteName, Standing, Version,
+};
 use tokio::time::{sleep, timeout};
 
 use super::Leases;

@@ -7,7 +7,9 @@ use inforce_link::{Authority, Credentials, Identity};
 use inforce_log::WallClock;
 use inforce_protocol::ClockSetting::Steady;
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Author, Incarnation, MAX_LEASE, RelayId, RelayRequest, Report, Roster, ToNode};
+use inforce_protocol::{
+    Author, Incarnation, MAX_LEASE, RelayId, RelayRequest, Report, Roster, ToNode,
+};
 use tokio::runtime::Builder;
 
 use super::*;
@@ -31,9 +33,16 @@ fn lease(leases: &Leases) -> Option<u64> {
         applied: Default::default(),
         census: Default::default(),
     };
-    let request = RelayRequest { report, id: Default::default(), follows: 0, origin: None, length: MAX_LEASE };
+    let request = RelayRequest {
+        report,
+        id: Default::default(),
+        follows: 0,
+        origin: None,
+        length: MAX_LEASE,
+    };
     let relay = RelayId::Node(name(0));
-    let hear = |grantor: &mut Grantor, now| grantor.hear(now, relay, None, &ToNode::Request(request));
+    let hear =
+        |grantor: &mut Grantor, now| grantor.hear(now, relay, None, &ToNode::Request(request));
     let grant = leases.granting.update(hear)?;
     grant.lease.map(|_| grant.unix_ms)
 }
@@ -49,14 +58,7 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
     for (nodes, is_replaying) in [1, 3, 5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
         let lock = tempfile::tempfile().unwrap();
-        let leases = start(
-            name(0),
-            data.path(),
-            lock,
-            &dialer,
-            &runtimes,
-            Steady,
-        );
+        let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
         let roster = Roster((0..nodes).map(name).collect());
         let membership = Arc::new(Membership { roster, ..Membership::default() });
         let mut head = Head { history: Default::default(), membership };
@@ -91,8 +93,7 @@ fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_la
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases =
-        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
+    let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
     leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
@@ -118,8 +119,7 @@ fn a_leaders_word_counts_although_it_came_before_the_node_knew_who_leads() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases =
-        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
+    let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     leases.hear_finding(name(1), Position(7));
 
     let leader = Cell::new(None);
@@ -142,8 +142,7 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
     let runtimes = Runtimes::start().unwrap();
     let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
-    let leases =
-        start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
+    let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     assert!(!leases.are_all_granting());
 
     let roster = Roster((0..3).map(name).collect());

@@ -37,14 +37,7 @@ fn start() -> Lone {
     let dialer = Dialer::new(credentials.clone(), Vec::new());
     let lock = tempfile::tempfile().unwrap();
     let runtimes = Runtimes::start().unwrap();
-    let leases = crate::leases::start(
-        name,
-        data.path(),
-        lock,
-        &dialer,
-        &runtimes,
-        Steady,
-    );
+    let leases = crate::leases::start(name, data.path(), lock, &dialer, &runtimes, Steady);
     leases.confirm_read_index(Position::ZERO);
     let (feed, batcher) = Feed::start(data.path(), leases.granting.clone()).unwrap();
     let (trail_writer, trail) = TrailWriter::start(&data.path().join("audit")).unwrap();

@@ -17,6 +17,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
+use tokio::net::TcpSocket;
+
 use super::*;
 use crate::write::admission::{Demand, Purpose};
 use crate::write::{Proposal, WriteError};

@@ -22,7 +22,11 @@ struct Document;
 
 type Watched = State<(Arc<Relay>, Arc<Region>)>;
 
-pub(super) async fn serve(listener: Listener, relay: Arc<Relay>, region: Arc<Region>) -> Infallible {
+pub(super) async fn serve(
+    listener: Listener,
+    relay: Arc<Relay>,
+    region: Arc<Region>,
+) -> Infallible {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(alive))
         .routes(routes!(ready))

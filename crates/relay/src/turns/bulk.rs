@@ -51,7 +51,8 @@ impl Bulk {
     }
 
     fn has_room(&mut self, now: Moment, peers: &[Option<Box<Peer>>]) -> bool {
-        let is_full = |it: &Self| it.under_way.iter().map(|it| it.2).sum::<usize>() >= it.most_bytes;
+        let is_full =
+            |it: &Self| it.under_way.iter().map(|it| it.2).sum::<usize>() >= it.most_bytes;
         if is_full(self) {
             self.under_way.retain_mut(|(link, sent_at, bytes)| {
                 let peer = peers[*link].as_ref().filter(|_| now.since(*sent_at) < LONGEST_WAY);
@@ -98,7 +99,8 @@ impl Turns {
 
     /// What `peer` is to be sent next, or how long it must wait.
     fn next_piece(&self, peer: &mut Peer) -> Result<Option<FromRelay>, Duration> {
-        if let (None, Some((sent, upto)), Some(debt)) = (&peer.unsent, peer.owed(), &mut peer.debt) {
+        if let (None, Some((sent, upto)), Some(debt)) = (&peer.unsent, peer.owed(), &mut peer.debt)
+        {
             let next = match self.relay.past.next_after(sent, upto, PART_BYTES) {
                 Next::Stretch(next) => next,
                 Next::Later => {

@@ -122,7 +122,12 @@ impl Peer {
         match &mut self.debt {
             Some(debt) if debt.upto == after => debt.upto = upto,
             debt => {
-                *debt = Some(Debt { sent: Some(after), upto, followed: Instant::now(), download: None });
+                *debt = Some(Debt {
+                    sent: Some(after),
+                    upto,
+                    followed: Instant::now(),
+                    download: None,
+                });
             }
         }
     }
