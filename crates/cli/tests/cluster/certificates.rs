@@ -1,20 +1,18 @@
 //! Mutual TLS between members: roles, renewal, revocation and foreign authorities.
 
-use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use inforce_api::WriteRequest;
 use inforce_index::Reader;
 use inforce_link::{
     Acceptor, Arrival, Certificate, Credentials, Dialer, Frame, Link, LinkError, NodeAddress,
     Purpose,
 };
 use inforce_protocol::{
-    FromFeeder, FromGrantor, Health, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Mark,
-    Origin, RequestId, ToFeeder, ToGrantor, Withheld,
+    CacheRequest, FromFeeder, FromRelay, Grant, Incarnation, MAX_LEASE, Mark, Origin, Readiness,
+    RequestId, ToFeeder, ToRelay, Want,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -22,33 +20,43 @@ use tokio::net::TcpListener;
 use tokio::process::Command;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, eventually, lease_if_fixed, reader};
+use crate::harness::{Cluster, TIMEOUT, eventually, lease_if_fixed, reader};
 
 pub(crate) fn dialer(tls: &Path) -> Dialer {
     Dialer::new(Credentials::load(tls).unwrap(), Vec::new())
 }
 
-fn request(incarnation: u8) -> LeaseRequest {
-    let incarnation = Incarnation([incarnation; 16]);
-    let length = MAX_LEASE.try_into().unwrap();
-    LeaseRequest {
-        incarnation,
+pub(crate) fn numbered(number: u64) -> RequestId {
+    RequestId { number, ..RequestId::default() }
+}
+
+/// Asks only how the relay is.
+fn probe(incarnation: u8) -> CacheRequest {
+    CacheRequest {
+        incarnation: Incarnation([incarnation; 16]),
         id: Default::default(),
-        length,
-        applied: Default::default(),
+        origin: Origin::default(),
+        applied: Mark::default(),
+        want: Want::News,
+        follow: None,
         health: Default::default(),
     }
 }
 
-async fn ask(link: &mut Link, incarnation: u8) -> Result<LeaseReply, LinkError> {
-    link.send(&ToGrantor::Request(request(incarnation))).await?;
-    next_reply(link).await
+/// Asks at once for the longest lease, and for the whole log of `origin`.
+pub(crate) fn subscription(origin: Origin) -> CacheRequest {
+    let want = Want::Lease { length: MAX_LEASE, least: Duration::ZERO, at_once: true };
+    CacheRequest { origin, want, follow: Some(1), ..probe(0) }
 }
 
-async fn next_reply(link: &mut Link) -> Result<LeaseReply, LinkError> {
+/// The grant that answers `request`. None of the log may come before it.
+pub(crate) async fn ask(link: &mut Link, request: CacheRequest) -> Result<Grant, LinkError> {
+    link.send(&ToRelay::Request(request)).await?;
     loop {
-        if let FromGrantor::Reply(reply) = link.receive().await? {
-            return Ok(reply);
+        match link.receive_within(TIMEOUT).await? {
+            FromRelay::Grant(grant) if grant.id == request.id => return Ok(grant),
+            FromRelay::Range(_) | FromRelay::Part(_) => panic!("it was sent some of the log"),
+            _ => {}
         }
     }
 }
@@ -59,7 +67,9 @@ async fn a_caches_certificate_cannot_speak_raft_vouch_write_or_run_a_node() {
     let cache = dialer(&cluster.server(0).tls);
     let node = &cluster.nodes()[0];
     // Proposals reach the leader over Raft links, and the HTTP API takes no certificate at all.
-    for purpose in [Purpose::Raft, Purpose::Vouch, Purpose::Operate] {
+    for purpose in
+        [Purpose::Raft, Purpose::Vouch, Purpose::Operate, Purpose::Uplink, Purpose::Follow]
+    {
         let refused = cache.dial(&node.address, purpose).await.unwrap_err();
         assert!(matches!(refused, LinkError::Forbidden { .. }), "{purpose}: {refused}");
     }
@@ -74,20 +84,15 @@ async fn lie_about(
     liar: &Dialer,
     node: &NodeAddress,
 ) -> Result<(), LinkError> {
-    let mut lease = liar.dial(node, Purpose::Lease).await?;
-    let mut applied = Mark::default();
-    let mut origin = Origin::default();
-    for id in (0..2).map(RequestId::from) {
-        let length = Duration::from_millis(20).try_into().unwrap();
-        let health = Health::default();
-        let request = LeaseRequest { incarnation: victim, id, length, applied, health };
-        lease.send(&ToGrantor::Request(request)).await?;
-        LeaseReply { latest: applied, origin, .. } = next_reply(&mut lease).await?;
+    let mut link = liar.dial(node, Purpose::Lease).await?;
+    let Grant { latest: applied, origin, .. } = ask(&mut link, probe(0)).await?;
+    let mut link = liar.dial(node, Purpose::Lease).await?;
+    let report = CacheRequest { incarnation: victim, origin, applied, ..probe(0) };
+    for follow in [None, Some(1)] {
+        link.send(&ToRelay::Request(CacheRequest { want: Want::Nothing, follow, ..report }))
+            .await?;
     }
-    let mut feed = liar.dial(node, Purpose::Feed).await?;
-    feed.send(&ToFeeder::Follow { incarnation: victim, origin, applied, relayed: false }).await?;
-    feed.send(&ToFeeder::Applied(applied)).await?;
-    lease.send(&ToGrantor::Left(victim)).await
+    link.send(&ToRelay::Left(victim)).await
 }
 
 #[tokio::test]
@@ -210,74 +215,43 @@ async fn a_node_with_a_wiped_disk_serves_a_revoked_cache_nothing() {
     let dial = async |purpose| thief.dial(&nodes[0].address, purpose).await;
     eventually("it listens", async || dial(Purpose::Lease).await.is_ok()).await;
 
-    let LeaseRequest { incarnation, applied, .. } = request(0);
-    for first in [ToFeeder::Load, ToFeeder::Follow { incarnation, origin, applied, relayed: true }]
-    {
-        let mut feed = dial(Purpose::Feed).await.unwrap();
-        feed.send(&first).await.unwrap();
-        if first == ToFeeder::Load {
-            assert_eq!(
-                feed.receive::<FromFeeder>().await.unwrap(),
-                FromFeeder::Records(Vec::new())
-            );
-        }
-        feed.receive_frame().await.unwrap_err();
-    }
+    let mut feed = dial(Purpose::Feed).await.unwrap();
+    feed.send(&ToFeeder::Load).await.unwrap();
+    assert_eq!(feed.receive::<FromFeeder>().await.unwrap(), FromFeeder::Records(Vec::new()));
+    feed.receive_frame().await.unwrap_err();
     let mut lease = dial(Purpose::Lease).await.unwrap();
     nodes[1..].iter().for_each(|node| node.start().unwrap());
     // It asks all through the repair, until the node learns of the revocation and hangs up.
-    while let Ok(reply) = ask(&mut lease, 0).await {
-        assert_eq!((reply.floor, reply.latest), (Err(Withheld::Starting), Mark::default()));
+    for id in (1..).map(numbered) {
+        let Ok(grant) = ask(&mut lease, CacheRequest { id, ..subscription(origin) }).await else {
+            break;
+        };
+        assert_eq!((grant.lease, grant.readiness), (None, Readiness::Starting));
+        assert_eq!(grant.latest, Mark::default());
     }
     assert!(matches!(dial(Purpose::Lease).await, Err(LinkError::Revoked)));
 }
 
 #[tokio::test]
-async fn relayed_and_direct_requests_share_one_rate_limit() {
-    const A_SECOND: f64 = 100.0;
-    let cluster = Cluster::start_with(|config| {
-        config.servers = 1;
-        config.node_args = vec!["--caches-per-server=2".into()];
-    })
-    .await;
+async fn all_links_of_a_server_share_one_rate_limit() {
+    const A_SECOND: usize = 20_000;
+    const LINKS: u8 = 3;
+    let cluster = Cluster::start(1).await;
     let rogue = dialer(&cluster.server(0).tls);
-    let node = &cluster.nodes()[0].address;
     cluster.server(0).kill();
-    let dial = async |purpose| loop {
-        if let Ok(link) = rogue.dial(node, purpose).await {
-            break link;
-        }
-    };
-    let origin = cluster.write([]).await.token.origin;
-    let answered = Cell::new(0.0);
     let start = Instant::now();
-    let direct = async {
-        let mut link = dial(Purpose::Lease).await;
-        loop {
-            ask(&mut link, 0).await.unwrap();
-            answered.update(|it| it + 1.0);
-        }
-    };
-    let relayed = [0, 1].map(async |id| {
-        let mut link = dial(Purpose::Feed).await;
-        let request = request(id);
-        let incarnation = request.incarnation;
-        let applied = request.applied;
-        link.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: true }).await.unwrap();
-        let length = Duration::from_millis(20).try_into().unwrap();
-        while answered.get() < 8.0 * A_SECOND {
-            if let FromFeeder::Grants(_) = link.receive().await.unwrap() {
-                link.send(&ToFeeder::Renew(LeaseRequest { length, ..request })).await.unwrap();
-                answered.update(|it| it + 1.0);
-            }
+    let floods = (0..LINKS).map(async |id| {
+        let mut link = rogue.dial(&cluster.nodes()[0].address, Purpose::Lease).await.unwrap();
+        let report = ToRelay::Request(CacheRequest { want: Want::Nothing, ..probe(id) });
+        link.send_frames(&vec![Frame::encode(&report); A_SECOND]).await.unwrap();
+        // The reports are paid for once they have been read, so it is the second answer that waits.
+        for number in [1, 2] {
+            ask(&mut link, CacheRequest { id: numbered(number), ..probe(id) }).await.unwrap();
         }
     });
-    tokio::select! {
-        () = direct => {}
-        _ = join_all(relayed) => {}
-    }
+    join_all(floods).await;
     let took = start.elapsed().as_secs_f64();
-    assert!(answered.get() < A_SECOND * (took + 1.1), "{answered:?} in {took} s");
+    assert!(f64::from(LINKS) < took + 1.1, "{LINKS} seconds' worth in {took} s");
 }
 
 #[tokio::test]
@@ -299,14 +273,14 @@ async fn an_agent_learns_from_the_log_that_a_nodes_certificate_is_revoked() {
         let socket = impostor.accept().await.unwrap().0;
         if let Ok(Arrival { purpose: Purpose::Lease, mut link, .. }) = acceptor.accept(socket).await
         {
-            link.receive::<ToGrantor>().await.unwrap_err();
+            link.receive::<ToRelay>().await.unwrap_err();
             caches_seen += 1;
         }
     }
 }
 
 #[tokio::test]
-async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
+async fn one_certificate_gets_only_so_many_links_and_incarnations() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 2;
         config.node_args = vec!["--caches-per-server=2".into()];
@@ -323,75 +297,22 @@ async fn one_certificate_gets_only_so_many_links_incarnations_and_reports() {
     };
     let mut links = [dial(Purpose::Lease).await, dial(Purpose::Lease).await];
     assert!(matches!(rogue.dial(node, Purpose::Lease).await, Err(LinkError::OverLimit)));
-    ask(&mut links[0], 0).await.unwrap();
-    ask(&mut links[0], 1).await.expect_err("a link speaks for one incarnation");
+    ask(&mut links[0], probe(0)).await.unwrap();
+    ask(&mut links[0], probe(1)).await.expect_err("a link speaks for one incarnation");
     drop(links);
 
     let mut answered = Vec::new();
     for id in 1..40 {
-        answered.extend(ask(&mut dial(Purpose::Lease).await, id).await.is_ok().then_some(id));
+        answered
+            .extend(ask(&mut dial(Purpose::Lease).await, probe(id)).await.is_ok().then_some(id));
     }
     assert!((1..20).contains(&answered.len()), "{answered:?}");
     // The node remembers only the last 4, and admits another each second.
     let known = answered[answered.len() - 1];
-    let LeaseReply { latest: applied, origin, .. } =
-        ask(&mut dial(Purpose::Lease).await, known).await.unwrap();
-
-    let mut feed = dial(Purpose::Feed).await;
-    let incarnation = Incarnation([known; 16]);
-    feed.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: false }).await.unwrap();
-    feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); 1_000]).await.unwrap();
-    let closed = async { while feed.receive_frame().await.is_ok() {} };
-    tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
+    ask(&mut dial(Purpose::Lease).await, probe(known)).await.unwrap();
 
     cluster.write([reader("ana").grant()]).await;
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
-}
-
-#[tokio::test]
-async fn a_cache_cannot_save_up_reports_to_send_at_once() {
-    const SAVED: usize = 1_200;
-    let cluster = Cluster::start(1).await;
-    cluster.server(0).kill();
-    let rogue = dialer(&cluster.server(0).tls);
-    let LeaseRequest { incarnation, applied, .. } = request(0);
-    let origin = cluster.write([]).await.token.origin;
-    // Nearly every write makes a frame of its own.
-    for _ in 0..SAVED * 5 / 4 {
-        let write = WriteRequest::new(vec![reader("ana").grant()]);
-        cluster.client.only(0).write(&write).await.unwrap();
-    }
-    let mut feed = rogue.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
-    feed.send(&ToFeeder::Follow { incarnation, origin, applied, relayed: true }).await.unwrap();
-    for _ in 0..SAVED {
-        feed.receive_frame().await.unwrap();
-    }
-    feed.send_frames(&vec![Frame::encode(&ToFeeder::Applied(applied)); SAVED]).await.ok();
-    let closed = async { while feed.receive_frame().await.is_ok() {} };
-    tokio::time::timeout(Duration::from_secs(20), closed).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_spare_feed_link_can_be_put_to_use_and_cannot_be_flooded() {
-    let cluster = Cluster::start(1).await;
-    let cache = dialer(&cluster.server(0).tls);
-    let LeaseRequest { incarnation, applied, .. } = request(0);
-    let origin = cluster.write([]).await.token.origin;
-    let is_fed_after = async |stand_bys| {
-        let mut feed = cache.dial(&cluster.nodes()[0].address, Purpose::Feed).await.unwrap();
-        let mut frames = vec![Frame::encode(&ToFeeder::StandBy); stand_bys];
-        frames.push(Frame::encode(&ToFeeder::Follow {
-            incarnation,
-            origin,
-            applied,
-            relayed: true,
-        }));
-        feed.send_frames(&frames).await.is_ok() && feed.receive_frame().await.is_ok()
-    };
-    // A write's reply shows that this node has started, and so feeds.
-    cluster.client.only(0).write(&WriteRequest::new(vec![reader("ana").grant()])).await.unwrap();
-    assert!(is_fed_after(3).await);
-    assert!(!is_fed_after(100).await);
 }
 
 #[tokio::test]

@@ -4,21 +4,22 @@ use std::fs;
 use std::time::Duration;
 
 use inforce_api::{ProblemKind, WatchQuery};
-use inforce_link::{Authority, Credentials, Dialer, Identity, Purpose};
+use inforce_link::{Authority, Credentials, Identity, Purpose};
 use inforce_log::Backup;
-use inforce_protocol::{FromFeeder, Incarnation, Mark, Position, ToFeeder};
+use inforce_protocol::{CacheRequest, FromFeeder, Position, ToFeeder};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::backups::{CONFIRMED, restore};
+use crate::certificates::{ask, dialer, numbered, subscription};
 use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, TIMEOUT, http, reader, reply};
 
-/// Whether the first node sends a server anything but its records in answer to `request`.
-async fn feeds(cluster: &Cluster, request: ToFeeder) -> bool {
-    let dialer = Dialer::new(Credentials::load(&cluster.server(0).tls).unwrap(), Vec::new());
-    let mut link = dialer.dial(&cluster.node_addresses()[0], Purpose::Feed).await.unwrap();
-    link.send(&request).await.unwrap();
+/// Whether the first node sends a server that asks for the state anything but its records.
+async fn lends_snapshot(cluster: &Cluster) -> bool {
+    let node = &cluster.nodes()[0].address;
+    let mut link = dialer(&cluster.server(0).tls).dial(node, Purpose::Feed).await.unwrap();
+    link.send(&ToFeeder::Load).await.unwrap();
     loop {
         match link.receive_within(TIMEOUT).await {
             Ok(FromFeeder::Records(_)) => {}
@@ -69,13 +70,16 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
     let (status, document) = as_mallory(Method::PUT, &user, deactivation).await;
     assert_eq!((status, &document["displayName"]), (200, &Value::Null));
 
-    let incarnation = Incarnation([7; 16]);
-    let origin = cluster.write([]).await.token.origin;
-    let follow = ToFeeder::Follow { incarnation, origin, applied: Mark::default(), relayed: false };
-    assert!(!feeds(&cluster, ToFeeder::Load).await && !feeds(&cluster, follow).await);
+    let subscription = subscription(cluster.write([]).await.token.origin);
+    let node = &cluster.nodes()[0].address;
+    let mut link = dialer(&cluster.server(0).tls).dial(node, Purpose::Lease).await.unwrap();
+    for id in (1..100).map(numbered) {
+        assert_eq!(ask(&mut link, CacheRequest { id, ..subscription }).await.unwrap().lease, None);
+    }
+    assert!(!lends_snapshot(&cluster).await);
     cluster.inforce("release").run().await.succeeded();
     cluster.client.only(0).audit_segments().await.unwrap();
-    assert!(feeds(&cluster, ToFeeder::Load).await);
+    assert!(lends_snapshot(&cluster).await);
     assert_eq!(as_mallory(Method::GET, "/v1/audit", Value::Null).await.0, 200);
     let mut worker = cluster.worker(0);
     for (name, answer) in [("ana", Allow), ("bo", Deny), ("cy", Deny), ("mallory", Deny)] {
