@@ -53,6 +53,7 @@ mod roster;
 mod saved_files;
 mod scim;
 mod sharing;
+mod site_operations;
 mod slow_nodes;
 mod stores;
 mod strangers;

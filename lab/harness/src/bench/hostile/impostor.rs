@@ -1,7 +1,7 @@
-//! The best attack that we know on the nodes' policy: a server that fails as an honest one might.
+//! The best attack that we know on a relay's policy: a server that fails as an honest one might.
 //!
-//! Each incarnation outlasts its probation and keeps up until it has leases. It then renews without
-//! reporting, for just too short a time to be suppressed, and vanishes with the longest lease on offer.
+//! Each incarnation keeps up until it has leases from every node's relay. It then renews without
+//! reporting, and vanishes with the longest leases on offer.
 
 use std::time::{Duration, Instant};
 
@@ -9,15 +9,15 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use inforce_link::{Dialer, Link, LinkError, Purpose};
 use inforce_local::Fleet;
-use inforce_protocol::{Incarnation, Mark, NodeAddress};
+use inforce_protocol::{CacheRequest, NodeAddress};
 use tokio::time::sleep;
 
-use super::links::{ask, repeat, steal};
+use super::links::{ask, greedy, news, repeat, steal};
 
 const BETWEEN_REQUESTS: Duration = Duration::from_millis(2);
 const STALL: Duration = Duration::from_millis(700);
 
-/// Long enough for a node to forgive an incarnation's lateness.
+/// Long enough for the last incarnation's leases to end.
 const BETWEEN_LIVES: Duration = Duration::from_secs(2);
 
 /// Attacks until `until`. It is an error if no incarnation got its leases.
@@ -33,28 +33,29 @@ pub(super) fn attack(fleet: &Fleet, until: Instant) -> Result<()> {
 }
 
 async fn live(dialer: &Dialer, nodes: &[NodeAddress]) -> Result<(), LinkError> {
-    let incarnation = Incarnation(rand::random());
+    let news = news(dialer, &nodes[0]).await?;
+    let mut request = CacheRequest { applied: news.latest, ..greedy(news.origin) };
     let mut links = try_join_all(nodes.iter().map(|it| dialer.dial(it, Purpose::Lease))).await?;
-    let mut applied = Mark::default();
     let mut leased = false;
     while !leased {
-        (applied, leased) = ask_all(&mut links, incarnation, applied).await?;
+        (request, leased) = ask_all(&mut links, request).await?;
     }
     let stalled = Instant::now();
     while stalled.elapsed() < STALL {
-        ask_all(&mut links, incarnation, applied).await?;
+        ask_all(&mut links, request).await?;
     }
     Ok(())
 }
 
-/// Returns the furthest that any node has applied, and whether all have granted a lease.
+/// Returns a request that reports the furthest that any relay has got, and whether all have
+/// granted a lease that lasts.
 async fn ask_all(
     links: &mut [Link],
-    incarnation: Incarnation,
-    applied: Mark,
-) -> Result<(Mark, bool), LinkError> {
+    request: CacheRequest,
+) -> Result<(CacheRequest, bool), LinkError> {
     sleep(BETWEEN_REQUESTS).await;
-    let replies = try_join_all(links.iter_mut().map(|it| ask(it, incarnation, applied))).await?;
-    let latest = replies.iter().map(|it| it.latest).max_by_key(|it| it.position);
-    Ok((latest.unwrap_or(applied), replies.iter().all(|it| it.floor.is_ok())))
+    let grants = try_join_all(links.iter_mut().map(|link| ask(link, request))).await?;
+    let latest = grants.iter().map(|it| it.latest).max_by_key(|it| it.position);
+    let leased = grants.iter().all(|it| it.lease.is_some_and(|lease| lease.length > it.held));
+    Ok((CacheRequest { applied: latest.unwrap_or(request.applied), ..request }, leased))
 }
