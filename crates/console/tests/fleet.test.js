@@ -8,6 +8,7 @@ const wall = (page) => section(page, "Servers").getByRole("img");
 test("a frozen server is shown refusing, and its wait is charted", async ({ page, cluster }) => {
   await expect(wall(page)).toHaveAccessibleName("3 current, 0 refusing, 0 lagging");
   await expect(section(page, "Nodes").getByText("Leader")).toHaveCount(1);
+  await expect(page.getByRole("heading", { name: "Sites" })).toBeHidden();
   await expect(page.locator(".figures")).toContainText(
     LEASES_ARE_FIXED ? "Median lease2.0 sAll are as long" : /Median lease\d+ ms/,
   );

@@ -76,7 +76,11 @@ async fn revoking_a_relay_ends_its_renewed_certificates_too_and_its_server_moves
     cluster.inforce(&format!("cert renew tls/{stolen} --ca ca")).run().await.succeeded();
     cluster.write([reader("ana").grant()]).await;
 
-    cluster.inforce("cert revoke-relay relay-9 --ca ca").run().await.ended(2, "nothing was revoked");
+    cluster
+        .inforce("cert revoke-relay relay-9 --ca ca")
+        .run()
+        .await
+        .ended(2, "nothing was revoked");
     let revoked = cluster.inforce(&format!("cert revoke-relay {stolen} --ca ca")).run().await;
     assert!(revoked.succeeded().contains("revoked 2 certificates"));
     let list = cluster.inforce("cert list --ca ca").run().await.succeeded();
@@ -97,7 +101,8 @@ async fn revoking_a_relay_ends_its_renewed_certificates_too_and_its_server_moves
 #[tokio::test]
 async fn only_a_relays_certificate_names_a_site_and_a_name_has_only_one() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
-    let issue = async |line| cluster.inforce(&format!("cert issue {line} --ca ca --out x")).run().await;
+    let issue =
+        async |line| cluster.inforce(&format!("cert issue {line} --ca ca --out x")).run().await;
     issue("relay one").await.ended(2, "--site");
     issue("cache web --site east").await.ended(2, "only a relay's certificate names a site");
     assert!(issue("relay one --site east").await.succeeded().contains("one.east.relay.inforce"));

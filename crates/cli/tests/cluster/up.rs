@@ -45,7 +45,7 @@ impl Up {
         let status = self.child.wait().await.unwrap();
         let cluster = &self.cluster;
         let regions = self.cache().parent().unwrap();
-        let members = || cluster.nodes.iter().chain(&cluster.servers);
+        let members = || cluster.nodes.iter().chain(&cluster.relays).chain(&cluster.servers);
         eventually("nothing is left", async || !members().any(runs) && !regions.exists()).await;
         status.code()
     }
@@ -77,6 +77,24 @@ async fn the_tour_that_it_prints_works_as_printed() {
     assert_eq!(answers, ["allow", "deny", "refused", "deny"], "{said}");
     assert!(said.contains("1 fenced out"), "{said}");
     assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+#[tokio::test]
+async fn it_deals_the_servers_among_sites_and_resumes_those() {
+    let _turn = turn().await;
+    let home = TempDir::new().unwrap();
+    for flags in ["--sites 2 --servers 3", ""] {
+        let up = Up::start(home.path(), flags).await;
+        let file = fs::read(home.path().join("demo/cluster.json")).unwrap();
+        let file: serde_json::Value = serde_json::from_slice(&file).unwrap();
+        let sites = |kind: &str| {
+            Vec::from_iter(file[kind].as_array().unwrap().iter().map(|it| it["site"].clone()))
+        };
+        assert_eq!(sites("relays"), ["site-1", "site-1", "site-2", "site-2"]);
+        assert_eq!(sites("servers"), ["site-1", "site-2", "site-1"]);
+        assert!(up.cluster.relays.iter().all(runs));
+        assert_eq!(up.end(Signal::TERM).await, Some(0));
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use inforce_api::{
-    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, StateSize, Status, unix_ms,
+    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, RelayState, StateSize, Status,
+    unix_ms,
 };
 use inforce_http::Scrape;
 use inforce_protocol::{Census, Position};
@@ -92,8 +93,6 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "1 while it is much slower than the other nodes",
         api.leases.is_slow().into(),
     );
-    let relayed = api.node.relay.summary().caches.into();
-    scrape.gauge("relayed_caches", "Caches whose home is this node's relay", relayed);
     let now_ms = api.peers.wall_clock.unix_ms();
     let skew = Duration::from_millis(now_ms.abs_diff(inforce_log::WallClock::local_ms()));
     scrape.seconds("wall_clock_skew_seconds", "How far off an outvoted wall clock is", skew);
@@ -120,6 +119,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
     }
     scrape.certificate(&api.node.credentials.certificate());
     add_status(&mut scrape, &survey.status);
+    add_relays(&mut scrape, &survey.status);
     scrape
 }
 
@@ -198,4 +198,14 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);
+}
+
+fn add_relays(scrape: &mut Scrape, status: &Status) {
+    let states = [
+        ("current", RelayState::Current),
+        ("lagging", RelayState::Lagging),
+        ("lapsed", RelayState::Lapsed),
+    ];
+    let count = |state| status.relays.iter().filter(|relay| relay.state == state).count() as u64;
+    scrape.gauges("relays", "Relays by state", "state", states.map(|(name, it)| (name, count(it))));
 }

@@ -1,16 +1,19 @@
 //! Builds the replies of `GET /v1/status` and `/v1/waits`: the cluster and its caches, as this node
 //! sees them.
 
+mod fleet;
+
 use std::collections::BTreeSet;
 
 use inforce_api::{
-    CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status,
-    StoppedProvider, Waits,
+    CacheState, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status, StoppedProvider, Waits,
 };
 use inforce_log::{CachesSeen, Phase};
-use inforce_protocol::{CacheView, NodeAddress, NodeName, Position, Roster, Standing, Version};
+use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Standing, Version};
 use inforce_state::{AppliedRights, FoundingKind};
 
+pub(super) use self::fleet::Listed;
+use self::fleet::relay_status;
 use super::Api;
 use crate::upgrade;
 
@@ -18,8 +21,8 @@ use crate::upgrade;
 const WAITING_NAMED: usize = 12;
 
 impl Api {
-    /// The cluster and its caches, as this node sees them. It asks no other node.
-    pub(super) fn status(&self, caches: &[CacheView]) -> Status {
+    /// The cluster and its caches, as this node sees them. It needs no other node.
+    pub(super) fn status(&self, caches: &[Listed]) -> Status {
         let in_force = *self.leases.watch_in_force().borrow();
         let log = self.node.log().status();
         let membership = self.leases.membership();
@@ -35,7 +38,7 @@ impl Api {
         };
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
         let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
-        let listed: Vec<_> = caches.iter().map(cache_status).collect();
+        let listed: Vec<_> = caches.iter().map(Listed::status).collect();
         Status {
             node: self.node.name(),
             state,
@@ -68,12 +71,12 @@ impl Api {
             leases: LeaseLengths::of(
                 listed.iter().filter(|it| it.lease_left_ms > 0).map(|it| it.lease_ms),
             ),
-            relays: Vec::new(),
+            relays: self.leases.relays().iter().map(relay_status).collect(),
             caches: listed,
             delaying: caches
                 .iter()
-                .filter(|it| it.standing == Standing::Delaying)
-                .map(delay)
+                .filter(|it| it.view.standing == Standing::Delaying)
+                .map(Listed::delay)
                 .collect(),
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
@@ -128,11 +131,11 @@ impl Api {
     }
 
     /// H1: such servers are loading, and so are not among the `caches`.
-    fn contested(&self, caches: &[CacheView]) -> Option<Outage> {
+    fn contested(&self, caches: &[Listed]) -> Option<Outage> {
         let advice = self.advice_to_amend()?;
         let summary = "Servers refuse checks, because they know of another history, which this one \
                        has not replaced.";
-        let is_any_served = caches.iter().any(|it| cache_status(it).state != CacheState::Refusing);
+        let is_any_served = caches.iter().any(|it| it.state() != CacheState::Refusing);
         (!is_any_served).then(|| Outage { summary: summary.to_owned(), advice })
     }
 
@@ -163,14 +166,14 @@ impl Api {
     /// in force is decided by vouches alone.
     pub(super) async fn spread(&self, position: Position) -> Spread {
         let caches = &self.survey().await.caches;
-        let behind = || caches.iter().filter(|cache| cache.applied < position);
-        let waiting: Vec<_> = behind().filter(|cache| !cache.lease_left.is_zero()).collect();
+        let behind = || caches.iter().filter(|cache| cache.view.applied < position);
+        let waiting: Vec<_> = behind().filter(|cache| !cache.view.lease_left.is_zero()).collect();
         Spread {
             position,
             confirmed: caches.len() - behind().count(),
             fenced: behind().count() - waiting.len(),
             waiting: waiting.len(),
-            waiting_for: waiting.into_iter().take(WAITING_NAMED).map(delay).collect(),
+            waiting_for: waiting.into_iter().take(WAITING_NAMED).map(Listed::delay).collect(),
         }
     }
 
@@ -260,12 +263,12 @@ fn emptied(node: NodeName, log: &inforce_log::Status) -> Option<Outage> {
 fn outage(
     node: NodeName,
     majority_grants: bool,
-    caches: &[CacheView],
+    caches: &[Listed],
     excuse: Option<String>,
 ) -> Option<Outage> {
     // While a majority grants, a lease that has only just lapsed is about to be renewed.
-    let refuses = |cache: &CacheView| {
-        cache.refusing || (!majority_grants && cache_status(cache).state == CacheState::Refusing)
+    let refuses = |cache: &Listed| {
+        cache.view.refusing || (!majority_grants && cache.state() == CacheState::Refusing)
     };
     if !caches.iter().all(refuses) || (caches.is_empty() && majority_grants) {
         return None;
@@ -273,7 +276,7 @@ fn outage(
     let (summary, next) = if majority_grants {
         (
             format!("Every server that {node} knows is refusing checks, although the nodes serve."),
-            "run `inforce doctor` on a server: its agent is down, or cannot reach the nodes",
+            "run `inforce doctor` on a server: its agent is down, or cannot reach a relay",
         )
     } else {
         (
@@ -289,37 +292,4 @@ fn outage(
     );
     let advice = [advice].into_iter().chain(excuse).collect::<Vec<_>>().join("\n");
     Some(Outage { summary, advice })
-}
-
-fn cache_status(cache: &CacheView) -> CacheStatus {
-    let state = match cache.standing {
-        _ if cache.refusing => CacheState::Refusing,
-        Standing::Current => CacheState::Current,
-        Standing::Delaying => CacheState::Lagging,
-        Standing::Lapsed => CacheState::Refusing,
-    };
-    CacheStatus {
-        name: cache.name,
-        state,
-        applied: cache.applied,
-        relay: String::new(),
-        site: None,
-        lease_ms: cache.lease.as_millis() as u64,
-        lease_left_ms: lease_left_ms(cache),
-        clock: cache.clock,
-    }
-}
-
-fn delay(cache: &CacheView) -> Delay {
-    Delay {
-        name: cache.name,
-        applied: cache.applied,
-        relay: String::new(),
-        site: None,
-        lease_left_ms: lease_left_ms(cache),
-    }
-}
-
-fn lease_left_ms(cache: &CacheView) -> u64 {
-    cache.lease_left.as_millis() as u64
 }

@@ -46,7 +46,8 @@ const LOADS_ALONE: usize = 4;
 /// Short, so that a node or a cache that was away often finds the log compacted.
 const SNAPSHOT_EVERY: &str = "1000";
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
-const LOOK_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node waits up to half of this for a relay that has just fallen silent.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 const LEAVING_TIME: Duration = Duration::from_secs(30);
 
 /// A server and its workers.
