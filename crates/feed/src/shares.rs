@@ -2,10 +2,10 @@
 //!
 //! TCP shares a line equally among connections. So every server may send on the same number of them
 //! at a time: as many as the server with the fewest downloads has. Its links take those lanes in
-//! turn, by the clock, so a link that has stalled holds up nobody but its own server. A server that
+//! turn, for a fixed time, so a link that has stalled holds up nobody but its own server. A server that
 //! downloads alone is not slowed at all, and there is no allowance that broken links could use up.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,21 +16,26 @@ use tokio::time::{Instant, sleep};
 /// A link keeps its lane for this long, which is long enough to use it.
 const SLICE: Duration = Duration::from_millis(25);
 
-/// But each has a turn within this time, or its cache would take it for dead.
+/// But each has a turn in about this time, or its cache would take it for dead.
 const LONGEST_CYCLE: Duration = Duration::from_millis(200);
 
 /// The downloads that are under way. Clones are cheap.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Shares(Arc<Mutex<Downloads>>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Downloads {
-    began: Instant,
     last_id: u64,
-    /// The ids of each member's, in rising order.
-    members: HashMap<Identity, Vec<u64>>,
+    members: HashMap<Identity, Line>,
     /// How many members have each number of downloads.
     counts: BTreeMap<usize, usize>,
+}
+
+/// One member's downloads. The first have the lanes.
+#[derive(Debug)]
+struct Line {
+    ids: VecDeque<u64>,
+    moved_at: Instant,
 }
 
 /// One link's download of a snapshot, or of the log's past. It ends when this is dropped.
@@ -39,13 +44,6 @@ pub struct Download {
     shares: Shares,
     member: Identity,
     id: u64,
-}
-
-impl Default for Shares {
-    fn default() -> Self {
-        let (members, counts) = Default::default();
-        Self(Arc::new(Mutex::new(Downloads { began: Instant::now(), last_id: 0, members, counts })))
-    }
 }
 
 impl Shares {
@@ -57,22 +55,23 @@ impl Shares {
         let mut downloads = self.0.lock();
         downloads.last_id += 1;
         let id = downloads.last_id;
-        downloads.change(&member, |ids| ids.push(id));
+        downloads.change(&member, |ids| ids.push_back(id));
         Download { shares: self.clone(), member, id }
     }
 }
 
 impl Downloads {
-    fn change(&mut self, member: &Identity, change: impl FnOnce(&mut Vec<u64>)) {
-        let mut ids = self.members.remove(member).unwrap_or_default();
-        match self.counts.get_mut(&ids.len()) {
+    fn change(&mut self, member: &Identity, change: impl FnOnce(&mut VecDeque<u64>)) {
+        let new = || Line { ids: VecDeque::new(), moved_at: Instant::now() };
+        let mut line = self.members.remove(member).unwrap_or_else(new);
+        match self.counts.get_mut(&line.ids.len()) {
             Some(count @ 2..) => *count -= 1,
-            _ => drop(self.counts.remove(&ids.len())),
+            _ => drop(self.counts.remove(&line.ids.len())),
         }
-        change(&mut ids);
-        if !ids.is_empty() {
-            *self.counts.entry(ids.len()).or_default() += 1;
-            self.members.insert(member.clone(), ids);
+        change(&mut line.ids);
+        if !line.ids.is_empty() {
+            *self.counts.entry(line.ids.len()).or_default() += 1;
+            self.members.insert(member.clone(), line);
         }
     }
 }
@@ -80,16 +79,17 @@ impl Downloads {
 impl Download {
     /// How long to wait before asking again, unless the link may send now.
     pub fn wait(&self) -> Option<Duration> {
-        let downloads = self.shares.0.lock();
-        let ids = &downloads.members[&self.member];
-        let lanes = downloads.counts.keys().next().copied().unwrap_or(1);
-        let turns = ids.len().div_ceil(lanes) as u32;
-        let slice = SLICE.min(LONGEST_CYCLE / turns).as_nanos();
-        let now = downloads.began.elapsed().as_nanos();
-        let first = (now / slice * lanes as u128 % ids.len() as u128) as usize;
-        let place = ids.binary_search(&self.id).expect("it is listed until it is dropped");
-        let has_lane = (place + ids.len() - first) % ids.len() < lanes;
-        (!has_lane).then(|| Duration::from_nanos((slice - now % slice) as u64))
+        let Downloads { members, counts, .. } = &mut *self.shares.0.lock();
+        let line = members.get_mut(&self.member).expect("it is listed until it is dropped");
+        let lanes = counts.keys().next().copied().unwrap_or(1);
+        let slice = SLICE.min(LONGEST_CYCLE / line.ids.len().div_ceil(lanes) as u32);
+        if line.moved_at.elapsed() >= slice {
+            line.moved_at = Instant::now();
+            line.ids.rotate_left(lanes);
+        }
+        let turns_ahead = line.ids.iter().position(|&id| id == self.id)? / lanes;
+        let wait = (slice * turns_ahead as u32).saturating_sub(line.moved_at.elapsed());
+        (turns_ahead > 0).then_some(wait.min(SLICE))
     }
 
     /// Returns once the link may send.
