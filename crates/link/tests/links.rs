@@ -138,13 +138,14 @@ async fn a_cache_may_not_send_a_large_frame() {
 
 #[tokio::test]
 async fn each_role_gets_only_its_own_purposes() {
-    use Purpose::{Audit, AuditUpload, Enrol, Feed, Lease, Operate, Raft, Share, Vouch};
+    use Purpose::*;
     let world = World::new();
     let node = world.member(NODE);
-    let roles: [(&str, &[Purpose]); 3] = [
-        ("b.node.inforce", &[Raft, Operate, Vouch, Audit, AuditUpload, Purpose::Records]),
-        (CACHE, &[Lease, Feed, Share, Enrol, Purpose::Records]),
-        ("ana.operator.inforce", &[Operate, AuditUpload, Purpose::Records]),
+    let roles: [(&str, &[Purpose]); 4] = [
+        ("b.node.inforce", &[Raft, Operate, Vouch, Uplink, Follow, Audit, AuditUpload, Records]),
+        ("r.north.relay.inforce", &[Uplink, Follow, Feed, Records]),
+        (CACHE, &[Lease, Feed, Share, Enrol, Records]),
+        ("ana.operator.inforce", &[Operate, AuditUpload, Records]),
     ];
     for (name, allowed) in roles {
         let dialer = world.member(name);
