@@ -47,6 +47,7 @@ mod poison;
 mod ports;
 mod receipts;
 mod relations;
+mod relays;
 mod releases;
 mod rights;
 mod roster;
