@@ -116,7 +116,8 @@ async fn a_site_that_is_cut_off_refuses_and_then_catches_up_without_a_snapshot()
         .set_where(|from, to| !from.contains("server") && !to.contains("server"), Flow::Open);
     assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
     assert_eq!(worker.check(&reader("nurse-19999")).await, Allow);
-    for member in [&cluster.server(0).process, &cluster.relays()[0].process] {
+    let server = cluster.server(0);
+    for member in [&**server, &**cluster.relays()[0]] {
         assert!(!logged(member, "has started").await.contains("loading the state again"));
     }
 }
