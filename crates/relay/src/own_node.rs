@@ -72,6 +72,7 @@ impl OwnLinks {
                 self.given = Some(applied.position);
                 self.give_ranges(upstream);
             }
+            ToFeeder::Stop => {}
             ToFeeder::Follow { .. } | ToFeeder::Load => {
                 self.fed = None;
                 upstream.feed_closed(self.node.name);

@@ -1,27 +1,25 @@
 //! What surrounds every party: time, chance, the network, the committed logs and the judge.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use inforce_protocol::Incarnation;
+use inforce_protocol::Origin;
 
 use crate::agenda::Agenda;
 use crate::clock::Time;
 use crate::dice::Dice;
-use crate::event::{Event, ToNode, ToServer};
+use crate::event::{Event, ToNode, ToRelay, ToServer};
 use crate::judge::{Judge, Knowledge};
+use crate::links::Listeners;
 use crate::log::{Entry, HistoryId, Log};
 use crate::network::{Lane, Network};
 use crate::node::Disk;
-use crate::party::{NodeId, Party, ServerId};
+use crate::party::{NodeId, Party, RelayAt, ServerId};
 use crate::plan::{LONGEST_FAULT, Regime, Weather};
 use crate::tally::{Count, Tally};
 
 /// Nothing arrives in no time, or a run could go on for ever without its clock moving.
 const LEAST_LATENCY: Duration = Duration::from_micros(50);
-
-const FEED_BACKOFF: Duration = Duration::from_millis(100);
 
 /// The world, less the nodes and servers.
 pub(crate) struct Env {
@@ -29,12 +27,13 @@ pub(crate) struct Env {
     pub(crate) dice: Dice,
     pub(crate) regime: Regime,
     pub(crate) weather: Weather,
-    /// How many ranges a feeder keeps.
+    /// How many ranges a node or a relay keeps.
     pub(crate) window: usize,
     pub(crate) agenda: Agenda,
     pub(crate) network: Network,
-    /// Each server's newest incarnation, which owns that server's end of every wire.
-    pub(crate) newest: BTreeMap<ServerId, Incarnation>,
+    pub(crate) listeners: Listeners,
+    /// What the operator allows any one cache.
+    pub(crate) longest_lease: Duration,
     /// By [`HistoryId`].
     pub(crate) logs: Vec<Log>,
     /// The history that the operator means the servers to follow.
@@ -63,6 +62,10 @@ impl Env {
         }
         let is_replaced = |log: &&Log| entry.head.membership.replaced.contains(&log.origin());
         Knowledge::of(entry.history, self.logs.iter().filter(is_replaced).map(|log| log.id))
+    }
+
+    pub(crate) fn history_of(&self, origin: Option<Origin>) -> Option<HistoryId> {
+        self.logs.iter().find(|log| Some(log.origin()) == origin).map(|log| log.id)
     }
 
     /// Adds a line to the trace.
@@ -94,48 +97,26 @@ impl Env {
     }
 
     pub(crate) fn tell_node(&mut self, from: Party, to: NodeId, message: ToNode) {
-        let lane = match message {
-            ToNode::Feed(..) | ToNode::FeedLinkClosed(_) => Lane::Feed,
-            _ => Lane::Control,
-        };
-        self.send(from, Party::Node(to), lane, Event::Node(to, message));
+        let is_data = matches!(message, ToNode::Feed(..) | ToNode::Fetch(..));
+        self.send(from, Party::Node(to), Lane::of(is_data), Event::Node(to, message));
     }
 
-    pub(crate) fn tell_server(&mut self, from: NodeId, to: ServerId, message: ToServer) {
-        let lane = match message {
-            ToServer::Reply(..) | ToServer::Records(..) | ToServer::LeaseLinkClosed(_) => {
-                Lane::Control
-            }
-            _ => Lane::Feed,
-        };
-        self.send(Party::Node(from), Party::Server(to), lane, Event::Server(to, message));
+    pub(crate) fn tell_relay(&mut self, from: Party, to: RelayAt, message: ToRelay) {
+        let is_data =
+            matches!(message, ToRelay::Feed(..) | ToRelay::Load(_) | ToRelay::Fetched(..));
+        self.send(from, to.party(), Lane::of(is_data), Event::Relay(to, message));
     }
 
-    /// H1: `from` shows its founding records.
-    pub(crate) fn show_records(&mut self, from: NodeId, to: Party) {
-        let shown = self.disks[from.0].show();
-        match to {
-            Party::Server(to) => self.tell_server(from, to, ToServer::Records(from, shown)),
-            Party::Node(to) => {
-                let from = Party::Node(from);
-                self.tell_node(from, to, ToNode::Records(from, shown.records));
-            }
-        }
-    }
-
-    /// Hangs up on a feed link. The delay stands for the pause before a cache dials again.
-    pub(crate) fn refuse_feed(&mut self, from: NodeId, to: ServerId) {
-        let backoff = self.dice.up_to(FEED_BACKOFF);
-        // A link closes once. Where a history has one node, repeated messages would multiply for ever.
-        let wire = self.network.wire(Party::Node(from), Party::Server(to), Lane::Feed);
-        if self.now < wire.closes_at && self.logs.len() > 1 {
-            return;
-        }
-        wire.closes_at = self.now + backoff;
-        self.after(backoff, Event::Server(to, ToServer::FeedLinkClosed(from)));
+    pub(crate) fn tell_server(&mut self, from: RelayAt, to: ServerId, message: ToServer) {
+        let is_data = matches!(message, ToServer::Range(..) | ToServer::Snapshot(..));
+        self.send(from.party(), Party::Server(to), Lane::of(is_data), Event::Server(to, message));
     }
 
     fn send(&mut self, from: Party, to: Party, lane: Lane, message: Event) {
+        // A node and the relay inside it call each other.
+        if from == to {
+            return self.after(Duration::ZERO, message);
+        }
         let latency = self.latency();
         let arrival = self.network.wire(from, to, lane).carry(self.now, latency);
         let Some(mut arrival) = arrival.filter(|_| !self.dice.chance(self.weather.loss)) else {

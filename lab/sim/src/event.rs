@@ -4,17 +4,20 @@ use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    Gossip, Incarnation, LeaseReply, NodeReply, Position, Range, SignedRecord, ToFeeder, ToGrantor,
+    self as protocol, Grant, Incarnation, NodeGrant, Origin, Position, Range, SignedRecord,
+    ToFeeder, Vouch,
 };
 
+use crate::links::Link;
 use crate::log::{Entry, HistoryId, Snapshot};
 use crate::node::Shown;
-use crate::party::{NodeId, Nodes, Party, ServerId};
+use crate::party::{NodeId, Nodes, Party, RelayAt, ServerId};
 
 /// One step of a run.
 #[derive(Clone)]
 pub(crate) enum Event {
     Node(NodeId, ToNode),
+    Relay(RelayAt, ToRelay),
     Server(ServerId, ToServer),
     /// A server's worker takes the next step of a check.
     Worker(ServerId),
@@ -34,17 +37,15 @@ pub(crate) struct RunId(pub(crate) u32);
 pub(crate) enum ToNode {
     Start,
     Timer(RunId, NodeTimer),
-    Lease(ServerId, ToGrantor),
-    /// With the incarnation that opened the link.
-    Feed(ServerId, Incarnation, ToFeeder),
-    FeedLinkClosed(ServerId),
-    Gossip(NodeId, Gossip),
-    /// A node's answers to the requests that this one relayed.
-    Answers(NodeId, Vec<LeaseReply>),
+    Lease(RelayAt, Link, protocol::ToNode),
+    Feed(RelayAt, Link, ToFeeder),
+    /// A relay asks for what it cannot give this server by itself.
+    Fetch(RelayAt, ServerId, Wanted),
+    Vouch(NodeId, Vouch),
     Probe(NodeId, Probe),
     Echo(Probe),
     /// Another node asks for this one's founding records.
-    Show(NodeId),
+    Show(NodeId, Option<Origin>),
     Records(Party, Rc<[SignedRecord]>),
 }
 
@@ -57,29 +58,73 @@ pub(crate) enum NodeTimer {
     Gossip,
     Survey,
     Probe,
-    /// Some cache is due its grants.
-    Deliver,
+}
+
+/// What a relay fetches for a server.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Wanted {
+    Snapshot,
+    RangesAfter(Origin, Position),
+}
+
+#[derive(Clone)]
+pub(crate) enum Fetched {
+    Snapshot(Snapshot),
+    Ranges(Vec<TrueRange>),
+    Compacted,
+}
+
+#[derive(Clone)]
+pub(crate) enum FromFeeder {
+    Start(Rc<Entry>),
+    Range(TrueRange),
+    Compacted,
+    HungUp,
+}
+
+#[derive(Clone)]
+pub(crate) enum ToRelay {
+    Start,
+    Timer(RunId, RelayTimer),
+    Grant(NodeId, Link, Shown, NodeGrant),
+    Feed(NodeId, Link, FromFeeder),
+    NodeLinkClosed(NodeId, Link),
+    Fetched(ServerId, Fetched),
+    Cache(ServerId, Link, protocol::ToRelay),
+    /// On a link of its own.
+    Left(ServerId, Incarnation),
+    Load(ServerId),
+    Records(Rc<[SignedRecord]>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RelayTimer {
+    Tick,
+    Dialed(NodeId),
+    FeedDialed(NodeId),
+    /// A table's thread is woken, or goes on after a pause.
+    Wake(usize),
+    Resume(usize),
+    Stop,
 }
 
 #[derive(Clone)]
 pub(crate) enum ToServer {
     Start,
     Timer(RunId, CacheTimer),
-    Reply(NodeId, Shown, LeaseReply),
-    LeaseLinkClosed(NodeId),
-    Grants(NodeId, Vec<NodeReply>),
-    Range(NodeId, TrueRange),
-    Snapshot(NodeId, Shown, Snapshot),
-    Records(NodeId, Shown),
-    Compacted(NodeId),
-    FeedLinkClosed(NodeId),
+    Grant(RelayAt, Link, Shown, Grant),
+    Range(RelayAt, Link, TrueRange),
+    Compacted(RelayAt, Link),
+    LinkClosed(RelayAt, Link),
+    Snapshot(RelayAt, Shown, Snapshot),
+    Records(RelayAt, Shown),
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum CacheTimer {
     Load,
     Round,
-    Dialed(NodeId),
+    Dialed(RelayAt),
     /// The applying thread publishes the new state. A pause of the other thread does not stop it.
     Publish,
     /// The other thread hears of that.
@@ -95,7 +140,7 @@ pub(crate) enum CacheTimer {
 /// A range, and the entry that it really leads to.
 #[derive(Clone)]
 pub(crate) struct TrueRange {
-    pub(crate) range: Range,
+    pub(crate) range: Rc<Range>,
     pub(crate) end: Rc<Entry>,
 }
 

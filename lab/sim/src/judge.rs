@@ -15,7 +15,7 @@ use inforce_protocol::{Incarnation, Position, Vouch};
 pub(crate) use self::knowledge::Knowledge;
 use crate::clock::Time;
 use crate::log::{Entry, HistoryId, Log};
-use crate::party::{NodeId, ServerId};
+use crate::party::{NodeId, RelayAt, ServerId};
 
 /// A broken promise.
 #[derive(Debug, thiserror::Error)]
@@ -57,7 +57,6 @@ pub(crate) type Verdict = Result<(), Violation>;
 
 /// A lease as it really was granted.
 pub(crate) struct Lease {
-    pub(crate) node: NodeId,
     pub(crate) floor: Rc<Entry>,
     pub(crate) expiry: Time,
 }
@@ -67,10 +66,13 @@ pub(crate) struct Lease {
 pub(crate) struct Judge {
     /// The last entry that any node could have acknowledged, in the newest history that has been put to use.
     pub(crate) acknowledged: Rc<Entry>,
-    /// A node that has granted a lease that it knew better than to, and in which history.
-    wrongful_grant: Option<(NodeId, HistoryId)>,
+    /// A grantor that has granted a lease that it knew better than to, and in which history.
+    wrongful_grant: Option<(String, HistoryId)>,
     histories: [Progress; HistoryId::MAX_COUNT],
-    leases: BTreeMap<Incarnation, Vec<Lease>>,
+    /// What each node has granted to each relay.
+    relays: BTreeMap<Incarnation, [Vec<Lease>; NodeId::COUNT]>,
+    /// What relays have granted to each cache, for as long as the nodes' leases back that.
+    caches: BTreeMap<Incarnation, Vec<Lease>>,
 }
 
 /// How far one history has come.
@@ -115,22 +117,46 @@ impl Judge {
     /// `node`, which `knows` this much, grants a lease in `history`.
     pub(crate) fn check_grantor(&mut self, node: NodeId, history: HistoryId, knows: Knowledge) {
         if history < self.acknowledged.history && knows.replaces(history) {
-            self.wrongful_grant = Some((node, history));
+            self.wrongful_grant = Some((node.to_string(), history));
+        }
+    }
+
+    /// The same for a relay, which must also stop for a rival that it has been shown.
+    pub(crate) fn check_relay(&mut self, relay: RelayAt, history: HistoryId, knows: Knowledge) {
+        if history < self.acknowledged.history && knows.rules_out(history) {
+            self.wrongful_grant = Some((relay.to_string(), history));
         }
     }
 
     /// Promise 2, for the caches that have heard nothing: only the old nodes can stop those.
     pub(crate) fn check_grants(&self) -> Verdict {
-        let Some((node, history)) = self.wrongful_grant else { return Ok(()) };
+        let Some((node, history)) = &self.wrongful_grant else { return Ok(()) };
         Err(Violation::Stale(format!(
             "{node} grants leases in {history}, and could know that it is replaced"
         )))
     }
 
-    pub(crate) fn granted(&mut self, now: Time, to: Incarnation, lease: Lease) {
-        let leases = self.leases.entry(to).or_default();
-        leases.retain(|lease| now < lease.expiry);
-        leases.push(lease);
+    pub(crate) fn node_granted(&mut self, now: Time, node: NodeId, to: Incarnation, lease: Lease) {
+        keep(&mut self.relays.entry(to).or_default()[node.0], now, lease);
+    }
+
+    /// T1: a relay's grant is worth what a majority of the roster at its `floor` has granted the relay.
+    pub(crate) fn relay_granted(
+        &mut self,
+        now: Time,
+        relay: Incarnation,
+        to: Incarnation,
+        floor: &Rc<Entry>,
+    ) {
+        let Some(held) = self.relays.get(&relay) else { return };
+        let end_of = |node: &NodeId| {
+            let usable = held[node.0].iter().filter(|lease| floor.reflects(&lease.floor));
+            usable.map(|lease| lease.expiry).max().unwrap_or_default()
+        };
+        let mut ends = Vec::from_iter(floor.roster.iter().map(end_of));
+        ends.sort_unstable_by(|a, b| b.cmp(a));
+        let lease = Lease { floor: Rc::clone(floor), expiry: ends[ends.len() / 2] };
+        keep(self.caches.entry(to).or_default(), now, lease);
     }
 
     pub(crate) fn vouched(&mut self, now: Time, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
@@ -166,16 +192,10 @@ impl Judge {
     /// Promise 4: a deadline that lasts `until` rests on a majority's leases, which last as long.
     /// Nothing backs one at a held position (H2).
     pub(crate) fn backs(&self, holder: Incarnation, state: &Entry, until: Time) -> bool {
-        let leases = self.leases.get(&holder).map_or(&[][..], Vec::as_slice);
-        let backing = |node: &&NodeId| {
-            leases.iter().any(|lease| {
-                // Each of the two clocks rounds to a nanosecond.
-                let lasts = until <= lease.expiry + Duration::from_nanos(2);
-                lease.node == **node && lasts && state.reflects(&lease.floor)
-            })
-        };
-        !state.head.membership.held
-            && state.roster.iter().filter(backing).count() > state.roster.len() / 2
+        let mut leases = self.caches.get(&holder).into_iter().flatten();
+        // Each clock on the way rounds to a nanosecond.
+        let lasts = |lease: &Lease| until <= lease.expiry + Duration::from_nanos(4);
+        !state.head.membership.held && leases.any(|it| lasts(it) && state.reflects(&it.floor))
     }
 
     /// The log has been cut back, and with it what was acknowledged.
@@ -186,6 +206,13 @@ impl Judge {
         progress.acknowledged.push((now, Rc::clone(&self.acknowledged)));
         progress.eavesdropper = Collector::default();
     }
+}
+
+/// Adds `lease` to those that still matter.
+fn keep(leases: &mut Vec<Lease>, now: Time, lease: Lease) {
+    let is_outdone = |it: &Lease| Rc::ptr_eq(&it.floor, &lease.floor) && it.expiry <= lease.expiry;
+    leases.retain(|it| now < it.expiry && !is_outdone(it));
+    leases.push(lease);
 }
 
 /// Promise 2: `server` answers from `state`, in a check that began once `required` was acknowledged.

@@ -48,11 +48,21 @@ pub(crate) struct Entry {
     pub(crate) after_restore: bool,
     /// Spelled out. It settles the content, given the entries before.
     author: String,
+    previous: Option<Rc<Entry>>,
 }
 
 impl Entry {
     pub(crate) fn position(&self) -> Position {
         self.head.history.position()
+    }
+
+    /// The entry at `position` in the log that leads here, even if that has been rolled back since.
+    pub(crate) fn back_at(self: &Rc<Self>, position: Position) -> &Rc<Self> {
+        let mut entry = self;
+        while let Some(previous) = entry.previous.as_ref().filter(|_| entry.position() > position) {
+            entry = previous;
+        }
+        entry
     }
 
     /// Whether the state after this entry reflects `other`, which is in the present log.
@@ -208,6 +218,7 @@ impl Log {
         self.dropped.clear();
         let mut entry = Entry { author: spelled, ..Entry::clone(self.last()) };
         entry.command = None;
+        entry.previous = Some(Rc::clone(self.last()));
         entry.after_restore = self.restored;
         entry.head.history.append(author);
         fill(&mut entry);

@@ -3,12 +3,18 @@
 use crate::clock::Time;
 use crate::party::Party;
 
-/// Two parties talk over two links, and a fault may strike only one.
+/// A fault may strike only the log's data, or only the rest.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Lane {
     /// Leases, and what nodes tell each other.
     Control,
     Feed,
+}
+
+impl Lane {
+    pub(crate) fn of(is_data: bool) -> Self {
+        if is_data { Self::Feed } else { Self::Control }
+    }
 }
 
 /// What becomes of a message that is sent into a cut.
@@ -28,9 +34,8 @@ pub(crate) struct Wire {
     cut_until: Time,
     /// Since then it has carried every message promptly.
     pub(crate) disturbed_until: Time,
-    /// When the far end hears of the last hanging up.
-    pub(crate) closes_at: Time,
-    /// Added to the latency of every message.
+    /// Added to the latency of every message: by the distance between two sites, and by a drill.
+    pub(crate) distance: Time,
     pub(crate) delay: Time,
 }
 
@@ -64,7 +69,8 @@ impl Wire {
         if self.is_cut(now) && matches!(self.cut, Cut::Drops) {
             return None;
         }
-        self.last_arrival = self.last_arrival.max(now.max(self.cut_until) + latency + self.delay);
+        self.last_arrival =
+            self.last_arrival.max(now.max(self.cut_until) + latency + self.distance + self.delay);
         Some(self.last_arrival)
     }
 }

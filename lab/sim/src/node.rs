@@ -1,20 +1,20 @@
 //! A machine that may run a node: its clock, its starts and its crashes.
 
 mod disk;
-mod feed;
 mod process;
 
 pub(crate) use disk::{Disk, Shown};
+use inforce_protocol::Position;
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Position, ToFeeder, ToGrantor};
 use process::Process;
 
 use crate::clock::{Clock, Time};
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::event::{NodeTimer, RunId, ToNode, ToServer};
+use crate::event::{NodeTimer, RunId, ToNode, ToRelay};
 use crate::judge::Verdict;
-use crate::party::{NodeId, Party, ServerId};
+use crate::party::{NodeId, RelayAt};
+use crate::relay::Relay;
 use crate::store::Model;
 
 pub(crate) struct Node<M: Model> {
@@ -28,10 +28,11 @@ pub(crate) struct Node<M: Model> {
     pub(crate) up_since: Option<Time>,
     /// A node that waits to be founded has none.
     process: Option<Process<M::Ledger>>,
+    pub(crate) relay: Relay,
 }
 
 impl<M: Model> Node<M> {
-    pub(crate) fn new(id: NodeId, dice: &mut Dice) -> Self {
+    pub(crate) fn new(id: NodeId, trusts_clock: bool, dice: &mut Dice) -> Self {
         Self {
             id,
             clock: Clock::of_node(dice),
@@ -40,6 +41,7 @@ impl<M: Model> Node<M> {
             run_id: RunId::default(),
             up_since: None,
             process: None,
+            relay: Relay::new(RelayAt::Node(id), trusts_clock, dice),
         }
     }
 
@@ -67,95 +69,71 @@ impl<M: Model> Node<M> {
     pub(crate) fn freeze(&mut self, now: Time, until: Time) {
         self.paused_until = until.max(self.paused_until);
         self.clock = self.clock.stopped(now, until);
+        self.relay.freeze(now, until);
         self.process.iter_mut().for_each(|process| process.set_clock(self.clock));
     }
 
-    pub(crate) fn crash(&mut self) {
+    pub(crate) fn crash(&mut self, env: &mut Env) {
+        self.relay.crash(env);
         self.process = None;
         self.up_since = None;
         self.paused_until = Time::ZERO;
     }
 
     pub(crate) fn handle(&mut self, env: &mut Env, event: ToNode) -> Verdict {
+        let here = RelayAt::Node(self.id);
+        match event {
+            ToNode::Start if self.process.is_none() => self.start(env),
+            ToNode::Lease(from, link, _) | ToNode::Feed(from, link, _)
+                if !env.listeners.knows(here, link) =>
+            {
+                env.tell_relay(here.party(), from, ToRelay::NodeLinkClosed(self.id, link));
+            }
+            _ if self.up_since.is_none() => {}
+            ToNode::Show(to, asker) => {
+                let records = env.shown_by(self.id, asker).records;
+                env.tell_node(here.party(), to, ToNode::Records(here.party(), records));
+            }
+            ToNode::Records(_, records) => {
+                env.disks[self.id.0].learn(&records);
+                self.process.iter_mut().for_each(|process| process.heed_disk(env));
+                self.relay.handle(env, ToRelay::Records(env.disks[self.id.0].held.clone()))?;
+            }
+            event => return self.handle_with_log(env, event),
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, env: &mut Env) {
+        self.run_id.0 += 1;
+        self.up_since.get_or_insert(env.now);
+        let history = env.disks[self.id.0].history;
+        self.process = history.map(|it| Process::start(env, it, self.id, self.run_id, self.clock));
+        self.relay.start(env);
+    }
+
+    fn handle_with_log(&mut self, env: &mut Env, event: ToNode) -> Verdict {
         let Some(process) = &mut self.process else {
-            self.handle_without_log(env, &event);
+            // A node that waits to be founded says that it is starting.
+            if let ToNode::Lease(from, link, message) = event {
+                let now = self.clock.read(env.now);
+                let grant = Grantor::new(now, self.id.name()).hear(now, from.id(), None, &message);
+                process::reply(env, self.id, (from, link), &message, grant);
+            }
             return Ok(());
         };
         match event {
-            ToNode::Start => Ok(()),
-            ToNode::Timer(run_id, _) if run_id != self.run_id => Ok(()),
-            ToNode::Timer(_, NodeTimer::Learn(_)) if env.now < self.stalled_until => Ok(()),
-            ToNode::Timer(_, timer) => process.timer(env, timer),
-            ToNode::Lease(from, message) => process.lease(env, from, message),
-            ToNode::Feed(from, incarnation, message) => {
-                process.subscriber(env, from, incarnation, message)
-            }
-            ToNode::FeedLinkClosed(from) => {
-                process.feed.unfollow(from);
-                Ok(())
-            }
-            ToNode::Gossip(from, gossip) => process.gossip(env, from, gossip),
-            ToNode::Probe(from, probe) => {
-                process.answer_probe(env, from, probe);
-                Ok(())
-            }
-            ToNode::Show(to) => {
-                env.show_records(self.id, Party::Node(to));
-                Ok(())
-            }
-            ToNode::Records(_, records) => {
-                process.learn_records(env, &records);
-                Ok(())
-            }
-            ToNode::Echo(probe) => {
-                process.echo(env, probe);
-                Ok(())
-            }
-            ToNode::Answers(from, replies) => {
-                replies.into_iter().for_each(|reply| process.feed.answer(from, reply));
-                Ok(())
-            }
+            ToNode::Timer(run_id, _) if run_id != self.run_id => {}
+            ToNode::Timer(_, NodeTimer::Learn(_)) if env.now < self.stalled_until => {}
+            ToNode::Timer(_, timer) => process.timer(env, timer)?,
+            ToNode::Lease(from, link, message) => process.lease(env, from, link, &message)?,
+            ToNode::Feed(from, link, message) => process.feed(env, from, link, message),
+            ToNode::Fetch(from, server, wanted) => process.fetch(env, from, server, wanted),
+            ToNode::Vouch(from, vouch) => process.hear_vouch(env, from, vouch)?,
+            ToNode::Probe(from, probe) => process.answer_probe(env, from, probe),
+            ToNode::Echo(probe) => self.relay.set_slow(process.echo(env, probe)),
+            ToNode::Start | ToNode::Show(..) | ToNode::Records(..) => {}
         }
-    }
-
-    /// A node that waits to be founded says that it is starting.
-    fn turn_away(&self, env: &mut Env, server: ServerId, message: &ToGrantor) {
-        if let &ToGrantor::Request(request) = message {
-            let now = self.clock.read(env.now);
-            let reply = Grantor::new(now).request(now, server.name(), request);
-            let shown = env.disks[self.id.0].show();
-            env.tell_server(self.id, server, ToServer::Reply(self.id, shown, reply));
-        }
-    }
-
-    fn handle_without_log(&mut self, env: &mut Env, event: &ToNode) {
-        let is_up = self.up_since.is_some();
-        match *event {
-            ToNode::Start => {
-                self.run_id.0 += 1;
-                self.up_since.get_or_insert(env.now);
-                let history = env.disks[self.id.0].history;
-                self.process =
-                    history.map(|it| Process::start(env, it, self.id, self.run_id, self.clock));
-            }
-            ToNode::Lease(from, ref message) if is_up => self.turn_away(env, from, message),
-            ToNode::Lease(to, _) => {
-                env.tell_server(self.id, to, ToServer::LeaseLinkClosed(self.id))
-            }
-            ToNode::Feed(to, _, ToFeeder::Load) if is_up => {
-                env.show_records(self.id, Party::Server(to))
-            }
-            ToNode::Show(to) if is_up => env.show_records(self.id, Party::Node(to)),
-            ToNode::Records(_, ref records) if is_up => env.disks[self.id.0].learn(records),
-            ToNode::Feed(to, ..) => env.refuse_feed(self.id, to),
-            ToNode::Timer(..)
-            | ToNode::FeedLinkClosed(_)
-            | ToNode::Gossip(..)
-            | ToNode::Probe(..)
-            | ToNode::Echo(_)
-            | ToNode::Show(_)
-            | ToNode::Records(..)
-            | ToNode::Answers(..) => {}
-        }
+        Ok(())
     }
 }

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::LazyLock;
 
-use inforce_protocol::{CacheName, NodeName, Roster};
+use inforce_protocol::{CacheName, NodeName, RelayId, Roster, SiteName};
 
 const NODE_NAMES: [&str; 7] = ["n0", "n1", "n2", "n3", "n4", "n5", "n6"];
+const STATION_NAMES: [&str; 4] = ["r0", "r1", "r2", "r3"];
+const SITE_NAMES: [&str; 2] = ["east", "west"];
 const SERVER_NAMES: [&str; 5] = ["s0", "s1", "s2", "s3", "s4"];
 
 /// One of the machines that may run a node.
@@ -16,10 +19,22 @@ pub(crate) struct NodeId(pub(crate) usize);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ServerId(pub(crate) usize);
 
+/// One of the machines that run a relay apart from the nodes. Each site has two.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StationId(pub(crate) usize);
+
+/// Where a relay runs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RelayAt {
+    Node(NodeId),
+    Station(StationId),
+}
+
 /// Either end of a link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Party {
     Node(NodeId),
+    Station(StationId),
     Server(ServerId),
 }
 
@@ -34,7 +49,9 @@ impl NodeId {
     }
 
     pub(crate) fn name(self) -> NodeName {
-        NODE_NAMES[self.0].parse().expect("a well-formed name")
+        static NAMES: LazyLock<[NodeName; NodeId::COUNT]> =
+            LazyLock::new(|| NODE_NAMES.map(|it| it.parse().expect("a well-formed name")));
+        NAMES[self.0]
     }
 
     pub(crate) fn of(name: NodeName) -> Self {
@@ -48,9 +65,65 @@ impl ServerId {
     pub(crate) fn name(self) -> CacheName {
         SERVER_NAMES[self.0].parse().expect("a well-formed name")
     }
+}
 
-    pub(crate) fn of(name: CacheName) -> Self {
-        Self(SERVER_NAMES.iter().position(|known| *known == name.as_str()).expect("a known server"))
+impl StationId {
+    pub(crate) const COUNT: usize = STATION_NAMES.len();
+
+    pub(crate) fn site(self) -> usize {
+        self.0 / 2
+    }
+}
+
+impl RelayAt {
+    pub(crate) const COUNT: usize = NodeId::COUNT + StationId::COUNT;
+
+    pub(crate) fn party(self) -> Party {
+        match self {
+            Self::Node(node) => Party::Node(node),
+            Self::Station(station) => Party::Station(station),
+        }
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.party().index()
+    }
+
+    pub(crate) fn id(self) -> RelayId {
+        match self {
+            Self::Node(node) => RelayId::Node(node.name()),
+            Self::Station(it) => {
+                RelayId::Apart(STATION_NAMES[it.0].parse().expect("a well-formed name"))
+            }
+        }
+    }
+
+    pub(crate) fn site_name(self) -> Option<SiteName> {
+        let Self::Station(station) = self else { return None };
+        SITE_NAMES[station.site()].parse().ok()
+    }
+
+    pub(crate) fn of(id: RelayId) -> Self {
+        let station = STATION_NAMES.iter().position(|known| *known == id.as_str());
+        match id {
+            RelayId::Node(name) => Self::Node(NodeId::of(name)),
+            RelayId::Apart(_) => Self::Station(StationId(station.expect("a known relay"))),
+        }
+    }
+}
+
+impl fmt::Debug for RelayAt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self}")
+    }
+}
+
+impl fmt::Display for RelayAt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(f, "{node}'s relay"),
+            Self::Station(station) => f.write_str(STATION_NAMES[station.0]),
+        }
     }
 }
 
@@ -59,12 +132,13 @@ pub(crate) fn roster_of(nodes: &Nodes) -> Roster {
 }
 
 impl Party {
-    pub(crate) const COUNT: usize = NodeId::COUNT + ServerId::MAX_COUNT;
+    pub(crate) const COUNT: usize = RelayAt::COUNT + ServerId::MAX_COUNT;
 
     pub(crate) fn index(self) -> usize {
         match self {
             Self::Node(node) => node.0,
-            Self::Server(server) => NodeId::COUNT + server.0,
+            Self::Station(station) => NodeId::COUNT + station.0,
+            Self::Server(server) => RelayAt::COUNT + server.0,
         }
     }
 }
@@ -91,6 +165,7 @@ impl fmt::Debug for Party {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(node) => write!(f, "{node}"),
+            Self::Station(station) => f.write_str(STATION_NAMES[station.0]),
             Self::Server(server) => write!(f, "{server}"),
         }
     }

@@ -37,11 +37,11 @@ impl Scene {
 /// How leases are decided in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub(crate) enum Regime {
-    /// Each server asks for a length of its own, and the nodes have the product's policy.
+    /// Each server asks for a length of its own, and the grantors have the product's policy.
     Fixed,
-    /// Most servers' leases come with the feed, and adapt.
+    /// Most servers' leases adapt.
     Adaptive,
-    /// Fixed leases, but the nodes grant any length, or withhold, at random. Nothing need make
+    /// Fixed leases, but nodes and relays grant any length and any floor, at random. Nothing need make
     /// progress, but every promise must hold: that shows that none of them rests on the policy.
     FixedWithRandomPolicy,
     /// The same with adaptive leases.
@@ -66,7 +66,13 @@ pub(crate) struct Plan {
     pub(crate) nodes: usize,
     /// For each server, its fixed lease if it has one.
     pub(crate) leases: Vec<Option<LeaseLength>>,
-    /// How many ranges a feeder keeps.
+    /// The sites that have relays of their own.
+    pub(crate) sites: Vec<Site>,
+    /// For each server, its site if it is in one of those.
+    pub(crate) homes: Vec<Option<usize>>,
+    /// Whether the relays inside the nodes trust their clocks.
+    pub(crate) nodes_trust_clocks: bool,
+    /// How many ranges a node or a relay keeps.
     pub(crate) window: usize,
     /// Whether the log carries the product's ledger and index, which cost more than a word of bits.
     pub(crate) real_index: bool,
@@ -80,6 +86,15 @@ pub(crate) struct Plan {
     /// Whether writes stop with the storm, so that recovery cannot lean on them.
     pub(crate) recovers_idle: bool,
     pub(crate) drill: Option<Drill>,
+}
+
+/// A place with relays apart from the nodes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Site {
+    pub(crate) relays: usize,
+    pub(crate) trusts_clocks: bool,
+    /// One way, to anywhere else.
+    pub(crate) distance: Duration,
 }
 
 /// The conditions that hold everywhere. Times are upper limits, and the rest are probabilities.
@@ -106,6 +121,11 @@ pub(crate) enum Fault {
     CloseLink,
     PauseNode,
     PauseCache,
+    PauseRelay,
+    SuspendRelay,
+    CrashRelay,
+    StopRelay,
+    CutSite,
     StallNode,
     SlowCache,
     CrashNode,
@@ -123,12 +143,14 @@ pub(crate) enum Drill {
     DeafenedCache,
     SlowCache,
     FlappingCache,
-    SeldomFlappingCache,
-    BrieflyPausingCache,
     CrashingCache,
     DeafCache,
-    LaggingFeeder,
-    SlowFeeder,
+    DistantCache,
+    LaggingNode,
+    SlowNode,
+    DeadRelay,
+    RestartedRelay,
+    CutSite,
 }
 
 impl Plan {
@@ -142,6 +164,9 @@ impl Plan {
             (regime.has_fixed_leases() || mixed && dice.chance(0.5)).then_some(length)
         };
         let leases = (0..servers).map(|_| lease()).collect();
+        let sites = Vec::from_iter((0..dice.pick(&[0, 0, 1, 2])).map(|_| Site::draw(dice)));
+        let home = |_| Some(dice.within(0..sites.len() + 1)).filter(|&site| site < sites.len());
+        let homes = (0..servers).map(home).collect();
         let mut faults = vec![Fault::Election];
         for &fault in Fault::VARIANTS {
             faults.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 1, 4])));
@@ -151,6 +176,10 @@ impl Plan {
             regime,
             nodes: dice.pick(&[3, 3, 5]),
             leases,
+            sites,
+            homes,
+            // A node that is paused with its clock cannot trust it.
+            nodes_trust_clocks: dice.chance(0.7) && scene != Scene::Pauses,
             window: dice.pick(&[8, 32, 1_000]),
             real_index: dice.chance(0.1),
             storm: ms(4_000) + dice.up_to(ms(6_000)),
@@ -161,6 +190,16 @@ impl Plan {
             recovers_idle: dice.chance(0.5),
             // A cache is judged against its peers, so a drill needs some.
             drill: (servers > 1 && dice.chance(0.2)).then(|| dice.pick(Drill::VARIANTS)),
+        }
+    }
+}
+
+impl Site {
+    fn draw(dice: &mut Dice) -> Self {
+        Self {
+            relays: dice.pick(&[1, 2, 2]),
+            trusts_clocks: dice.chance(0.6),
+            distance: ms(dice.pick(&[0, 0, 10, 75])),
         }
     }
 }

@@ -6,16 +6,15 @@ mod region;
 mod rounds;
 mod worker;
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use hypervisor::Hypervisor;
 pub(crate) use hypervisor::Image;
 use inforce_index::machine::HostAnchor;
-use inforce_protocol::{
-    ClockTrust, FoundingRecord, Foundings, Incarnation, LeaseLength, Moment, SignedRecord,
-    ToFeeder, ToGrantor,
-};
+use inforce_protocol::cache::Replica;
+use inforce_protocol::{ClockTrust, FoundingRecord, Foundings, LeaseLength, Moment, SignedRecord};
 use process::{Ending, Process};
 use region::Region;
 use worker::Worker;
@@ -23,14 +22,14 @@ use worker::Worker;
 use crate::clock::{Clock, Time, ms};
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::event::{CacheTimer, Event, RunId, ToNode, ToServer};
+use crate::event::{CacheTimer, Event, RunId, ToNode, ToRelay, ToServer};
 use crate::judge::{self, Knowledge, Verdict};
-use crate::log::{Entry, Snapshot};
-use crate::party::{NodeId, Nodes, Party, ServerId};
+use crate::log::{Entry, HistoryId, Snapshot};
+use crate::party::{Nodes, Party, RelayAt, ServerId};
 use crate::store::Model;
 use crate::tally::Count;
 
-/// How long a loading cache waits for one node's snapshot before it asks another.
+/// How long a loading cache waits for one relay's snapshot before it asks another.
 const LOAD_TIMEOUT: Duration = ms(300);
 
 const CARRY_EVERY: Duration = ms(1_000);
@@ -54,8 +53,10 @@ pub(crate) struct Host {
     run_id: RunId,
     /// When the present process started.
     started: Moment,
-    /// The last pause of that process, as of its last reload.
-    last_pause: Option<std::ops::Range<Moment>>,
+    /// The relays of its site, if that has any.
+    pub(crate) site_relays: Vec<RelayAt>,
+    /// How many checks it has refused.
+    pub(crate) refusals: Cell<u64>,
     /// Workers may go on reading a region after its writer has died. The last is the current one.
     regions: Vec<Rc<Region>>,
     checkpoints: Vec<Snapshot>,
@@ -66,9 +67,9 @@ pub(crate) struct Host {
     /// What it has heard since its disk was last emptied.
     pub(crate) knows: Knowledge,
     foundings: Foundings,
-    /// When it may next carry records to each node.
-    next_carry: [Time; NodeId::COUNT],
-    /// Counts its requests for a snapshot, which go to the nodes in turn.
+    /// When it may next carry records to each relay.
+    next_carry: [Time; RelayAt::COUNT],
+    /// Counts its requests for a snapshot, which go to the relays in turn.
     loads: usize,
 }
 
@@ -100,7 +101,8 @@ impl<M: Model> Server<M> {
             slow: Default::default(),
             run_id: RunId::default(),
             started: Moment::ZERO,
-            last_pause: None,
+            site_relays: Vec::new(),
+            refusals: Cell::default(),
             regions: Vec::new(),
             checkpoints: Vec::new(),
             seeds: None,
@@ -113,17 +115,40 @@ impl<M: Model> Server<M> {
         Self { host, cache: Cache::Down, worker: Worker::Idle }
     }
 
-    pub(crate) fn feeder(&self) -> Option<NodeId> {
-        let Cache::Running(process) = &self.cache else { return None };
-        process.feeder()
+    pub(crate) fn home(&self) -> Option<RelayAt> {
+        self.replica()?.home().map(RelayAt::of)
     }
 
-    /// Since when its process has been running without a pause, if it is, and has `node`'s address.
-    pub(crate) fn seeks_since(&self, node: NodeId) -> Option<Time> {
-        let has_address = match &self.cache {
-            Cache::Down => false,
-            Cache::Loading => self.host.seeds.as_ref().is_some_and(|it| it.contains(&node)),
-            Cache::Running(process) => process.linked().contains(&node),
+    /// The history that it holds, if it is running.
+    pub(crate) fn history(&self) -> Option<HistoryId> {
+        self.replica().and(self.host.regions.last()).map(|region| region.state().history)
+    }
+
+    fn replica(&self) -> Option<&Replica> {
+        if let Cache::Running(process) = &self.cache { Some(process.replica()) } else { None }
+    }
+
+    /// Its link to `relay` breaks.
+    pub(crate) fn lose_link(&self, env: &mut Env, relay: RelayAt) {
+        if let Cache::Running(process) = &self.cache
+            && let Some(link) = process.dials.link(relay)
+        {
+            env.after(
+                Duration::ZERO,
+                Event::Server(self.host.id, ToServer::LinkClosed(relay, link)),
+            );
+        }
+    }
+
+    /// Since when its process has been running without a pause, if it is, and dials `relay`.
+    pub(crate) fn seeks_since(&self, relay: RelayAt) -> Option<Time> {
+        let has_address = match (&self.cache, relay) {
+            (Cache::Down, _) => false,
+            (Cache::Running(process), _) => process.dials.wanted().any(|it| it == relay),
+            (Cache::Loading, RelayAt::Node(node)) => {
+                self.host.seeds.as_ref().is_some_and(|it| it.contains(&node))
+            }
+            (Cache::Loading, RelayAt::Station(_)) => self.host.site_relays.contains(&relay),
         };
         has_address.then(|| self.host.clock.reaches(self.host.started).max(self.host.paused_until))
     }
@@ -165,8 +190,7 @@ impl<M: Model> Server<M> {
                     self.host.start_after(env, Duration::ZERO);
                 }
                 Some(Ending::Reload) => {
-                    self.host.last_pause = process.last_pause();
-                    self.host.last_linked = process.linked().clone();
+                    self.host.last_linked = process.members();
                     self.crash();
                     // A crash may undo the removal.
                     if self.host.seeds.is_none() || env.dice.chance(0.7) {
@@ -183,7 +207,7 @@ impl<M: Model> Server<M> {
     /// Starts from any of its checkpoints, however old, or from none.
     fn start(&mut self, env: &mut Env) -> Verdict {
         self.host.started = self.host.clock.read(env.now);
-        self.host.last_pause = None;
+
         self.host.last_linked.clear();
         if env.dice.chance(0.5) {
             self.host.leave_for_predecessor(env);
@@ -200,15 +224,14 @@ impl<M: Model> Server<M> {
 
     fn load(&mut self, env: &mut Env) {
         self.cache = Cache::Loading;
-        let node = match &self.host.seeds {
-            None => env.any_member(),
-            Some(seeds) => {
-                let nodes = Vec::from_iter(seeds | &self.host.last_linked);
-                self.host.loads += 1;
-                nodes[self.host.loads % nodes.len()]
-            }
+        let nodes = match &self.host.seeds {
+            None => [env.any_member()].into(),
+            Some(seeds) => seeds | &self.host.last_linked,
         };
-        self.host.tell(env, node, ToNode::Feed(self.host.id, Incarnation([0; 16]), ToFeeder::Load));
+        let nodes = nodes.into_iter().map(RelayAt::Node);
+        let relays = Vec::from_iter(self.host.site_relays.iter().copied().chain(nodes));
+        self.host.loads += 1;
+        self.host.tell(env, relays[self.host.loads % relays.len()], ToRelay::Load(self.host.id));
         self.host.set_timer(env, LOAD_TIMEOUT, CacheTimer::Load);
     }
 
@@ -230,10 +253,9 @@ impl<M: Model> Server<M> {
 }
 
 impl Host {
-    /// The state that a check would be answered from now, if it would be.
-    pub(crate) fn answers_from(&self, now: Time) -> Option<Rc<Entry>> {
-        let region = self.regions.last().filter(|region| self.clock.read(now) < region.deadline());
-        region.map(|region| region.state())
+    /// Whether a check that began `then` would be answered now.
+    pub(crate) fn has_lease_at(&self, then: Time) -> bool {
+        self.regions.last().is_some_and(|region| self.clock.read(then) < region.deadline())
     }
 
     /// Promise 2, for a check that began now in any region, without waiting for a worker to try.
@@ -254,13 +276,18 @@ impl Host {
         Some(anchor?.correct(at, self.hypervisor.read(now)?)?.max(at))
     }
 
-    /// H1: keeps the records that `node` has `shown`, and carries it those that it lacks.
-    fn hear_records(&mut self, env: &mut Env, node: NodeId, shown: &[SignedRecord]) {
+    /// H1: keeps the records that `relay` has `shown`, and carries it those that it lacks.
+    fn hear_records(&mut self, env: &mut Env, relay: RelayAt, shown: &[SignedRecord]) {
         shown.iter().for_each(|it| _ = self.foundings.learn(it.clone()));
         let lacking = self.foundings.unknown_to(shown);
-        if !lacking.is_empty() && env.now >= self.next_carry[node.0] {
-            self.next_carry[node.0] = env.now + CARRY_EVERY;
-            self.tell(env, node, ToNode::Records(Party::Server(self.id), lacking.into()));
+        if lacking.is_empty() || env.now < self.next_carry[relay.index()] {
+            return;
+        }
+        self.next_carry[relay.index()] = env.now + CARRY_EVERY;
+        let here = Party::Server(self.id);
+        match relay {
+            RelayAt::Node(node) => env.tell_node(here, node, ToNode::Records(here, lacking.into())),
+            RelayAt::Station(_) => self.tell(env, relay, ToRelay::Records(lacking.into())),
         }
     }
 
@@ -294,8 +321,8 @@ impl Host {
         env.after(delay, Event::Server(self.id, ToServer::Timer(self.run_id, timer)));
     }
 
-    fn tell(&self, env: &mut Env, node: NodeId, message: ToNode) {
-        env.tell_node(Party::Server(self.id), node, message);
+    fn tell(&self, env: &mut Env, relay: RelayAt, message: ToRelay) {
+        env.tell_relay(Party::Server(self.id), relay, message);
     }
 
     /// C5, on behalf of an incarnation that died.
@@ -303,8 +330,9 @@ impl Host {
         let Some(region) = self.regions.last() else { return };
         env.tally.count(Count::PredecessorsClosed);
         region.set_deadline(Moment::ZERO);
-        for node in env.log().last().members.clone() {
-            self.tell(env, node, ToNode::Lease(self.id, ToGrantor::Left(region.incarnation)));
+        let nodes = env.log().last().members.clone().into_iter().map(RelayAt::Node);
+        for relay in nodes.chain(self.site_relays.iter().copied()) {
+            self.tell(env, relay, ToRelay::Left(self.id, region.incarnation));
         }
     }
 }

@@ -2,29 +2,31 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use inforce_protocol::cache::Effect;
-use inforce_protocol::{LeaseReply, Report, SignedRecord, ToFeeder, ToGrantor};
+use inforce_protocol::{self as protocol, Lease, SignedRecord, ToFeeder, cache, relay};
 
 use crate::clock::Clock;
-use crate::event::{CacheTimer, Event, NodeTimer, Proposal, ToNode, ToServer};
+use crate::event::{
+    CacheTimer, Event, Fetched, FromFeeder, NodeTimer, Proposal, RelayTimer, ToNode, ToRelay,
+    ToServer, TrueRange,
+};
 
 impl Event {
     /// Whether it would only pad a trace. Whatever it leads to is shown all the same.
     pub(crate) fn is_routine(&self) -> bool {
-        matches!(
-            self,
-            Self::Worker(_)
-                | Self::Contacts
-                | Self::Node(
-                    _,
-                    ToNode::Probe(..) | ToNode::Echo(_) | ToNode::Timer(_, NodeTimer::Probe)
-                )
-                | Self::Node(
-                    _,
-                    ToNode::Timer(_, NodeTimer::Survey | NodeTimer::Gossip | NodeTimer::Deliver)
-                )
-                | Self::Server(_, ToServer::Timer(_, CacheTimer::Round))
-        )
+        match self {
+            Self::Node(_, ToNode::Timer(_, timer)) => {
+                matches!(timer, NodeTimer::Probe | NodeTimer::Survey | NodeTimer::Gossip)
+            }
+            Self::Node(_, ToNode::Lease(_, _, message)) => {
+                matches!(message, protocol::ToNode::Summary(_))
+            }
+            Self::Node(_, event) => matches!(event, ToNode::Probe(..) | ToNode::Echo(_)),
+            Self::Relay(_, ToRelay::Timer(_, timer)) => {
+                matches!(timer, RelayTimer::Tick | RelayTimer::Wake(_))
+            }
+            Self::Server(_, event) => matches!(event, ToServer::Timer(_, CacheTimer::Round)),
+            event => matches!(event, Self::Worker(_) | Self::Contacts),
+        }
     }
 }
 
@@ -32,6 +34,7 @@ impl Display for Event {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(node, event) => write!(f, "{node} {event}"),
+            Self::Relay(relay, event) => write!(f, "{relay} {event}"),
             Self::Server(server, event) => write!(f, "{server} {event}"),
             Self::Worker(server) => write!(f, "{server}'s worker runs"),
             Self::Write => write!(f, "log: a write"),
@@ -58,28 +61,57 @@ impl Display for ToNode {
         match self {
             Self::Start => write!(f, "is started"),
             Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
-            Self::Lease(from, message) => write!(f, "<- {from}: {}", to_grantor(message)),
-            Self::Feed(from, _, message) => write!(f, "<- {from}: {}", to_feeder(message)),
-            Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
+            Self::Lease(from, _, protocol::ToNode::Request(it)) => {
+                let (round, applied) = (it.id.round.number, it.report.applied.position);
+                write!(f, "<- {from}: round {round} asks for {:?}, has {applied}", it.length)
+            }
+            Self::Lease(from, _, protocol::ToNode::Report(it)) => {
+                write!(f, "<- {from}: has {}", it.applied.position)
+            }
+            Self::Lease(from, _, protocol::ToNode::Left(..)) => write!(f, "<- {from}: has left"),
+            Self::Lease(from, ..) => write!(f, "<- {from}: describes its caches"),
+            Self::Feed(from, _, ToFeeder::Follow { applied, all, .. }) => {
+                let share = if *all { "all" } else { "the small ranges" };
+                write!(f, "<- {from}: follows {share} from {}", applied.position)
+            }
+            Self::Feed(from, _, message) => write!(f, "<- {from}: {message:?}"),
+            Self::Fetch(from, server, wanted) => write!(f, "<- {from}: for {server}, {wanted:?}"),
+            Self::Vouch(from, vouch) => write!(f, "<- {from}: vouches for {}", vouch.position()),
             Self::Probe(from, _) => write!(f, "<- {from}: a probe"),
-            Self::Show(from) => write!(f, "<- {from}: asks for records"),
+            Self::Show(from, _) => write!(f, "<- {from}: asks for records"),
             Self::Records(from, it) => write!(f, "<- {from:?}: {}", records(it)),
             Self::Echo(_) => write!(f, "<- an echo"),
-            Self::Answers(from, replies) => {
-                write!(f, "<- {from}")?;
-                replies
-                    .iter()
-                    .try_for_each(|it| write!(f, ", s{}'s {}", it.incarnation.0[0], reply(it)))
+        }
+    }
+}
+
+impl Display for ToRelay {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Start => write!(f, "is started"),
+            Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
+            Self::Grant(from, _, _, it) => {
+                write!(
+                    f,
+                    "<- {from}: round {}, at {}, {}",
+                    it.id.round.number,
+                    it.latest.position,
+                    lease(it.lease)
+                )
             }
-            Self::Gossip(from, gossip) => {
-                write!(f, "<- {from}: vouches for {}", gossip.vouch.position())?;
-                gossip.reports.iter().try_for_each(|report| match report {
-                    Report::Applied(who, mark) => {
-                        write!(f, ", s{} has {}", who.0[0], mark.position)
-                    }
-                    Report::Left(who) => write!(f, ", s{} has left", who.0[0]),
-                })
+            Self::Feed(from, _, FromFeeder::Start(entry)) => {
+                write!(f, "<- {from}: start at {entry}")
             }
+            Self::Feed(from, _, FromFeeder::Range(range)) => write!(f, "<- {from}: {range}"),
+            Self::Feed(from, _, FromFeeder::Compacted) => write!(f, "<- {from}: compacted"),
+            Self::Feed(from, _, FromFeeder::HungUp) => write!(f, "loses its feed link to {from}"),
+            Self::NodeLinkClosed(to, _) => write!(f, "loses its links to {to}"),
+            Self::Fetched(server, Fetched::Compacted) => write!(f, "<- for {server}: compacted"),
+            Self::Fetched(server, _) => write!(f, "<- what {server} lacks"),
+            Self::Cache(from, _, message) => write!(f, "<- {from}: {}", to_relay(message)),
+            Self::Left(from, _) => write!(f, "<- {from}: an earlier incarnation has left"),
+            Self::Load(from) => write!(f, "<- {from}: asks for a snapshot"),
+            Self::Records(it) => write!(f, "<- {}", records(it)),
         }
     }
 }
@@ -89,33 +121,47 @@ impl Display for ToServer {
         match self {
             Self::Start => write!(f, "is started"),
             Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
-            Self::Reply(from, _, it) => write!(f, "<- {from}: {}", reply(it)),
-            Self::Grants(from, grants) => {
-                write!(f, "<- {from} relays")?;
-                grants.iter().try_for_each(|it| write!(f, "; {}: {}", it.node, reply(&it.reply)))
+            Self::Grant(from, _, _, it) => {
+                let protocol::Grant { readiness, held, latest, .. } = it;
+                write!(
+                    f,
+                    "<- {from}: {readiness:?} at {}, held {held:?}, {}",
+                    latest.position,
+                    lease(it.lease)
+                )
             }
-            Self::LeaseLinkClosed(to) => write!(f, "loses its lease link to {to}"),
-            Self::FeedLinkClosed(to) => write!(f, "loses its feed link to {to}"),
-            Self::Range(from, it) => {
-                write!(f, "<- {from}: range ({}, {}]", it.range.span.after, it.end.position())
-            }
+            Self::LinkClosed(to, _) => write!(f, "loses its link to {to}"),
+            Self::Range(from, _, range) => write!(f, "<- {from}: {range}"),
             Self::Records(from, it) => write!(f, "<- {from}: {}", records(&it.records)),
-            Self::Snapshot(_, _, it) => write!(f, "<- a snapshot at {}", it.entry),
-            Self::Compacted(from) => write!(f, "<- {from}: compacted"),
+            Self::Snapshot(from, _, it) => write!(f, "<- {from}: a snapshot at {}", it.entry),
+            Self::Compacted(from, _) => write!(f, "<- {from}: compacted"),
         }
     }
 }
 
+impl Display for TrueRange {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "range ({}, {}]", self.range.span.after, self.end.position())
+    }
+}
+
 /// Describes an effect of the cache that reads `clock`. Deadlines are given in true time.
-pub(crate) fn effect(effect: &Effect, clock: Clock) -> impl Display {
+pub(crate) fn effect(effect: &cache::Effect, clock: Clock) -> impl Display {
     fmt::from_fn(move |f| match effect {
-        Effect::Apply { position, .. } => write!(f, "begins to apply up to {position}"),
-        Effect::SetDeadline(at) => {
+        cache::Effect::Apply { position, .. } => write!(f, "begins to apply up to {position}"),
+        cache::Effect::SetDeadline(at) => {
             write!(f, "answers until {:.6}", clock.reaches(*at).as_secs_f64())
         }
-        Effect::Tell(node, message) => write!(f, "-> {node}: {}", to_grantor(message)),
-        Effect::Follow(node, message) => write!(f, "-> {node}: {}", to_feeder(message)),
-        Effect::Report(message) => write!(f, "-> its feeder: {}", to_feeder(message)),
+        cache::Effect::Tell(relay, message) => write!(f, "-> {relay}: {}", to_relay(message)),
+        other => write!(f, "{other:?}"),
+    })
+}
+
+pub(crate) fn relay_effect(effect: &relay::Effect) -> impl Display {
+    fmt::from_fn(move |f| match effect {
+        relay::Effect::Keep(range) => write!(f, "is at {}", range.span.upto),
+        relay::Effect::Members(it) => write!(f, "counts {:?}", it.roster.0),
+        relay::Effect::Carry(node, it) => write!(f, "-> {node}: {}", records(it)),
         other => write!(f, "{other:?}"),
     })
 }
@@ -130,32 +176,21 @@ fn records(records: &[SignedRecord]) -> impl Display {
     })
 }
 
-fn reply(LeaseReply { id, floor, length, latest, .. }: &LeaseReply) -> impl Display {
-    fmt::from_fn(move |f| {
-        write!(f, "request {}, at {}, ", id.number, latest.position)?;
-        match floor {
-            Ok(floor) => write!(f, "is granted {:?} with floor {}", length.get(), floor.position),
-            Err(why) => write!(f, "is withheld: {why:?}"),
+fn lease(lease: Option<Lease>) -> impl Display {
+    fmt::from_fn(move |f| match lease {
+        Some(Lease { floor, length }) => {
+            write!(f, "grants {length:?} with floor {}", floor.position)
         }
+        None => write!(f, "no lease"),
     })
 }
 
-fn to_grantor(message: &ToGrantor) -> impl Display {
+fn to_relay(message: &protocol::ToRelay) -> impl Display {
     fmt::from_fn(move |f| match message {
-        ToGrantor::Request(it) => {
-            write!(f, "request {}, has {}", it.id.number, it.applied.position)
+        protocol::ToRelay::Request(it) => {
+            let (round, applied) = (it.id.round.number, it.applied.position);
+            write!(f, "round {round}, has {applied}, follows {:?}, wants {:?}", it.follow, it.want)
         }
-        ToGrantor::Confirm(_, id) => write!(f, "confirm round {}", id.round.number),
-        ToGrantor::Left(_) => write!(f, "has left"),
-    })
-}
-
-fn to_feeder(message: &ToFeeder) -> impl Display {
-    fmt::from_fn(move |f| match message {
-        ToFeeder::StandBy => write!(f, "keeps a spare link"),
-        ToFeeder::Load => write!(f, "asks for a snapshot"),
-        ToFeeder::Follow { applied, .. } => write!(f, "follows from {}", applied.position),
-        ToFeeder::Renew(it) => write!(f, "request {}, has {}", it.id.number, it.applied.position),
-        ToFeeder::Applied(mark) => write!(f, "has {}", mark.position),
+        protocol::ToRelay::Left(_) => write!(f, "has left"),
     })
 }

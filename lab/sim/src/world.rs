@@ -10,7 +10,7 @@ mod storm;
 
 use std::time::Duration;
 
-use inforce_protocol::Position;
+use inforce_protocol::{DEFAULT_LONGEST_LEASE, MAX_LEASE, Position};
 use strum::VariantArray;
 
 use crate::clock::Time;
@@ -19,9 +19,11 @@ use crate::env::Env;
 use crate::event::{CacheTimer, Event, ToServer};
 use crate::judge::{Verdict, Violation, require};
 use crate::log::{HistoryId, Log};
+use crate::network::Lane;
 use crate::node::{Disk, Node};
-use crate::party::{NodeId, ServerId};
-use crate::plan::{Plan, Regime, Scene};
+use crate::party::{NodeId, Party, RelayAt, ServerId, StationId};
+use crate::plan::{Plan, Regime, Scene, Site};
+use crate::relay::Relay;
 use crate::server::Server;
 use crate::store::{Bits, Hospital, Model};
 use crate::tally::{Count, Tally};
@@ -58,6 +60,9 @@ pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violat
 struct World<M: Model> {
     env: Env,
     nodes: Vec<Node<M>>,
+    /// By [`StationId`], whether its site has it or not.
+    stations: Vec<Relay>,
+    sites: Vec<Site>,
     servers: Vec<Server<M>>,
     /// Each history's writes, oldest first.
     writes: Vec<Vec<Write<M>>>,
@@ -77,11 +82,19 @@ struct Write<M> {
 
 impl<M: Model> World<M> {
     fn new(plan: &Plan, mut dice: Dice, traced: bool) -> Self {
-        let nodes = NodeId::all().map(|id| Node::new(id, &mut dice)).collect();
+        let nodes =
+            NodeId::all().map(|id| Node::new(id, plan.nodes_trust_clocks, &mut dice)).collect();
+        let station = |id: StationId| {
+            let trusts_clock = plan.sites.get(id.site()).is_some_and(|site| site.trusts_clocks);
+            Relay::new(RelayAt::Station(id), trusts_clock, &mut dice)
+        };
+        let stations = (0..StationId::COUNT).map(StationId).map(station).collect();
+        let is_any_fixed = plan.leases.iter().any(Option::is_some);
         let servers = plan.leases.iter().enumerate();
         let servers = servers.map(|(id, &it)| Server::new(ServerId(id), it, &mut dice)).collect();
         let env = Env {
-            newest: Default::default(),
+            listeners: Default::default(),
+            longest_lease: if is_any_fixed { MAX_LEASE } else { DEFAULT_LONGEST_LEASE },
             now: Time::ZERO,
             dice,
             regime: plan.regime,
@@ -96,20 +109,79 @@ impl<M: Model> World<M> {
             tally: Tally::default(),
             traced,
         };
-        Self {
+        let mut world = Self {
             env,
             nodes,
+            stations,
+            sites: plan.sites.clone(),
             servers,
             writes: vec![Vec::new()],
             contacts: Default::default(),
             old_disks: Vec::new(),
             writing: true,
+        };
+        world.lay_out_sites(&plan.homes);
+        world
+    }
+
+    /// Gives each server its site's relays, and each wire that leaves a site its length.
+    fn lay_out_sites(&mut self, homes: &[Option<usize>]) {
+        for (server, site) in homes.iter().enumerate() {
+            let relays =
+                self.stations().filter(|it| Some(it.site()) == *site).map(RelayAt::Station);
+            self.servers[server].host.site_relays = relays.collect();
+        }
+        for (from, to) in self
+            .parties()
+            .into_iter()
+            .flat_map(|from| self.parties().into_iter().map(move |to| (from, to)))
+            .collect::<Vec<_>>()
+        {
+            let ends = [self.site_of(from), self.site_of(to)];
+            let distance = ends.into_iter().flatten().map(|site| self.sites[site].distance).max();
+            for lane in [Lane::Control, Lane::Feed] {
+                self.env.network.wire(from, to, lane).distance =
+                    distance.filter(|_| ends[0] != ends[1]).unwrap_or_default();
+            }
+        }
+    }
+
+    /// The relays apart from the nodes that this run has.
+    fn stations(&self) -> impl Iterator<Item = StationId> + use<M> {
+        let sites = self.sites.clone().into_iter().enumerate();
+        sites.flat_map(|(site, it)| (0..it.relays).map(move |nth| StationId(2 * site + nth)))
+    }
+
+    fn parties(&self) -> Vec<Party> {
+        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
+        NodeId::all()
+            .map(Party::Node)
+            .chain(self.stations().map(Party::Station))
+            .chain(servers)
+            .collect()
+    }
+
+    fn site_of(&self, party: Party) -> Option<usize> {
+        match party {
+            Party::Node(_) => None,
+            Party::Station(station) => Some(station.site()),
+            Party::Server(server) => {
+                self.site_of(self.servers[server.0].host.site_relays.first()?.party())
+            }
+        }
+    }
+
+    fn relay(&self, at: RelayAt) -> &Relay {
+        match at {
+            RelayAt::Node(node) => &self.nodes[node.0].relay,
+            RelayAt::Station(station) => &self.stations[station.0],
         }
     }
 
     fn begin(&mut self) {
         self.elect();
         self.start_members();
+        self.stations().for_each(|station| self.stations[station.0].start(&mut self.env));
         for (id, server) in self.servers.iter().enumerate() {
             server.host.start_after(&mut self.env, Duration::ZERO);
             self.env.after(Duration::ZERO, Event::Worker(ServerId(id)));
@@ -166,7 +238,10 @@ impl<M: Model> World<M> {
     fn paused_until(&self, event: &Event) -> Option<Time> {
         let host = |server: &ServerId| &self.servers[server.0].host;
         match event {
-            Event::Node(node, _) => Some(self.nodes[node.0].paused_until),
+            Event::Node(node, _) | Event::Relay(RelayAt::Node(node), _) => {
+                Some(self.nodes[node.0].paused_until)
+            }
+            Event::Relay(relay, _) => Some(self.relay(*relay).paused_until),
             Event::Server(it, ToServer::Timer(_, CacheTimer::Publish)) | Event::Worker(it) => {
                 Some(host(it).frozen_until())
             }
@@ -183,6 +258,12 @@ impl<M: Model> World<M> {
         require!(self.env.agenda.len() < MAX_EVENTS, Stuck, "messages multiply without end");
         match event {
             Event::Node(node, event) => self.nodes[node.0].handle(&mut self.env, event)?,
+            Event::Relay(RelayAt::Node(node), event) => {
+                self.nodes[node.0].relay.handle(&mut self.env, event)?
+            }
+            Event::Relay(RelayAt::Station(it), event) => {
+                self.stations[it.0].handle(&mut self.env, event)?
+            }
             Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,
             Event::Worker(server) => self.servers[server.0].run_worker(&mut self.env)?,
             Event::Commit(history, proposal) => self.commit(history, proposal),

@@ -105,6 +105,10 @@ impl<'a> Follower<'a> {
                 self.followed = Instant::now();
                 Ok(())
             }
+            ToFeeder::Stop => {
+                self.sent = None;
+                Ok(())
+            }
             ToFeeder::Follow { .. } | ToFeeder::Load => Err(LinkError::Closed),
         }
     }

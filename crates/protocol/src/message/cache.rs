@@ -125,7 +125,7 @@ pub struct Grant {
 pub enum Readiness {
     /// A majority of the nodes has lately given it leases that it can use.
     Ready,
-    /// It serves, but is slow or about to leave, so another would be better.
+    /// It serves, but is slow, short of leases or about to leave, so another would be better.
     Reluctant,
     /// It hears a majority, and lacks some of the log that their leases demand.
     CatchingUp,
@@ -140,5 +140,11 @@ impl Readiness {
     /// Whether it can be expected to grant leases.
     pub fn grants(self) -> bool {
         self <= Self::Reluctant
+    }
+
+    /// Whether every cache should hear at once of a change to `other`. Those whose home it is hear of
+    /// the rest with their next grant.
+    pub(crate) fn differs_much(self, other: Self) -> bool {
+        self.max(Self::Reluctant) != other.max(Self::Reluctant)
     }
 }

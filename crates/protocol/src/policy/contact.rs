@@ -12,6 +12,9 @@ const PROBE_UNREADY_EVERY: Duration = Duration::from_millis(500);
 /// A relay whose answer is this much overdue counts as silent.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
 
+/// A relay that has failed is passed over for between once and twice this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
+
 /// One relay, as a cache sees it.
 #[derive(Clone, Debug)]
 pub(crate) struct Contact {
@@ -89,6 +92,10 @@ impl Contact {
         if !self.readiness.grants() {
             self.ready_since = now;
         }
+        // Its links to the nodes come back one by one.
+        if self.readiness == Readiness::CutOff && grant.readiness != Readiness::CutOff {
+            self.shun(now);
+        }
         self.readiness = grant.readiness;
         self.cycle = grant.cycle.min(REDIAL_AFTER);
         self.latest = grant.latest.position;
@@ -105,6 +112,11 @@ impl Contact {
         self.next_turn = grant.next_turn.min(REDIAL_AFTER);
         let expected = self.next_grant.replace(sent + grant.held + self.next_turn)?;
         Some(now.since(expected + 2 * self.distance.get()))
+    }
+
+    /// Its caches return to it one by one.
+    pub(crate) fn shun(&mut self, now: Moment) {
+        self.shunned_until = now + SHUNNED_FOR + SHUNNED_FOR * (self.rank % 1_000) as u32 / 1_000;
     }
 
     /// It becomes the cache's home, so the time since its last renewal says nothing.

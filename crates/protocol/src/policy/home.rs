@@ -30,9 +30,6 @@ const FLOWING: Duration = Duration::from_millis(250);
 /// A cache without a lease asks this often, so that a check waits for little more than one round trip.
 const ASK_LAPSED_EVERY: Duration = Duration::from_millis(50);
 
-/// A relay that has failed the cache is passed over for between once and twice this long.
-const SHUNNED_FOR: Duration = Duration::from_secs(2);
-
 /// How often the cache looks for a better home.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -153,11 +150,6 @@ impl Homes {
 
     pub(crate) fn uses_nodes(&self) -> bool {
         !self.has_site || self.home().is_some_and(Contact::is_node)
-    }
-
-    /// Whether fewer than two relays could give it a lease.
-    pub(crate) fn lacks_standby(&self, now: Moment) -> bool {
-        self.contacts.iter().filter(|it| it.is_well(now)).count() < 2
     }
 
     /// Whether the home has said that the cache, or the home itself, is behind.
@@ -293,9 +285,7 @@ impl Homes {
         let is_overdue = self.give_up_at(cache).is_some_and(|at| at <= now);
         let has_stalled = self.stall_at(cache).is_some_and(|at| at <= now);
         if let Some(stay) = self.stay.as_ref().filter(|_| is_overdue || has_stalled) {
-            let home = &mut self.contacts[stay.contact];
-            let share = (home.rank % 1_000) as u32;
-            home.shunned_until = now + SHUNNED_FOR + SHUNNED_FOR * share / 1_000;
+            self.contacts[stay.contact].shun(now);
             self.moves += u32::from(is_overdue);
             self.stalls += u32::from(has_stalled);
         } else if now < self.review_at {
@@ -383,13 +373,9 @@ impl Homes {
         let want = match stay.owed.take().or(asks_again.then_some(false)) {
             Some(at_once) => {
                 let distance = home.distance.get();
-                let (length, least) = match self.fixed {
-                    Some(fixed) => (fixed.get(), Duration::ZERO),
-                    None => (
-                        asked_by_cache(distance, self.lateness.get(now)),
-                        least_for_cache(distance),
-                    ),
-                };
+                let adaptive = || asked_by_cache(distance, self.lateness.get(now));
+                let length = self.fixed.map_or_else(adaptive, LeaseLength::get);
+                let least = least_for_cache(distance);
                 Want::Lease { length, least, at_once: at_once || unasked.is_some() }
             }
             None if unasked.is_some() => Want::Confirmation,

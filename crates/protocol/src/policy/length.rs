@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::tuning::{HEARTBEAT, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
+use super::tuning::{DEFAULT_LONGEST_LEASE, HEARTBEAT, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
 use crate::time::with_usable;
 use crate::{MAX_CACHE_LEASE, MAX_LEASE, Moment};
 
@@ -146,9 +146,15 @@ impl Limits {
     /// a round trip either way, and so at least the writes need not.
     pub(crate) fn length(&self, asked: Duration, least: Duration, is_fixed: bool) -> Duration {
         let longest = self.longest.max(self.usual.saturating_mul(2)).max(4 * self.cycle);
-        let length = if least > longest { SHORTEST_LEASE } else { asked.min(longest) };
+        let length = if least > longest && !is_fixed { SHORTEST_LEASE } else { asked.min(longest) };
         let for_cycle = if is_fixed { Duration::ZERO } else { self.cycle * 5 / 2 };
         length.max(for_cycle).min(MAX_CACHE_LEASE)
+    }
+
+    /// P2: how far a cache may trail what is due, and still get leases of this `length`. A lease that an
+    /// operator has made long is no reason for every write to wait long.
+    pub(crate) fn tolerated_lag(&self, length: Duration, least: Duration) -> Duration {
+        length.min(DEFAULT_LONGEST_LEASE.max(least).max(4 * self.cycle))
     }
 
     /// How long after a lease of this `length` the next is due.

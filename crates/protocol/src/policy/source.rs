@@ -1,7 +1,8 @@
 //! Which node a relay takes the whole log from.
 //!
-//! Every node sends it the small ranges, so this matters only for bursts and for catching up. It keeps
-//! its source for as long as bytes come. If none do, although some node has more, it turns to that one.
+//! The other nodes send it the small ranges too, so its source matters only for bursts and for catching
+//! up. It keeps that for as long as bytes come, and turns to another if they stop or if the source itself
+//! lags. A relay inside a node needs nothing of the others while that node keeps up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,14 +13,27 @@ use crate::{Backoff, Incarnation, Moment, NodeName, Position};
 /// How long a source may bring nothing, besides two round trips. Each change starts a long range again.
 const PATIENCE: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 
+/// How far a source may lag behind another node. Only from its own does a relay know that at once.
+const LAG: Duration = Duration::from_millis(40);
+const LAG_OF_OWN_NODE: Duration = Duration::from_millis(10);
+
 /// A source that has failed is passed over for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
+
+/// How much of the log a node is asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Share {
+    #[default]
+    Nothing,
+    Small,
+    All,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Feed {
     is_open: bool,
-    /// What it was last asked for: everything, or the small ranges.
-    asked_for_all: Option<bool>,
+    /// What it was last asked for, unless it must be asked again in any case.
+    asked: Option<Share>,
     /// How far its ranges are known to go, if it serves a history that the relay may follow.
     has: Option<Position>,
     is_compacted: bool,
@@ -35,18 +49,20 @@ pub(crate) struct Sources {
     main: Option<NodeName>,
     /// Since when the relay has wanted something of its source, and got nothing.
     starved_since: Option<Moment>,
+    /// A position that some node has, and when the source must have it too.
+    target: Option<(Position, Moment)>,
     changes: u32,
 }
 
 impl Sources {
     pub(crate) fn new(chooser: Incarnation, own_node: Option<NodeName>) -> Self {
         let feeds = BTreeMap::new();
-        Self { chooser, own_node, feeds, main: None, starved_since: None, changes: 0 }
+        Self { chooser, own_node, feeds, main: None, starved_since: None, target: None, changes: 0 }
     }
 
     pub(crate) fn set_open(&mut self, node: NodeName, is_open: bool) {
         let feed = self.feeds.entry(node).or_default();
-        *feed = Feed { is_open, asked_for_all: None, is_compacted: false, ..*feed };
+        *feed = Feed { is_open, asked: Some(Share::Nothing), is_compacted: false, ..*feed };
     }
 
     /// `node` has ranges up to `position`, or none that the relay may follow.
@@ -57,6 +73,7 @@ impl Sources {
     pub(crate) fn bytes_arrived(&mut self, node: NodeName) {
         if self.main == Some(node) {
             self.starved_since = None;
+            self.target = None;
         }
     }
 
@@ -69,51 +86,84 @@ impl Sources {
     /// The relay has a new head or none, so every link must be asked anew.
     pub(crate) fn start_over(&mut self) {
         self.advanced();
-        self.feeds.values_mut().for_each(|feed| feed.asked_for_all = None);
+        self.target = None;
+        self.feeds
+            .values_mut()
+            .for_each(|feed| feed.asked = feed.asked.filter(|it| *it == Share::Nothing));
     }
 
     /// Notes that `node` lacks the log that the relay needs, and says whether all do. One that has
     /// just restarted keeps less than the rest.
     pub(crate) fn compacted(&mut self, node: NodeName) -> bool {
-        self.feeds.entry(node).or_default().is_compacted = true;
+        let feed = self.feeds.entry(node).or_default();
+        (feed.is_compacted, feed.asked) = (true, None);
         self.usable(true).next().is_none()
     }
 
+    pub(crate) fn next_review(&self) -> Option<Moment> {
+        self.target.map(|(_, at)| at)
+    }
+
     /// Chooses the source of a relay that is at `position`, or has no head. Calls `ask` for each link that
-    /// must be told anew whether it is that source.
+    /// must be told its share anew.
     pub(crate) fn review(
         &mut self,
         now: Moment,
         position: Option<Position>,
         round_trip: Duration,
-        mut ask: impl FnMut(NodeName, bool),
+        mut ask: impl FnMut(NodeName, Share),
     ) {
-        let is_starved = self.usable(position.is_some()).any(|(_, feed)| feed.has > position);
+        let most = self.usable(position.is_some()).filter_map(|(_, feed)| feed.has).max();
+        let is_starved = most > position;
         self.starved_since = is_starved.then(|| self.starved_since.unwrap_or(now));
         let patience = PATIENCE.delay(self.changes) + 2 * round_trip;
         let has_stalled = self.starved_since.is_some_and(|since| now >= since + patience);
-        if let Some(feed) = self.main.filter(|_| has_stalled).and_then(|it| self.feeds.get_mut(&it))
+        let has_failed = has_stalled | self.lags(now, position, most, round_trip);
+        if let Some(feed) = self.main.filter(|_| has_failed).and_then(|it| self.feeds.get_mut(&it))
         {
             feed.shunned_until = now + SHUNNED_FOR;
-            feed.asked_for_all = None;
-            self.changes += 1;
+            feed.asked = None;
+            self.changes += u32::from(has_stalled);
         }
         let is_lost = self.usable(position.is_some()).all(|(node, _)| Some(*node) != self.main);
-        if has_stalled || is_lost || !is_starved {
-            self.main = self.best(now, position);
-            self.starved_since = None;
+        if has_failed || is_lost || !is_starved {
+            self.main = self.best(now, position, is_starved);
+            (self.starved_since, self.target) = (None, None);
         }
+        let needs_others = position.is_some() && self.main != self.own_node;
         for (&node, feed) in self.feeds.iter_mut().filter(|(_, it)| it.is_open && it.has.is_some())
         {
-            let is_main = self.main == Some(node);
-            if feed.asked_for_all.replace(is_main) != Some(is_main) {
-                ask(node, is_main);
+            let others = if needs_others { Share::Small } else { Share::Nothing };
+            let share = if self.main == Some(node) { Share::All } else { others };
+            if feed.asked.replace(share) != Some(share) {
+                ask(node, share);
             }
         }
     }
 
-    fn best(&self, now: Moment, position: Option<Position>) -> Option<NodeName> {
-        let is_starved = self.usable(position.is_some()).any(|(_, feed)| feed.has > position);
+    /// Whether the source still lacks what another node had a while ago.
+    fn lags(
+        &mut self,
+        now: Moment,
+        position: Option<Position>,
+        most: Option<Position>,
+        round_trip: Duration,
+    ) -> bool {
+        let (Some(position), Some(main)) = (position, self.main) else {
+            self.target = None;
+            return false;
+        };
+        let is_own = self.main == self.own_node;
+        let missed = self.target.take_if(|&mut (target, at)| target <= position || at <= now);
+        if self.target.is_none() {
+            let lag = if is_own { LAG_OF_OWN_NODE } else { LAG + 2 * round_trip };
+            self.target = most.filter(|&most| most > position).map(|most| (most, now + lag));
+        }
+        let has = self.feeds.get(&main).and_then(|feed| feed.has);
+        missed.is_some_and(|(target, _)| position < target && (is_own || has < Some(target)))
+    }
+
+    fn best(&self, now: Moment, position: Option<Position>, is_starved: bool) -> Option<NodeName> {
         let order = |(node, feed): &(&NodeName, &Feed)| {
             let is_no_help = is_starved && feed.has <= position;
             let is_other = Some(**node) != self.own_node;

@@ -186,7 +186,7 @@ impl Table {
         if !Arc::ptr_eq(&last.histories, &news.histories) {
             self.turns.disturb_all(|link| link.shown_for = None);
         }
-        if last.readiness != news.readiness {
+        if last.readiness.differs_much(news.readiness) {
             self.turns.disturb_all(|link| link.is_owed_news = true);
         }
         let revoked = |news: &'_ News| news.head.as_ref().map(|it| it.membership.revoked.clone());

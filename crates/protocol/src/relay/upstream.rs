@@ -16,7 +16,7 @@ use super::histories::{Courier, Histories};
 use super::uplink::Uplink;
 use super::{Effect, Settings};
 use crate::holding::Requests;
-use crate::policy::source::Sources;
+use crate::policy::source::{Share, Sources};
 use crate::policy::tuning::RELAY_PROBES_EVERY;
 use crate::{
     Census, Fleet, Head, Incarnation, Misfit, Moment, NodeGrant, NodeName, Origin, Position, Range,
@@ -300,6 +300,7 @@ impl Upstream {
             self.effects.push_back(Effect::Redial(node));
         }
         self.follow_the_log(now);
+        self.next_tick = self.sources.next_review().into_iter().fold(self.next_tick, Moment::min);
         // T3: no table's lease lets a cache answer from before that table's vouch.
         if let Some(head) = &self.news.head {
             let vouches = self.slots.iter().filter_map(|slot| slot.vouch);
@@ -308,7 +309,7 @@ impl Upstream {
         self.ask_and_report(now, fresh_nonce);
         self.summarize(now);
         let readiness = self.judge_readiness(now);
-        if std::mem::replace(&mut self.news.readiness, readiness) != readiness {
+        if std::mem::replace(&mut self.news.readiness, readiness).differs_much(readiness) {
             self.wake(|_| true);
         }
     }
@@ -321,11 +322,17 @@ impl Upstream {
     fn follow_the_log(&mut self, now: Moment) {
         let Self { sources, news, effects, .. } = self;
         let history = news.head.as_ref().map(|head| &head.history);
-        sources.review(now, history.map(|it| it.position()), news.round_trip, |node, all| {
-            let follow =
-                history.map(|it| ToFeeder::Follow { origin: it.origin(), applied: it.mark(), all });
-            let message = follow.or(all.then_some(ToFeeder::Start));
-            effects.extend(message.map(|message| Effect::Feed(node, message)));
+        sources.review(now, history.map(|it| it.position()), news.round_trip, |node, share| {
+            let message = match (history, share) {
+                (_, Share::Nothing) | (None, Share::Small) => ToFeeder::Stop,
+                (None, Share::All) => ToFeeder::Start,
+                (Some(it), _) => ToFeeder::Follow {
+                    origin: it.origin(),
+                    applied: it.mark(),
+                    all: share == Share::All,
+                },
+            };
+            effects.push_back(Effect::Feed(node, message));
         });
     }
 
@@ -358,7 +365,8 @@ impl Upstream {
             self.nodes.get(node).and_then(|it| it.granted_at).is_some_and(|at| now < at + lately)
         };
         if self.news.backing.round > 0 && now < self.news.backing.sent + lately {
-            let is_willing = self.life == Life::Serving && !self.is_slow;
+            let is_willing =
+                self.life == Life::Serving && !self.is_slow && !self.is_running_short(now);
             if is_willing { Readiness::Ready } else { Readiness::Reluctant }
         } else if head.membership.roster.reached_by_majority(is_heard) {
             Readiness::CatchingUp

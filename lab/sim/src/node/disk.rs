@@ -17,13 +17,15 @@ pub(crate) struct Disk {
     pub(crate) history: Option<HistoryId>,
     pub(crate) knows: Knowledge,
     own: OwnHistory,
-    /// What `own` shows.
-    shown: Rc<[SignedRecord]>,
+    /// All that `own` holds. It is replaced whenever that changes.
+    pub(crate) held: Rc<[SignedRecord]>,
+    /// What `own` last showed, and to which history.
+    shown: Option<(Option<Origin>, Rc<[SignedRecord]>)>,
     reported: Vec<Origin>,
 }
 
 /// What a link has said of histories, ahead of a message.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Shown {
     pub(crate) records: Rc<[SignedRecord]>,
     /// What the judge holds that it could have said.
@@ -36,8 +38,20 @@ impl Disk {
         Self { history: Some(history), ..Self::default() }
     }
 
-    pub(crate) fn show(&self) -> Shown {
-        Shown { records: Rc::clone(&self.shown), knows: self.knows }
+    /// What the judge holds that it could say to somebody of the `asker`'s history.
+    pub(crate) fn offers(&self, asker: Option<HistoryId>) -> Knowledge {
+        let against = asker.map(|asker| self.knows.against(asker)).unwrap_or_default();
+        if self.own.own().is_some() { self.knows } else { against }
+    }
+
+    fn note_change(&mut self) {
+        self.held = self.own.all().cloned().collect();
+        self.shown = None;
+    }
+
+    /// The history that its node names when it asks another for records.
+    pub(super) fn own(&self) -> Option<Origin> {
+        self.own.own()
     }
 
     /// The histories that servers have named to it.
@@ -57,7 +71,7 @@ impl Disk {
             }
             if self.own.wants(signed) && !signed.signature.is_empty() {
                 self.own.learn(signed.clone());
-                self.shown = self.own.shown().into();
+                self.note_change();
             }
         }
     }
@@ -72,6 +86,15 @@ impl Env {
         let disk = &mut self.disks[node.0];
         disk.knows.add(knows);
         disk.own.adopt((!self.logs[entry.history.0].is_rehearsal).then_some(signed));
-        disk.shown = disk.own.shown().into();
+        disk.note_change();
+    }
+
+    /// H1: what `node` shows to somebody of the `asker`'s history.
+    pub(crate) fn shown_by(&mut self, node: NodeId, asker: Option<Origin>) -> Shown {
+        let knows = self.disks[node.0].offers(self.history_of(asker));
+        let Disk { own, shown, .. } = &mut self.disks[node.0];
+        shown.take_if(|(last, _)| *last != asker);
+        let (_, records) = shown.get_or_insert_with(|| (asker, own.shown_to(asker).into()));
+        Shown { records: Rc::clone(records), knows }
     }
 }

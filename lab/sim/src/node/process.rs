@@ -7,19 +7,20 @@ use std::time::Duration;
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::{DelayMeter, Probe};
 use inforce_protocol::{
-    Gossip, Incarnation, LeaseReply, LeaseRequest, MAX_LEASE, Moment, Position, Report,
-    SignedRecord, ToFeeder, ToGrantor,
+    self as protocol, MAX_LEASE, Moment, NodeGrant, Position, SMALL_RANGE_BYTES, ToFeeder, Vouch,
 };
 
-use super::feed::Feed;
 use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
-use crate::event::{Event, NodeTimer, Proposal, RunId, ToNode, ToServer, TrueRange};
+use crate::event::{
+    Event, Fetched, FromFeeder, NodeTimer, Proposal, RunId, ToNode, ToRelay, TrueRange, Wanted,
+};
 use crate::judge::{Lease, Verdict, require};
+use crate::links::{Link, Window};
 use crate::log::{Entry, HistoryId, Log, Snapshot};
-use crate::party::{NodeId, Party, ServerId};
+use crate::party::{NodeId, Party, RelayAt, ServerId};
 use crate::plan::Weather;
-use crate::policy::SimPolicy;
+use crate::policy::at_random;
 use crate::store::Ledger;
 use crate::tally::Count;
 
@@ -37,23 +38,20 @@ pub(super) struct Process<L> {
     clock: Clock,
     applied: Rc<Entry>,
     ledger: L,
-    pub(super) feed: Feed,
-    grantor: Grantor<SimPolicy>,
+    window: Window,
+    /// The relays that it feeds, and whether with everything.
+    followers: BTreeMap<RelayAt, (Link, bool)>,
+    grantor: Grantor,
     collector: Collector,
     meter: DelayMeter,
     in_force: Position,
-    /// What the other nodes are to be told next.
-    news: Gossip,
+    vouch: Vouch,
     gossip_due: bool,
     wake_at: Option<Moment>,
-    deliver_at: Option<Moment>,
-    /// The feed counts as in a burst until this position is in force.
-    burst_upto: Position,
     next_heartbeat: Time,
     next_exchange: Time,
     /// How many histories its own record replaces, once it has taken one from its state.
     adopted: Option<usize>,
-    lease_links: BTreeMap<ServerId, Incarnation>,
     /// What it has applied and not yet vouched for, and when. Promise 5 is judged by this.
     unvouched: VecDeque<(Moment, Position)>,
 }
@@ -75,25 +73,28 @@ impl<L: Ledger> Process<L> {
             run_id,
             clock,
             ledger: L::restore(disk.map(|disk| &*disk.bytes).or(log.backup.as_deref())),
-            feed: Feed::new(env, id, clock, applied.position()),
+            window: Window::new(applied.position()),
+            followers: BTreeMap::new(),
             applied,
-            grantor: Grantor::with_policy(clock.read(env.now), SimPolicy::new(env)),
+            grantor: Grantor::new(clock.read(env.now), id.name()),
             collector: Collector::default(),
             meter: DelayMeter::new(clock.read(env.now)),
             in_force: Position::ZERO,
-            news: Gossip::default(),
+            vouch: Vouch::default(),
             gossip_due: false,
             wake_at: None,
-            deliver_at: None,
-            burst_upto: Position::ZERO,
+
             next_heartbeat: env.now,
             next_exchange: env.now,
             adopted: None,
-            lease_links: BTreeMap::new(),
+
             unvouched: VecDeque::new(),
         };
         if env.judge.held_by(id, process.log(env).last()) > process.applied.position() {
             env.tally.count(Count::OldDisks);
+        }
+        if env.regime.has_random_policy() {
+            process.grantor.overrule(at_random);
         }
         process.advance(env);
         process.set_timer(env, Duration::ZERO, NodeTimer::Vouch);
@@ -107,7 +108,6 @@ impl<L: Ledger> Process<L> {
 
     pub(super) fn set_clock(&mut self, clock: Clock) {
         self.clock = clock;
-        self.feed.clock = clock;
     }
 
     pub(super) fn knows_of(&self, peer: NodeId) -> bool {
@@ -134,10 +134,6 @@ impl<L: Ledger> Process<L> {
                 self.note_own_history(env);
             }
             NodeTimer::Vouch => self.wake_at = None,
-            NodeTimer::Deliver => {
-                self.deliver_at.take_if(|at| *at <= self.clock.read(env.now));
-                self.feed.serve(env);
-            }
             NodeTimer::Gossip => self.spread_news(env),
             // No vouch follows, so that polling cannot hide a wake-up that was never asked for.
             NodeTimer::Survey => return self.survey(env),
@@ -149,108 +145,76 @@ impl<L: Ledger> Process<L> {
         self.vouch(env)
     }
 
-    pub(super) fn lease(&mut self, env: &mut Env, from: ServerId, message: ToGrantor) -> Verdict {
-        match message {
-            ToGrantor::Request(request) => {
-                if env.newest[&from] == request.incarnation {
-                    self.lease_links.insert(from, request.incarnation);
-                }
-                let reply = self.grant(env, from, self.feed.load().lengthen(request));
-                env.tell_server(
-                    self.id,
-                    from,
-                    ToServer::Reply(self.id, env.disks[self.id.0].show(), reply),
-                );
-            }
-            ToGrantor::Confirm(incarnation, id) => {
-                let reply = self.grantor.confirm(self.clock.read(env.now), incarnation, id);
-                if reply.floor.is_ok() {
-                    env.judge.check_grantor(
-                        self.id,
-                        self.applied.history,
-                        env.disks[self.id.0].knows,
-                    );
-                }
-                env.tell_server(
-                    self.id,
-                    from,
-                    ToServer::Reply(self.id, env.disks[self.id.0].show(), reply),
-                );
-            }
-            ToGrantor::Left(incarnation) => self.report(env, Report::Left(incarnation)),
-        }
-        self.vouch(env)
-    }
-
-    pub(super) fn subscriber(
+    pub(super) fn lease(
         &mut self,
         env: &mut Env,
-        from: ServerId,
-        incarnation: Incarnation,
-        message: ToFeeder,
+        from: RelayAt,
+        link: Link,
+        message: &protocol::ToNode,
     ) -> Verdict {
-        let served = self.grantor.served();
-        match message {
-            ToFeeder::Load if served.is_none() => env.show_records(self.id, Party::Server(from)),
-            _ if served.is_none() => env.refuse_feed(self.id, from),
-            ToFeeder::Follow { origin, .. } if served != Some(origin) => {
-                env.refuse_feed(self.id, from)
-            }
-            ToFeeder::StandBy => {}
-            ToFeeder::Load => {
-                self.feed.unfollow(from);
-                let entry = Rc::clone(&self.applied);
-                let snapshot = Snapshot { entry, bytes: self.ledger.snapshot() };
-                env.tell_server(
-                    self.id,
-                    from,
-                    ToServer::Snapshot(self.id, env.disks[self.id.0].show(), snapshot),
-                );
-            }
-            ToFeeder::Follow { incarnation, applied, relayed, .. } => {
-                self.report(env, Report::Applied(incarnation, applied));
-                self.feed.follow(env, (from, incarnation), applied.position, relayed);
-            }
-            // A real incarnation has a connection of its own, and cannot be fed on another's.
-            _ if self.feed.serves_predecessor(env, from, incarnation) => {
-                self.feed.unfollow(from);
-                env.refuse_feed(self.id, from);
-            }
-            ToFeeder::Applied(mark) => {
-                self.report(env, Report::Applied(incarnation, mark));
-                self.feed.report(env, from, mark.position);
-            }
-            ToFeeder::Renew(asked) => {
-                match self.feed.request(self.clock.read(env.now), asked) {
-                    Some(request) => self.relay(env, from, request),
-                    None => self.report(env, Report::Applied(incarnation, asked.applied)),
-                }
-                self.feed.report(env, from, asked.applied.position);
-            }
+        let now = self.clock.read(env.now);
+        let grant = self.grantor.hear(now, from.id(), from.site_name(), message);
+        if let Some((lease, to)) = grant.and_then(|it| it.lease.zip(Some(it.incarnation))) {
+            env.tally.count(Count::Leases);
+            env.judge.check_grantor(self.id, self.applied.history, env.disks[self.id.0].knows);
+            let floor = Rc::clone(self.applied.back_at(lease.floor.position));
+            let expiry = self.clock.reaches(now + lease.length);
+            env.judge.node_granted(env.now, self.id, to, Lease { floor, expiry });
         }
+        reply(env, self.id, (from, link), message, grant);
         self.vouch(env)
     }
 
-    pub(super) fn gossip(&mut self, env: &mut Env, from: NodeId, gossip: Gossip) -> Verdict {
-        if !self.applied.members.contains(&from) {
+    pub(super) fn feed(&mut self, env: &mut Env, from: RelayAt, link: Link, message: ToFeeder) {
+        let served = self.grantor.served();
+        let mut send = |message| {
+            env.tell_relay(Party::Node(self.id), from, ToRelay::Feed(self.id, link, message))
+        };
+        self.followers.remove(&from);
+        match message {
+            ToFeeder::Stop | ToFeeder::Load => {}
+            ToFeeder::Start if served.is_some() => {
+                send(FromFeeder::Start(Rc::clone(&self.applied)))
+            }
+            ToFeeder::Follow { origin, applied, all } if served == Some(origin) => {
+                match self.window.after(applied.position) {
+                    _ if !all => {}
+                    Some(ranges) => ranges.cloned().map(FromFeeder::Range).for_each(send),
+                    None => return send(FromFeeder::Compacted),
+                }
+                self.followers.insert(from, (link, all));
+            }
+            ToFeeder::Start | ToFeeder::Follow { .. } => send(FromFeeder::HungUp),
+        }
+    }
+
+    pub(super) fn fetch(&self, env: &mut Env, from: RelayAt, server: ServerId, wanted: Wanted) {
+        let fetched = match (wanted, self.grantor.served()) {
+            (Wanted::Snapshot, Some(_)) => Fetched::Snapshot(Snapshot {
+                entry: Rc::clone(&self.applied),
+                bytes: self.ledger.snapshot(),
+            }),
+            (Wanted::RangesAfter(origin, position), Some(served)) if served == origin => {
+                let ranges = self.window.after(position).map(|it| it.cloned().collect());
+                ranges.map_or(Fetched::Compacted, Fetched::Ranges)
+            }
+            _ => return,
+        };
+        env.tell_relay(Party::Node(self.id), from, ToRelay::Fetched(server, fetched));
+    }
+
+    pub(super) fn hear_vouch(&mut self, env: &mut Env, from: NodeId, vouch: Vouch) -> Verdict {
+        if !self.knows_of(from) || vouch.position() <= self.collector.vouched_by(&from.name()) {
             return Ok(());
         }
-        let now = self.clock.read(env.now);
-        gossip.reports.into_iter().for_each(|report| self.grantor.report(now, report));
-        if !gossip.requests.is_empty() {
-            let grant = |(server, request)| self.grant(env, ServerId::of(server), request);
-            let replies = gossip.requests.into_iter().map(grant).collect();
-            env.tell_node(Party::Node(self.id), from, ToNode::Answers(self.id, replies));
-        }
-        if gossip.vouch.position() > self.collector.vouched_by(&from.name()) {
-            self.collector.hear(from.name(), gossip.vouch);
-            self.collect(env)?;
-        }
-        self.vouch(env)
+        self.collector.hear(from.name(), vouch);
+        self.collect(env)
     }
 
-    pub(super) fn echo(&mut self, env: &Env, probe: Probe) {
+    /// Returns whether the node is slower than the others.
+    pub(super) fn echo(&mut self, env: &Env, probe: Probe) -> bool {
         self.meter.echo(self.clock.read(env.now), probe);
+        self.meter.is_slow()
     }
 
     pub(super) fn answer_probe(&mut self, env: &mut Env, from: NodeId, probe: Probe) {
@@ -262,58 +226,12 @@ impl<L: Ledger> Process<L> {
 
     fn probe(&mut self, env: &mut Env) {
         let probe = self.meter.probe(self.clock.read(env.now));
-        self.grantor.set_slow(self.meter.is_slow());
+
         for &peer in self.applied.members.iter().filter(|&&peer| peer != self.id) {
             env.tell_node(Party::Node(self.id), peer, ToNode::Probe(self.id, probe));
         }
         let due = self.clock.reaches(self.meter.next_probe());
         self.set_timer(env, due - env.now, NodeTimer::Probe);
-    }
-
-    fn grant(&mut self, env: &mut Env, to: ServerId, request: LeaseRequest) -> LeaseReply {
-        let now = self.clock.read(env.now);
-        let reply = self.grantor.request(now, to.name(), request);
-        if let Ok(floor) = reply.floor {
-            env.tally.count(Count::Leases);
-            env.judge.check_grantor(self.id, self.applied.history, env.disks[self.id.0].knows);
-            let first = (floor, reply.floor_rises_after.unwrap_or(reply.length));
-            let second = reply.floor_rises_after.map(|_| (reply.latest, reply.length));
-            for (floor, length) in [first].into_iter().chain(second) {
-                let floor = Rc::clone(self.log(env).at(floor.position));
-                let expiry = self.clock.reaches(now + length.get());
-                let lease = Lease { node: self.id, floor, expiry };
-                env.judge.granted(env.now, request.incarnation, lease);
-            }
-        }
-        reply
-    }
-
-    /// Answers a request that came on a feed link, and passes it on to the other nodes.
-    fn relay(&mut self, env: &mut Env, from: ServerId, request: LeaseRequest) {
-        env.tally.count(Count::RequestsRelayed);
-        let reply = self.grant(env, from, request);
-        self.feed.answer(self.id, reply);
-        self.news.requests.push((from.name(), request));
-        self.gossip_soon(env);
-    }
-
-    /// Where ranges are slow to apply, some are taken for bursts, ahead of which leases lengthen.
-    fn vary_load(&mut self, env: &mut Env, upto: Position) {
-        let is_slow = env.weather.lag > Weather::CALM.lag;
-        if self.feed.is_relaying() && is_slow && env.dice.chance(0.1) {
-            self.burst_upto = upto;
-            self.feed.burst = true;
-            for (server, request) in self.feed.repeat(self.clock.read(env.now)) {
-                env.tally.count(Count::RequestsRepeatedAheadOfABurst);
-                self.relay(env, server, request);
-            }
-        }
-    }
-
-    fn report(&mut self, env: &mut Env, report: Report) {
-        self.grantor.report(self.clock.read(env.now), report);
-        self.news.reports.push(report);
-        self.gossip_soon(env);
     }
 
     /// Applies the log up to `upto` as one range, or takes a peer's snapshot instead.
@@ -326,7 +244,14 @@ impl<L: Ledger> Process<L> {
             env.tally.count(Count::SnapshotsInstalled);
             self.applied = snapshot.entry;
             self.ledger = L::restore(Some(&snapshot.bytes));
-            self.feed.restart(env, self.applied.position());
+            self.window = Window::new(self.applied.position());
+            for (relay, (link, _)) in std::mem::take(&mut self.followers) {
+                env.tell_relay(
+                    Party::Node(self.id),
+                    relay,
+                    ToRelay::Feed(self.id, link, FromFeeder::HungUp),
+                );
+            }
             let lag = env.lag();
             self.set_timer(env, lag, NodeTimer::Learn(upto));
         } else if upto > from {
@@ -337,7 +262,6 @@ impl<L: Ledger> Process<L> {
     }
 
     fn apply(&mut self, env: &mut Env, upto: Position) {
-        self.vary_load(env, upto);
         let positions = (self.applied.position().0 + 1..=upto.0).map(Position);
         let log = self.log(env);
         let delta = self.ledger.apply(positions.map(|at| (at, log.at(at).command.as_deref())));
@@ -349,7 +273,17 @@ impl<L: Ledger> Process<L> {
                 .snapshots
                 .push(Snapshot { entry: Rc::clone(&end), bytes: self.ledger.save() });
         }
-        self.feed.push(env, TrueRange { range, end });
+        // Where ranges are slow to apply, some are taken for bursts.
+        let is_burst = env.weather.lag > Weather::CALM.lag && env.dice.chance(0.1);
+        let bytes = if is_burst { 8 * SMALL_RANGE_BYTES } else { range.delta.len() };
+        self.grantor.fed(self.clock.read(env.now), upto, bytes);
+        let range = TrueRange { range: range.into(), end };
+        for (&relay, &(link, _)) in self.followers.iter().filter(|(_, (_, all))| *all || !is_burst)
+        {
+            let message = ToRelay::Feed(self.id, link, FromFeeder::Range(range.clone()));
+            env.tell_relay(Party::Node(self.id), relay, message);
+        }
+        self.window.push(range, env.window);
     }
 
     fn advance(&mut self, env: &mut Env) {
@@ -367,26 +301,20 @@ impl<L: Ledger> Process<L> {
         if self.grantor.is_granting() && std::mem::replace(&mut self.adopted, replaced) != replaced
         {
             env.adopt(self.id, &self.applied);
-            self.grantor.set_serves_caches(env.disks[self.id.0].serves_caches());
+            self.heed_disk(env);
         }
     }
 
-    pub(super) fn learn_records(&mut self, env: &mut Env, records: &[SignedRecord]) {
-        env.disks[self.id.0].learn(records);
+    pub(super) fn heed_disk(&mut self, env: &Env) {
         self.grantor.set_serves_caches(env.disks[self.id.0].serves_caches());
     }
 
-    /// H5: asks the members for their records. It also repeats its own to the caches, where a real
-    /// node sends each change once, on a link that loses nothing.
+    /// H5: asks the members for their records.
     fn exchange_records(&mut self, env: &mut Env) {
         self.next_exchange = env.now + EXCHANGE_EVERY;
+        let own = env.disks[self.id.0].own().or(Some(self.applied.head.history.origin()));
         for &peer in self.applied.members.iter().filter(|&&peer| peer != self.id) {
-            env.tell_node(Party::Node(self.id), peer, ToNode::Show(self.id));
-        }
-        for (&server, incarnation) in &self.lease_links {
-            if env.newest[&server] == *incarnation {
-                env.show_records(self.id, Party::Server(server));
-            }
+            env.tell_node(Party::Node(self.id), peer, ToNode::Show(self.id, own));
         }
     }
 
@@ -398,21 +326,14 @@ impl<L: Ledger> Process<L> {
             env.judge.vouched(env.now, &env.logs[self.applied.history.0], self.id, vouch)?;
             self.collector.hear(self.id.name(), vouch);
             self.collect(env)?;
-            self.news.vouch = vouch;
+            self.vouch = vouch;
             self.gossip_soon(env);
         }
         if let Some(due) = self.grantor.next_vouch_by_time(now)
             && self.wake_at.is_none_or(|planned| due < planned)
         {
             self.wake_at = Some(due);
-            self.set_timer(env, self.clock.reaches(due) - env.now, NodeTimer::Vouch);
-        }
-        if let Some(due) = self.feed.wake_at.map(|due| due.max(now))
-            && self.deliver_at.is_none_or(|planned| due < planned)
-        {
-            self.deliver_at = Some(due);
-            let delay = self.clock.reaches(due).saturating_sub(env.now);
-            self.set_timer(env, delay, NodeTimer::Deliver);
+            self.set_timer(env, self.clock.reaches(due).saturating_sub(env.now), NodeTimer::Vouch);
         }
         Ok(())
     }
@@ -420,7 +341,7 @@ impl<L: Ledger> Process<L> {
     fn collect(&mut self, env: &mut Env) -> Verdict {
         let Entry { head, rosters, .. } = &*self.applied;
         self.in_force = self.collector.in_force(&head.history, rosters).position;
-        self.feed.burst = self.in_force < self.burst_upto;
+
         env.judge.acknowledge(env.now, &env.logs[self.applied.history.0], self.in_force)
     }
 
@@ -455,7 +376,7 @@ impl<L: Ledger> Process<L> {
 
     /// Promise 5: whatever the caches do, it vouches within `MAX_LEASE` of applying an entry.
     fn check_bound(&mut self, now: Moment) -> Verdict {
-        let vouched = self.news.vouch.position();
+        let vouched = self.vouch.position();
         while self.unvouched.pop_front_if(|(_, position)| *position <= vouched).is_some() {}
         // After a pause, the wake-up that it asked for may be next in line.
         let about_to_wake = self.wake_at.is_some_and(|due| due <= now);
@@ -487,19 +408,28 @@ impl<L: Ledger> Process<L> {
                     && (log.id == self.applied.history || members.contains(&self.id))
             };
             if self.knows_of(peer) || env.logs.iter().any(listens) {
-                env.tell_node(
-                    Party::Node(self.id),
-                    peer,
-                    ToNode::Gossip(self.id, self.news.clone()),
-                );
+                env.tell_node(Party::Node(self.id), peer, ToNode::Vouch(self.id, self.vouch));
             }
         }
-        self.news.reports.clear();
-        self.news.requests.clear();
+
         self.gossip_due = false;
     }
 
     fn set_timer(&self, env: &mut Env, delay: Duration, timer: NodeTimer) {
         env.after(delay, Event::Node(self.id, ToNode::Timer(self.run_id, timer)));
+    }
+}
+
+/// Sends `node`'s answer, behind its founding records. A real link shows those once, and loses nothing.
+pub(super) fn reply(
+    env: &mut Env,
+    node: NodeId,
+    (to, link): (RelayAt, Link),
+    asked: &protocol::ToNode,
+    grant: Option<NodeGrant>,
+) {
+    if let (protocol::ToNode::Request(request), Some(grant)) = (asked, grant) {
+        let shown = env.shown_by(node, request.origin);
+        env.tell_relay(Party::Node(node), to, ToRelay::Grant(node, link, shown, grant));
     }
 }

@@ -1,31 +1,31 @@
 //! One incarnation of a cache: a model of the driver around the production replica.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::{Incarnation, Moment, Position, ToFeeder, ToGrantor};
+use inforce_protocol::cache::{Effect, Reload, Replica, Settings};
+use inforce_protocol::{Incarnation, Moment, Position, SignedRecord};
 
 use super::Host;
 use super::region::Region;
 use super::rounds::Rounds;
 use crate::clock::{Time, ms};
 use crate::env::Env;
-use crate::event::{CacheTimer, Event, ToNode, ToServer, TrueRange};
+use crate::event::{CacheTimer, Event, ToRelay, ToServer, TrueRange};
 use crate::judge::{self, Knowledge, Verdict, Violation, require};
+use crate::links::{Dials, Link, REDIAL_BACKOFF};
 use crate::log::{Entry, Snapshot};
-use crate::network::Lane;
 use crate::node::Shown;
-use crate::party::{NodeId, Nodes, Party};
+use crate::party::{Nodes, Party, RelayAt};
 use crate::store::Index;
 use crate::tally::Count;
 use crate::trace;
 
-const REDIAL_BACKOFF: Duration = ms(200);
+/// A cache makes many more steps in a second than there should be pauses.
+const STEP_WEIGHT: f64 = 0.25;
 
-/// Leaving and changing roster are rare, so a pause in the midst of either is made likelier.
+/// Leaving is rare, so a pause in the midst of it is made likelier.
 const RARE_STEP_WEIGHT: f64 = 15.0;
 
 /// How a process ends, other than by a crash.
@@ -41,16 +41,13 @@ pub(super) struct Process<I> {
     rounds: Rounds,
     index: I,
     region: Rc<Region>,
-    /// The state before the region's. A deadline that was on its way may rest on that one (R2).
-    earlier: Rc<Entry>,
-    /// The nodes that have a lease link, or one on the way.
-    dialed: Nodes,
-    dialing: Nodes,
-    feeder: Option<NodeId>,
-    inbox: VecDeque<TrueRange>,
-    /// The true end of the range that the replica was last given.
-    incoming: Rc<Entry>,
-    /// Whether the replica has been given a range that it has not yet seen published.
+    pub(super) dials: Dials<RelayAt>,
+    /// The true ends of the ranges that the replica has been given, and has not yet gone beyond.
+    incoming: Vec<Rc<Entry>>,
+    /// The records that each relay showed last.
+    shown: [Rc<[SignedRecord]>; RelayAt::COUNT],
+    home: Option<RelayAt>,
+    /// Whether the replica has begun to apply a range that it has not yet seen published.
     busy: bool,
     applying: Option<(Bytes, Position)>,
     leaving: bool,
@@ -71,20 +68,19 @@ impl<I: Index> Process<I> {
         let incarnation = new_incarnation(env, host);
         let entry = &from.entry;
         let now = host.clock.read(env.now);
+        let site_relays = host.site_relays.len();
+        let settings =
+            Settings { fixed: host.lease, clock: host.trust, is_agent: true, site_relays };
         let mut process = Self {
-            replica: Replica::new(now, host.started, incarnation, host.lease, entry.head.clone())
-                .after_pause(host.last_pause.clone())
-                .with_clock(host.trust),
+            replica: Replica::new(now, incarnation, settings, entry.head.clone()),
             incarnation,
             rounds: Rounds::default(),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry), host.knows)),
-            earlier: Rc::clone(entry),
-            dialed: Nodes::new(),
-            dialing: Nodes::new(),
-            feeder: None,
-            inbox: VecDeque::new(),
-            incoming: Rc::clone(entry),
+            dials: Dials::default(),
+            incoming: Vec::new(),
+            shown: Default::default(),
+            home: None,
             busy: false,
             applying: None,
             leaving: false,
@@ -96,19 +92,18 @@ impl<I: Index> Process<I> {
         host.regions.retain(|region| now < region.deadline());
         host.regions.push(Rc::clone(&process.region));
         process.watch_host(env, host);
-        process.dial_members(env, host);
+        process.dial_relays(env, host);
         host.set_timer(env, Duration::ZERO, CacheTimer::Round);
         Ok(process)
     }
 
     /// The machine has been put back to an image, whose timers have long since rung.
     pub(super) fn set_timers_again(&mut self, env: &mut Env, host: &Host) {
-        env.newest.insert(host.id, self.incarnation);
         self.tick_at = env.now;
-        // Its feeder has sent what it no longer has, which no real link survives for long.
-        if let Some(feeder) = self.feeder {
+        // The relays have heard what it no longer knows that it said, which no real link survives for long.
+        for (relay, link) in self.dials.links() {
             let delay = env.outage();
-            env.after(delay, Event::Server(host.id, ToServer::FeedLinkClosed(feeder)));
+            env.after(delay, Event::Server(host.id, ToServer::LinkClosed(relay, link)));
         }
         let applying =
             if self.applying.is_some() { CacheTimer::Publish } else { CacheTimer::Published };
@@ -117,7 +112,7 @@ impl<I: Index> Process<I> {
             self.busy.then_some(applying),
             self.leaving.then_some(CacheTimer::Exit),
         ];
-        let dials = self.dialing.iter().copied().map(CacheTimer::Dialed);
+        let dials = self.dials.under_way().map(CacheTimer::Dialed);
         timers
             .into_iter()
             .flatten()
@@ -125,17 +120,13 @@ impl<I: Index> Process<I> {
             .for_each(|it| host.set_timer(env, Duration::ZERO, it));
     }
 
-    pub(super) fn feeder(&self) -> Option<NodeId> {
-        self.feeder
+    pub(super) fn replica(&self) -> &Replica {
+        &self.replica
     }
 
-    /// The nodes that it keeps links to.
-    pub(super) fn linked(&self) -> &Nodes {
-        &self.dialed
-    }
-
-    pub(super) fn last_pause(&self) -> Option<std::ops::Range<Moment>> {
-        self.replica.last_pause()
+    /// The nodes that its state names.
+    pub(super) fn members(&self) -> Nodes {
+        self.region.state().members.clone()
     }
 
     pub(super) fn handle(
@@ -151,40 +142,33 @@ impl<I: Index> Process<I> {
                 return self.publish(env, host).map(|()| None);
             }
             ToServer::Timer(_, timer) => self.timer(env, host, now, timer),
-            ToServer::Reply(from, ..) | ToServer::Records(from, _)
-                if host.seeds.is_some() && !self.dialed.contains(&from) => {}
-            ToServer::Records(from, shown) => self.hear_records(env, host, from, &shown),
-            ToServer::Reply(from, shown, reply) => {
+            ToServer::Grant(from, link, shown, grant) if self.is_open(from, link) => {
                 self.hear_records(env, host, from, &shown);
-                self.replica.lease_reply(now, from.name(), reply);
+                self.replica.grant(now, from.id(), grant);
             }
-            ToServer::LeaseLinkClosed(node) => {
-                self.replica.disconnected(node.name());
-                self.dial(env, host, node, REDIAL_BACKOFF);
+            ToServer::Range(from, link, range) if self.is_open(from, link) => {
+                self.offer(env, now, from, range)
             }
-            ToServer::Grants(from, grants) if self.feeder == Some(from) => {
-                self.replica.grants(now, &grants);
+            ToServer::Compacted(from, link) if self.is_open(from, link) => {
+                self.replica.compacted(now, from.id())
             }
-            ToServer::Range(from, range) if self.feeder == Some(from) => {
-                self.inbox.push_back(range)
-            }
-            ToServer::Range(from, _) | ToServer::Grants(from, _) => {
-                host.tell(env, from, ToNode::FeedLinkClosed(host.id))
-            }
-            ToServer::Compacted(from) if self.feeder == Some(from) => {
-                self.replica.compacted(now, from.name());
-            }
-            ToServer::FeedLinkClosed(from) if self.feeder == Some(from) => {
-                self.replica.feed_lost(now);
+            ToServer::LinkClosed(from, link) if self.is_open(from, link) => {
+                self.replica.disconnected(now, from.id());
+                self.dial(env, host, from, REDIAL_BACKOFF);
             }
             _ => {}
+        }
+        self.watch_host(env, host);
+        self.rounds.advance(env, host, &self.region, &mut self.replica);
+        let mut ending = self.work(env, host)?;
+        if ending.is_none() && env.now >= host.paused_until && !self.leaving {
+            self.replica.tick(now);
+            ending = self.work(env, host)?;
+            self.note_home(env);
         }
         if self.next_tick(env, host) < self.tick_at {
             self.set_round_timer(env, host);
         }
-        self.watch_host(env, host);
-        self.rounds.advance(env, host, &self.region, &mut self.replica);
-        let ending = self.work(env, host)?;
         if ending.is_some() || env.now >= host.paused_until && !self.leaving {
             host.knows.add(self.heard);
             self.region.knows.set(host.knows);
@@ -201,14 +185,28 @@ impl<I: Index> Process<I> {
         }
     }
 
-    fn hear_records(&mut self, env: &mut Env, host: &mut Host, from: NodeId, shown: &Shown) {
+    fn is_open(&self, relay: RelayAt, link: Link) -> bool {
+        self.dials.link(relay) == Some(link)
+    }
+
+    fn note_home(&mut self, env: &mut Env) {
+        let home = self.replica.home().map(RelayAt::of).or(self.home);
+        let last = std::mem::replace(&mut self.home, home);
+        env.tally.add(Count::MovesToAnotherRelay, (last.is_some() && last != home).into());
+    }
+
+    fn hear_records(&mut self, env: &mut Env, host: &mut Host, from: RelayAt, shown: &Shown) {
         self.heard.add(shown.knows);
-        host.hear_records(env, from, &shown.records);
-        self.replica.heed(&host.foundings);
+        let last = std::mem::replace(&mut self.shown[from.index()], Rc::clone(&shown.records));
+        // With one history, nothing is ever left to carry.
+        if env.logs.len() > 1 || !Rc::ptr_eq(&last, &shown.records) {
+            host.hear_records(env, from, &shown.records);
+            self.replica.heed(&host.foundings);
+        }
     }
 
     fn next_tick(&self, env: &Env, host: &Host) -> Time {
-        host.clock.reaches(self.replica.next_tick()).max(env.now + ms(1))
+        host.clock.reaches(self.replica.next_tick()).max(env.now + ms(1) / 10)
     }
 
     fn set_round_timer(&mut self, env: &mut Env, host: &Host) {
@@ -219,11 +217,16 @@ impl<I: Index> Process<I> {
     fn timer(&mut self, env: &mut Env, host: &Host, now: Moment, timer: CacheTimer) {
         match timer {
             CacheTimer::Round if !self.leaving && env.now >= self.tick_at => {
-                self.dial_members(env, host);
-                self.replica.tick(now);
-                self.set_round_timer(env, host);
+                self.dial_relays(env, host);
+                self.tick_at = Time::MAX;
             }
-            CacheTimer::Dialed(node) => self.dialed(env, host, now, node),
+            CacheTimer::Dialed(relay) => {
+                match self.dials.finish(env, Party::Server(host.id), relay, relay) {
+                    Some(true) => self.replica.connected(now, relay.id()),
+                    Some(false) => self.dial(env, host, relay, REDIAL_BACKOFF),
+                    None => {}
+                }
+            }
             CacheTimer::Published => {
                 self.busy = false;
                 self.replica.published();
@@ -241,25 +244,26 @@ impl<I: Index> Process<I> {
         }
     }
 
-    /// Carries out effects, and hands over waiting ranges, until it is done or paused.
+    /// Carries out effects until it is done or paused.
     fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
         loop {
             let Some(effect) = self.replica.next_effect() else {
                 if let Some(old) = self.old_name.take() {
-                    for &node in &self.dialed {
-                        host.tell(env, node, ToNode::Lease(host.id, ToGrantor::Left(old)));
-                    }
+                    self.dials
+                        .wanted()
+                        .for_each(|relay| host.tell(env, relay, ToRelay::Left(host.id, old)));
                 }
-                let Some(next) = self.inbox.pop_front_if(|_| !self.busy) else { return Ok(None) };
-                self.offer(env, host, next);
-                continue;
+                return Ok(None);
             };
-            env.note(format_args!("    {} {}", host.id, trace::effect(&effect, host.clock)));
+            if env.traced {
+                env.note(format_args!("    {} {}", host.id, trace::effect(&effect, host.clock)));
+            }
             if let Some(ending) = self.perform(env, host, effect)? {
                 return Ok(Some(ending));
             }
-            let rare = self.leaving || self.earlier.roster != self.region.state().roster;
-            if env.dice.chance(env.weather.pausing * if rare { RARE_STEP_WEIGHT } else { 1.0 }) {
+            if env.dice.chance(
+                env.weather.pausing * if self.leaving { RARE_STEP_WEIGHT } else { STEP_WEIGHT },
+            ) {
                 env.tally.count(Count::PausesBetweenEffects);
                 let pause = env.outage();
                 host.paused_until = env.now + pause;
@@ -269,17 +273,19 @@ impl<I: Index> Process<I> {
         }
     }
 
-    /// Hands the replica a range, joined with those that wait behind it.
-    fn offer(&mut self, env: &mut Env, host: &Host, TrueRange { mut range, mut end }: TrueRange) {
-        while let Some(next) = self.inbox.pop_front_if(|next| range.join(&next.range)) {
-            env.tally.count(Count::RangesJoined);
-            end = next.end;
-        }
+    fn offer(
+        &mut self,
+        env: &mut Env,
+        now: Moment,
+        from: RelayAt,
+        TrueRange { range, end }: TrueRange,
+    ) {
         let position = self.region.state().position();
         let overlaps = range.span.after < position && position < range.span.upto;
         env.tally.add(Count::OverlappingRanges, overlaps.into());
-        self.incoming = end;
-        self.replica.range(host.clock.read(env.now), range);
+        env.tally.add(Count::RangesQueued, self.busy.into());
+        self.incoming.push(end);
+        self.replica.range(now, from.id(), Rc::unwrap_or_clone(range));
     }
 
     fn perform(
@@ -300,28 +306,16 @@ impl<I: Index> Process<I> {
             Effect::SetConfirmed(round) => self.rounds.confirm(env, host, &self.region, round)?,
             Effect::Explain(_) | Effect::SetOverdue(_) => {}
             Effect::Close => self.region.set_deadline(Moment::ZERO),
-            Effect::Tell(node, message) => {
-                host.tell(env, NodeId::of(node), ToNode::Lease(host.id, message));
+            Effect::Tell(relay, message) => {
+                let relay = RelayAt::of(relay);
+                if let Some(link) = self.dials.link(relay) {
+                    host.tell(env, relay, ToRelay::Cache(host.id, link, message));
+                }
             }
-            Effect::Redial(node) => self.dial(env, host, NodeId::of(node), Duration::ZERO),
-            Effect::Follow(node, first) => {
-                self.feeder = Some(NodeId::of(node));
-                self.inbox.clear();
-                self.tell_feeder(env, host, first);
-            }
-            Effect::Report(report) => {
-                // A renewal may leave while the next range is being published, and reports the last.
-                let state = self.region.state();
-                let is_earlier = matches!(
-                    report,
-                    ToFeeder::Renew(it) if it.applied.position == self.earlier.position()
-                );
-                self.check_roster(env, host, if is_earlier { &self.earlier } else { &state })?;
-                self.tell_feeder(env, host, report);
-            }
+            Effect::Redial(relay) => self.dial(env, host, RelayAt::of(relay), Duration::ZERO),
             Effect::Reload(why) => {
                 env.tally.count(match why {
-                    Reload::Compacted | Reload::Reverted => Count::ReloadsAfterCompaction,
+                    Reload::Compacted => Count::ReloadsAfterCompaction,
                     Reload::Foreign => Count::ReloadsAfterRestore,
                 });
                 return Ok(Some(Ending::Reload));
@@ -337,9 +331,9 @@ impl<I: Index> Process<I> {
         }
         let until = host.clock.unstopped().reaches(deadline);
         let state = self.region.state();
-        let backs = |state| self.is_backed(env, state, until);
+
         require!(
-            until <= env.now || backs(&state) || backs(&self.earlier),
+            until <= env.now || self.is_backed(env, &state, until),
             Unproven,
             "{} will answer from {} until {until:?}, and no majority's leases allow that",
             host.id,
@@ -354,35 +348,24 @@ impl<I: Index> Process<I> {
         self.old_name.iter().chain([&self.incarnation]).any(|&it| env.judge.backs(it, state, until))
     }
 
-    /// R2: by the time of a report, the deadline rests on the roster of the state that it reports.
-    fn check_roster(&self, env: &Env, host: &Host, state: &Entry) -> Verdict {
-        let until = host.clock.unstopped().reaches(self.region.deadline());
-        require!(
-            until <= env.now || host.was_reverted || self.is_backed(env, state, until),
-            Unproven,
-            "{} reports {} with a deadline that rests on an earlier roster",
-            host.id,
-            state.position()
-        );
-        Ok(())
-    }
-
     fn publish(&mut self, env: &mut Env, host: &mut Host) -> Verdict {
         let (delta, position) = self.applying.take().expect("a range is being applied");
         let before = self.region.state();
-        let after = Rc::clone(&self.incoming);
-        require!(
-            position == after.position() && position > before.position(),
-            NotAPrefix,
-            "{} goes from {} to {position}, by a range that ends at {}",
-            host.id,
-            before.position(),
-            after.position()
-        );
         self.index.apply(&delta, position);
+        // After a rollback, two ranges may end at one position.
+        let ends = self.incoming.iter().filter(|end| end.position() == position);
+        let after = ends.min_by_key(|end| end.answers != self.index.answers()).cloned();
+        let Some(after) = after.filter(|_| position > before.position()) else {
+            let from = before.position();
+            return Err(Violation::NotAPrefix(format!(
+                "{} goes from {from} to {position}, where no range ends",
+                host.id
+            )));
+        };
+        self.incoming.retain(|end| end.position() > position);
         self.check_state(env, host, &after)?;
         self.region.publish(Rc::clone(&after));
-        self.earlier = before;
+
         if env.dice.chance(0.03) {
             host.checkpoints.push(Snapshot { entry: after, bytes: self.index.checkpoint() });
         }
@@ -405,57 +388,28 @@ impl<I: Index> Process<I> {
         Ok(())
     }
 
-    fn tell_feeder(&self, env: &mut Env, host: &Host, message: ToFeeder) {
-        if let Some(feeder) = self.feeder {
-            host.tell(env, feeder, ToNode::Feed(host.id, self.incarnation, message));
+    /// Dials its site's relays and, if it wants them, the nodes that its state or its operator names.
+    fn dial_relays(&mut self, env: &mut Env, host: &Host) {
+        let mut wanted = host.site_relays.clone();
+        if self.replica.wants_nodes() {
+            let seeds = host.seeds.as_ref().unwrap_or(&env.log().last().roster);
+            wanted.extend(self.region.state().members.union(seeds).copied().map(RelayAt::Node));
         }
+        let (new, dropped) = self.dials.keep(&wanted);
+        dropped
+            .into_iter()
+            .for_each(|it| self.replica.disconnected(host.clock.read(env.now), it.id()));
+        new.into_iter().for_each(|relay| self.dial(env, host, relay, Duration::ZERO));
     }
 
-    /// Dials the nodes that its state names, and those that its operator does.
-    fn dial_members(&mut self, env: &mut Env, host: &Host) {
-        let state = self.region.state();
-        let last = Rc::clone(env.log().last());
-        if let Some(seeds) = &host.seeds {
-            let is_dropped = |node: &NodeId| !seeds.contains(node) && !state.members.contains(node);
-            for node in self.dialed.extract_if(.., is_dropped) {
-                self.replica.disconnected(node.name());
-            }
-        }
-        for &node in state.members.union(host.seeds.as_ref().unwrap_or(&last.roster)) {
-            if self.dialed.insert(node) {
-                self.dial(env, host, node, Duration::ZERO);
-            }
-        }
-    }
-
-    fn dial(&mut self, env: &mut Env, host: &Host, node: NodeId, backoff: Duration) {
-        if self.dialing.insert(node) {
-            let handshake = env.latency();
-            host.set_timer(env, backoff + handshake, CacheTimer::Dialed(node));
-        }
-    }
-
-    /// A handshake needs both directions.
-    fn dialed(&mut self, env: &mut Env, host: &Host, now: Moment, node: NodeId) {
-        self.dialing.remove(&node);
-        if host.seeds.is_some() && !self.dialed.contains(&node) {
-            return;
-        }
-        let here = Party::Server(host.id);
-        let there = Party::Node(node);
-        let mut is_cut = |from, to| env.network.wire(from, to, Lane::Control).is_cut(env.now);
-        if is_cut(here, there) || is_cut(there, here) {
-            self.dial(env, host, node, REDIAL_BACKOFF);
-        } else {
-            self.replica.connected(now, node.name());
+    fn dial(&mut self, env: &mut Env, host: &Host, relay: RelayAt, backoff: Duration) {
+        if let Some(handshake) = self.dials.begin(env, Party::Server(host.id), relay, relay) {
+            host.set_timer(env, backoff + handshake, CacheTimer::Dialed(relay));
         }
     }
 }
 
 fn new_incarnation(env: &mut Env, host: &Host) -> Incarnation {
     // The first byte lets a trace say whose incarnation it is.
-    let name = u128::from(env.dice.word()) << 8 | host.id.0 as u128;
-    let incarnation = Incarnation(name.to_le_bytes());
-    env.newest.insert(host.id, incarnation);
-    incarnation
+    Incarnation((u128::from(env.dice.word()) << 8 | host.id.0 as u128).to_le_bytes())
 }

@@ -138,6 +138,7 @@ impl Check {
         let state = self.region.state();
         if !answered {
             env.tally.count(Count::ChecksRefused);
+            host.refusals.set(host.refusals.get() + 1);
             let is_stale = self.required.is_some_and(|it| !state.reflects(&it));
             env.tally.add(Count::ChecksRefusedWhileStale, is_stale.into());
             return Ok(());

@@ -74,8 +74,8 @@ impl<M: Model> World<M> {
                 self.env.log_mut().set_members(last.roster.clone(), last.roster.clone());
                 // The others run on, granting leases from the last state that they knew.
                 let stopped = (&last.members - &last.roster).into_iter();
-                let stopped = stopped.filter(|_| self.env.dice.chance(0.5));
-                stopped.for_each(|node| self.nodes[node.0].crash());
+                let stopped = Vec::from_iter(stopped.filter(|_| self.env.dice.chance(0.5)));
+                stopped.into_iter().for_each(|node| self.nodes[node.0].crash(&mut self.env));
             }
             Proposal::Release => {
                 self.env.tally.count(Count::HoldsReleased);
@@ -109,7 +109,7 @@ impl<M: Model> World<M> {
         let end = self.env.log().last().position().0 as usize;
         let position = Position(self.env.dice.within(1..end + 1) as u64);
         self.env.note(format_args!("FAULT: the cluster is restored to {position}"));
-        self.nodes.iter_mut().for_each(|node| node.crash());
+        self.nodes.iter_mut().for_each(|node| node.crash(&mut self.env));
         let term = self.env.dice.pick(&[0, 1]);
         self.env.log_mut().restore(position, term);
         self.env.judge.restored(self.env.now, &self.env.logs[self.env.current.0]);

@@ -2,213 +2,306 @@
 
 use std::time::Duration;
 
-use inforce_protocol::LeaseLength;
-
 use super::World;
-use super::recovery::PROMPT;
-use crate::clock::{Time, ms};
+use super::storm::BOTH_LANES;
+use crate::clock::ms;
+use crate::event::{Event, RelayTimer, ToNode, ToRelay};
 use crate::judge::{Verdict, require};
 use crate::network::{Cut, Lane};
-use crate::party::{NodeId, Party, ServerId};
-use crate::plan::{Drill, LONGEST_FAULT, Weather};
+use crate::party::{Party, RelayAt, ServerId};
+use crate::plan::{Drill, Weather};
 use crate::store::Model;
 use crate::tally::Count;
 
 /// A cache that has recovered answers again within this.
 const READMISSION: Duration = ms(5_000);
 
-/// What an adaptive lease has shrunk to after some seconds of calm.
-const SHORT_LEASE: Duration = ms(100);
+/// After this much calm, no lease remembers the storm.
+const FORGOTTEN: Duration = ms(21_000);
 
-/// How long writes are watched once the culprit should have been suppressed.
+/// What an adaptive lease has shrunk to by then, unless each takes a detour to the nodes.
+const SHORT_LEASE: Duration = ms(30);
+
+/// The most that a cache's lateness lets it ask for, and that it may lag and still get leases.
+const LONGEST_LEASE: Duration = ms(100);
+
+/// A change falls due at the next count, and a relay hears of that with its next renewal.
+const FALLS_DUE: Duration = ms(45);
+
+/// What a relay's lease is longer than the longest that it grants, besides 2 round trips and an eighth.
+const RELAY_SLACK: Duration = ms(70);
+
+/// How long writes are watched once the culprit should no longer delay them.
 const WATCH: Duration = ms(4_000);
+
+/// What a drill that passed is counted as, unless this cluster has nobody to play the culprit.
+type Outcome = Result<Option<Count>, crate::Violation>;
 
 impl<M: Model> World<M> {
     pub(super) fn drill(&mut self, drill: Drill) -> Verdict {
-        // Whatever is left of the storm comes first.
-        self.run_for(2 * LONGEST_FAULT)?;
+        self.run_for(FORGOTTEN)?;
         self.become_well(READMISSION)?;
         self.env.weather.write_gap = ms(80);
+        self.run_for(Weather::CALM.write_gap)?;
+        self.servers.iter_mut().for_each(|server| server.host.checks_wait = true);
         let culprit = self.any_server();
-        // A cache whose lease adapts is judged as one with the default length is.
-        let fixed = self.servers[culprit.0].host.lease;
-        let lease = fixed.unwrap_or(LeaseLength::DEFAULT).get();
-        self.env.note(format_args!("DRILL: {drill:?}, with {culprit}"));
+        let lease = self.lease_of(culprit);
+        self.env.note(format_args!("DRILL: {drill:?}, with {culprit}, whose lease is {lease:?}"));
         let passed = match drill {
-            Drill::SilentCache if fixed.is_none() => {
-                self.silent_cache(culprit, SHORT_LEASE).and(Ok(Count::ShortLeasesWaitedOut))
-            }
             Drill::SilentCache => self.silent_cache(culprit, lease),
             Drill::DeafenedCache => self.deafened_cache(culprit, lease),
             Drill::SlowCache => self.slow_cache(culprit, lease),
             Drill::FlappingCache => self.flapping_cache(culprit, lease),
-            Drill::SeldomFlappingCache => self.seldom_flapping_cache(culprit, lease),
-            Drill::BrieflyPausingCache => self.briefly_pausing_cache(culprit, lease),
             Drill::CrashingCache => self.crashing_cache(culprit, lease),
             Drill::DeafCache => self.deaf_cache(culprit, lease),
-            Drill::LaggingFeeder => self.lagging_feeder(culprit, lease),
-            Drill::SlowFeeder => self.slow_feeder(culprit),
+            Drill::DistantCache => self.distant_cache(culprit),
+            Drill::LaggingNode => self.lagging_node(culprit),
+            Drill::SlowNode => self.slow_node(culprit),
+            Drill::DeadRelay => self.dead_relay(culprit),
+            Drill::RestartedRelay => self.restarted_relay(culprit),
+            Drill::CutSite => self.site_is_cut(culprit),
         }?;
         self.become_well(READMISSION)?;
-        self.env.tally.count(passed);
+        passed.into_iter().for_each(|count| self.env.tally.count(count));
         Ok(())
+    }
+
+    /// The longest that its relay waits for it. One that trusts no clock counts a turn in.
+    fn lease_of(&self, id: ServerId) -> Duration {
+        let server = &self.servers[id.0];
+        let trusts_clock = server.home().is_some_and(|home| self.relay(home).trusts_clock());
+        let lease = match server.host.lease {
+            Some(fixed) => fixed.get(),
+            None if trusts_clock => SHORT_LEASE,
+            None => SHORT_LEASE * 3 / 2 + self.detour(server) * 4,
+        };
+        lease * 100 / 99
+    }
+
+    /// The longest that the nodes wait for any relay.
+    fn longest_relay_lease(&self) -> Duration {
+        let longest = (0..self.servers.len()).map(|id| self.lease_of(ServerId(id))).max();
+        let round_trip = 2 * self.sites.iter().map(|site| site.distance).max().unwrap_or_default();
+        (longest.unwrap_or_default() + RELAY_SLACK + round_trip * 9 / 4) * 8 / 7
     }
 
     /// Promise 5: it costs one lease of its own length, once.
     fn silent_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
         self.pause(culprit, lease * 2 + WATCH);
-        self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
-        self.watch(culprit, WATCH, PROMPT)?;
-        Ok(Count::SilentCachesWaitedOut)
+        self.watch(&[culprit], lease * 2 + self.prompt(), lease)?;
+        self.watch(&[culprit], WATCH - self.prompt(), Duration::ZERO)?;
+        Ok(Some(if lease < 2 * SHORT_LEASE {
+            Count::ShortLeasesWaitedOut
+        } else {
+            Count::SilentCachesWaitedOut
+        }))
     }
 
     /// Promise 5 again, for one that is still heard but hears nothing at all.
     fn deafened_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        for node in NodeId::all() {
-            for lane in [Lane::Control, Lane::Feed] {
-                let wire = self.env.network.wire(Party::Node(node), Party::Server(culprit), lane);
-                wire.cut(Cut::Drops, self.env.now + lease * 2);
+        self.deafen(culprit, BOTH_LANES, lease * 2 + ms(500));
+        self.write();
+        self.watch(&[culprit], lease * 2 + ms(500), lease + FALLS_DUE)?;
+        Ok(Some(Count::DeafenedCachesWaitedOut))
+    }
+
+    /// It renews its leases on time, and takes 300 ms to apply each range. Its own checks wait for that.
+    fn slow_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        let grace = lease * 2 + ms(1_000);
+        self.servers[culprit.0].host.slow = (self.env.now + grace + WATCH, ms(300));
+        self.run_for(grace)?;
+        let refusals = self.servers[culprit.0].host.refusals.get();
+        // Where each lease takes a detour, that is no more than the lag that a relay expects.
+        let is_tolerated = !self.detour(&self.servers[culprit.0]).is_zero();
+        self.watch(
+            &[culprit],
+            WATCH,
+            if is_tolerated { lease + FALLS_DUE } else { Duration::ZERO },
+        )?;
+        require!(
+            is_tolerated || self.servers[culprit.0].host.refusals.get() == refusals,
+            Stuck,
+            "{culprit} has refused"
+        );
+        Ok(Some(Count::SlowCachesPassedBy))
+    }
+
+    /// It is paused over and over, for any time. No pause costs more than one short lease.
+    fn flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        for _ in 0..12 {
+            let pause = self.env.dice.spell(lease * 3 / 2 + ms(400));
+            self.pause(culprit, pause);
+            let good_spell = self.env.dice.spell(ms(1_000));
+            self.watch(&[culprit], pause + good_spell, lease + LONGEST_LEASE * 5 / 4)?;
+        }
+        Ok(Some(Count::FlappingCachesWaitedOut))
+    }
+
+    /// It comes back as a new incarnation each time, which starts from the shortest lease.
+    fn crashing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        for _ in 0..5 {
+            self.servers[culprit.0].crash();
+            self.servers[culprit.0].host.start_after(&mut self.env, lease + ms(100));
+            self.watch(&[culprit], lease + ms(1_500), lease + FALLS_DUE)?;
+        }
+        Ok(Some(Count::CrashingCachesWaitedOut))
+    }
+
+    /// It is heard, and it hears its leases, but no data reaches it.
+    fn deaf_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        let grace = lease * 3 + ms(1_000);
+        self.deafen(culprit, &[Lane::Feed], grace + WATCH);
+        self.run_for(grace)?;
+        self.watch(&[culprit], WATCH, Duration::ZERO)?;
+        Ok(Some(Count::DeafCachesPassedBy))
+    }
+
+    /// It is suddenly 200 ms from every relay. It never refuses, and costs a write one short lease.
+    fn distant_cache(&mut self, culprit: ServerId) -> Outcome {
+        let refusals = self.servers[culprit.0].host.refusals.get();
+        let lease = self.lease_of(culprit);
+        self.delay(Party::Server(culprit), ms(100), true);
+        let is_any_fixed = self.servers.iter().any(|server| server.host.lease.is_some());
+        let is_far = self.sites.iter().any(|site| !site.trusts_clocks && !site.distance.is_zero());
+        let wait = if is_any_fixed || is_far { lease.max(ms(600)) } else { LONGEST_LEASE * 5 / 4 };
+        self.watch(&[culprit], 2 * WATCH, wait + FALLS_DUE)?;
+        require!(
+            self.servers[culprit.0].host.refusals.get() == refusals,
+            Stuck,
+            "{culprit} has refused"
+        );
+        self.delay(Party::Server(culprit), Duration::ZERO, true);
+        Ok(Some(Count::DistantCachesThatNeverRefused))
+    }
+
+    /// The node that its relay is inside has stopped learning the log.
+    fn lagging_node(&mut self, cache: ServerId) -> Outcome {
+        let Some(RelayAt::Node(node)) = self.servers[cache.0].home() else { return Ok(None) };
+        self.nodes[node.0].stalled_until = self.env.now + WATCH;
+        self.write();
+        self.watch_lapses(&[], ms(500), FALLS_DUE, ms(25))?;
+        self.watch(&[], WATCH - ms(500), Duration::ZERO)?;
+        Ok(Some(Count::LaggingNodesPassedBy))
+    }
+
+    /// All that its relay's node sends is late. Every cache must leave that node and stay away, even one
+    /// that starts afresh.
+    fn slow_node(&mut self, cache: ServerId) -> Outcome {
+        const DELAY: Duration = ms(40);
+        const LEFT_WITHIN: Duration = ms(2_000);
+        let Some(slow @ RelayAt::Node(_)) = self.servers[cache.0].home() else { return Ok(None) };
+        self.delay(slow.party(), DELAY, false);
+        self.run_for(LEFT_WITHIN)?;
+        self.servers[cache.0].crash();
+        self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
+        let is_followed = |it: &Self| it.servers.iter().any(|server| server.home() == Some(slow));
+        let followed = self.run_until(3 * WATCH, is_followed)?;
+        require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
+        self.delay(slow.party(), Duration::ZERO, false);
+        Ok(Some(Count::SlowNodesShunned))
+    }
+
+    /// Its home dies without a word, with the leader if that is a node's. Nobody refuses, and writes wait
+    /// for one of the relay's leases.
+    fn dead_relay(&mut self, cache: ServerId) -> Outcome {
+        let Some(home) = self.servers[cache.0].home() else { return Ok(None) };
+        let (parties, span) = (self.parties(), WATCH / 2);
+        self.cut(&[home.party()], &parties, BOTH_LANES, span);
+        match home {
+            RelayAt::Node(node) => {
+                self.nodes[node.0].crash(&mut self.env);
+                self.env.after(span, Event::Node(node, ToNode::Start));
+                self.elect();
+            }
+            RelayAt::Station(station) => {
+                self.stations[station.0].crash(&mut self.env);
+                self.env.after(span, Event::Relay(home, ToRelay::Start));
             }
         }
-        self.write();
-        self.watch(culprit, lease * 2, on_slowest_node(lease) + PROMPT)?;
-        Ok(Count::DeafenedCachesWaitedOut)
+        // The servers of a site that had one relay turn to the nodes, and each check waits a round trip.
+        let lapse = ms(25) + 3 * self.prompt();
+        self.watch_lapses(&[], WATCH, self.longest_relay_lease(), lapse)?;
+        Ok(Some(Count::DeadRelaysLeft))
     }
 
-    /// It renews its leases on time, and takes half of one to apply each range.
-    fn slow_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        let grace = lease * 5 + ms(1_000);
-        self.servers[culprit.0].host.slow = (self.env.now + grace + WATCH, lease / 2);
-        self.run_for(grace)?;
-        self.watch(culprit, WATCH, PROMPT)?;
-        Ok(Count::SlowCachesSuppressedAndReadmitted)
+    /// Its home is stopped on purpose and started again, which no check and no write notices.
+    fn restarted_relay(&mut self, cache: ServerId) -> Outcome {
+        let server = &self.servers[cache.0];
+        let has_standby = server.host.site_relays.len() > 1 && self.detour(server).is_zero();
+        let Some(RelayAt::Station(home)) = server.home().filter(|_| has_standby) else {
+            return Ok(None);
+        };
+        self.stations[home.0].set_timer(&mut self.env, Duration::ZERO, RelayTimer::Stop);
+        self.watch(&[], 2 * WATCH, Duration::ZERO)?;
+        Ok(Some(Count::RelaysRestartedUnnoticed))
     }
 
-    /// It is paused for longer than a lease, over and over, with a good second in between.
-    fn flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        const FORGIVEN_FLAPS: usize = 3;
-        let pause = lease * 3 / 2 + ms(100);
-        for flap in 0..FORGIVEN_FLAPS + 2 {
-            self.pause(culprit, pause);
-            let wait = if flap < FORGIVEN_FLAPS { on_slowest_node(lease) } else { Time::ZERO };
-            self.watch(culprit, pause + ms(1_000), wait + PROMPT)?;
-        }
-        Ok(Count::FlappingCachesSuppressedAndReadmitted)
-    }
-
-    /// Its good spells are long enough to clear an incarnation's lateness.
-    fn seldom_flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.fail_repeatedly(culprit, lease, 3, |it| it.pause(culprit, lease + ms(100)))?;
-        Ok(Count::SeldomFlappingCachesSuppressedAndReadmitted)
-    }
-
-    /// The same, but no node finds it silent for a lease. Shorter pauses take longer to add up.
-    fn briefly_pausing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.fail_repeatedly(culprit, lease, 8, |it| {
-            it.pause(culprit, lease * 3 / 5);
-            it.write();
-        })?;
-        Ok(Count::BrieflyPausingCachesSuppressedAndReadmitted)
-    }
-
-    /// It comes back as a new incarnation each time.
-    fn crashing_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        self.fail_repeatedly(culprit, lease, 3, |it| {
-            it.servers[culprit.0].crash();
-            it.servers[culprit.0].host.start_after(&mut it.env, lease + ms(100));
-        })?;
-        Ok(Count::CrashingCachesSuppressedAndReadmitted)
-    }
-
-    /// Every few seconds `fail` takes the culprit away. Only the first few may delay a write.
-    fn fail_repeatedly(
-        &mut self,
-        culprit: ServerId,
-        lease: Duration,
-        forgiven: usize,
-        fail: impl Fn(&mut Self),
-    ) -> Verdict {
-        const PERIOD: Duration = ms(3_400);
-        // The next write may still be due at the calm pace, and a failure that meets none is not counted.
-        self.run_for(Weather::CALM.write_gap)?;
-        for failure in 0..forgiven + 2 {
-            fail(self);
-            let wait = if failure < forgiven { on_slowest_node(lease) } else { Time::ZERO };
-            self.watch(culprit, PERIOD, wait + PROMPT)?;
-        }
-        Ok(())
+    /// Its site is cut off. That costs writes one of its relays' leases, and no other site notices.
+    fn site_is_cut(&mut self, cache: ServerId) -> Outcome {
+        let Some(site) = self.site_of(Party::Server(cache)) else { return Ok(None) };
+        let servers = (0..self.servers.len()).map(ServerId);
+        let inside =
+            Vec::from_iter(servers.filter(|&it| self.site_of(Party::Server(it)) == Some(site)));
+        let lease = self.longest_relay_lease();
+        self.cut_site(site, 2 * lease + WATCH);
+        self.watch(&inside, 2 * lease, lease)?;
+        self.watch(&inside, WATCH, Duration::ZERO)?;
+        Ok(Some(Count::CutSitesWaitedOut))
     }
 
     fn pause(&mut self, server: ServerId, span: Duration) {
         self.servers[server.0].host.paused_until = self.env.now + span;
     }
 
-    /// It is heard, and it hears its leases, but no data reaches it.
-    fn deaf_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
-        let grace = lease * 3 + ms(1_000);
-        for node in NodeId::all() {
-            let wire = self.env.network.wire(Party::Node(node), Party::Server(culprit), Lane::Feed);
-            wire.cut(Cut::Drops, self.env.now + grace + WATCH);
-        }
-        self.run_for(grace)?;
-        self.watch(culprit, WATCH, PROMPT)?;
-        Ok(Count::DeafCachesSuppressedAndReadmitted)
-    }
-
-    /// Its feeder answers requests for leases, but has stopped learning the log.
-    fn lagging_feeder(&mut self, cache: ServerId, lease: Duration) -> Outcome {
-        let feeder = self.servers[cache.0].feeder().expect("a cache that is well has a feeder");
-        let limit = lease + ms(100);
-        self.nodes[feeder.0].stalled_until = self.env.now + limit;
-        self.write();
-        let left = self.run_until(limit, |it| it.servers[cache.0].feeder() != Some(feeder))?;
-        require!(left, Stuck, "{cache} still follows {feeder}, which has lagged for {limit:?}");
-        Ok(Count::LaggingFeedersLeft)
-    }
-
-    /// All that its feeder sends is late, though not by enough to make any cache late. Every cache
-    /// must leave that node and stay away, even one that starts afresh.
-    fn slow_feeder(&mut self, cache: ServerId) -> Outcome {
-        const DELAY: Duration = ms(40);
-        const LEFT_WITHIN: Duration = ms(2_000);
-        let slow = self.servers[cache.0].feeder().expect("a cache that is well has a feeder");
-        self.delay_all_from(slow, DELAY);
-        self.run_for(LEFT_WITHIN)?;
-        self.servers[cache.0].crash();
-        self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
-        let is_followed = |it: &Self| it.servers.iter().any(|server| server.feeder() == Some(slow));
-        let followed = self.run_until(3 * WATCH, is_followed)?;
-        require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
-        self.delay_all_from(slow, Duration::ZERO);
-        Ok(Count::SlowFeedersShunned)
-    }
-
-    fn delay_all_from(&mut self, node: NodeId, delay: Duration) {
-        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
-        for to in NodeId::all().map(Party::Node).chain(servers) {
-            for lane in [Lane::Control, Lane::Feed] {
-                self.env.network.wire(Party::Node(node), to, lane).delay = delay;
+    fn deafen(&mut self, server: ServerId, lanes: &[Lane], span: Duration) {
+        for party in self.parties() {
+            for &lane in lanes {
+                self.env
+                    .network
+                    .wire(party, Party::Server(server), lane)
+                    .cut(Cut::Drops, self.env.now + span);
             }
         }
     }
 
-    /// For `span`, no write may wait longer than `wait`, and only the `culprit` may refuse.
-    fn watch(&mut self, culprit: ServerId, span: Duration, wait: Duration) -> Verdict {
-        let mut others = (0..self.servers.len()).filter(|&id| id != culprit.0).collect::<Vec<_>>();
+    /// Delays all that `party` sends, and perhaps all that it is sent.
+    fn delay(&mut self, party: Party, delay: Duration, both_ways: bool) {
+        for (other, &lane) in
+            self.parties().into_iter().flat_map(|it| BOTH_LANES.iter().map(move |lane| (it, lane)))
+        {
+            self.env.network.wire(party, other, lane).delay = delay;
+            if both_ways {
+                self.env.network.wire(other, party, lane).delay = delay;
+            }
+        }
+    }
+
+    /// For `span`, no write may wait `wait` longer than usual, and only the `culprits`' leases may lapse.
+    fn watch(&mut self, culprits: &[ServerId], span: Duration, wait: Duration) -> Verdict {
+        self.watch_lapses(culprits, span, wait, Duration::ZERO)
+    }
+
+    /// The same, but the others' checks may wait for as long as a `lapse`.
+    fn watch_lapses(
+        &mut self,
+        culprits: &[ServerId],
+        span: Duration,
+        wait: Duration,
+        lapse: Duration,
+    ) -> Verdict {
+        let wait = wait + self.prompt();
+        let mut others =
+            Vec::from_iter((0..self.servers.len()).filter(|&id| !culprits.contains(&ServerId(id))));
         let slow = |it: &Self| it.wait_beyond(it.env.judge.acknowledged.position()) > wait;
-        let refuses = |it: &Self, id: usize| it.servers[id].host.answers_from(it.env.now).is_none();
+        let refuses = |it: &Self, id: usize| it.has_lapsed(&it.servers[id], lapse);
         self.run_until(span, |it| slow(it) || others.iter().any(|&id| refuses(it, id)))?;
-        require!(!slow(self), Overdue, "{culprit} has delayed a write for more than {wait:?}");
+        require!(!slow(self), Overdue, "a write has been delayed for more than {wait:?}");
         others.retain(|&id| refuses(self, id));
-        require!(others.is_empty(), Stuck, "servers {others:?} refuse because of {culprit}");
+        require!(
+            others.is_empty(),
+            Stuck,
+            "the leases of servers {others:?} have lapsed for over {lapse:?}"
+        );
         Ok(())
     }
-}
-
-/// What a drill that passed is counted as.
-type Outcome = Result<Count, crate::Violation>;
-
-/// How long a lease lasts on a node whose clock is 1% slow.
-fn on_slowest_node(lease: Duration) -> Duration {
-    lease * 100 / 99
 }

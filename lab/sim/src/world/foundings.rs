@@ -63,6 +63,9 @@ impl<M: Model> World<M> {
         for server in 0..self.servers.len() {
             self.servers[server].host.seeds = Some(self.any_seeds());
         }
+        for station in self.stations() {
+            self.stations[station.0].seeds = Some(self.any_seeds());
+        }
         let mut mishaps = vec![Mishap::NodesReturn];
         for &mishap in Mishap::VARIANTS {
             mishaps.extend(std::iter::repeat_n(mishap, self.env.dice.pick(&[0, 1, 3])));
@@ -228,11 +231,10 @@ impl<M: Model> World<M> {
 
     fn part(&mut self, history: HistoryId) {
         self.env.tally.count(Count::PartitionsBetweenHistories);
-        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
         let (inside, outside): (Vec<_>, Vec<_>) =
-            NodeId::all().map(Party::Node).chain(servers).partition(|party| match party {
+            self.parties().into_iter().partition(|party| match party {
                 Party::Node(node) => self.env.disks[node.0].history == Some(history),
-                Party::Server(_) => self.env.dice.chance(0.5),
+                Party::Station(_) | Party::Server(_) => self.env.dice.chance(0.5),
             });
         let span = self.env.dice.up_to(2 * LONGEST_FAULT);
         self.cut(&inside, &outside, BOTH_LANES, span);
@@ -240,7 +242,7 @@ impl<M: Model> World<M> {
     }
 
     /// The least that must bring every server back: the current history gets its own machines, and
-    /// is said to replace the other real ones, and each server is told of one of its nodes. Old
+    /// is said to replace the other real ones, and each server and relay is told of one of its nodes. Old
     /// nodes and rehearsals run on.
     fn tidy_up(&mut self) -> Verdict {
         // A change of roster may still be on its way.
@@ -260,6 +262,13 @@ impl<M: Model> World<M> {
                 self.give_seeds(server, &seeds | &voter);
             }
         }
+        for station in self.stations() {
+            let voter = self.some_of(&last.roster, 1);
+            let seeds = self.stations[station.0].seeds.get_or_insert_default();
+            if seeds.is_disjoint(&last.roster) {
+                seeds.extend(voter);
+            }
+        }
         Ok(())
     }
 
@@ -274,7 +283,7 @@ impl<M: Model> World<M> {
 
     fn change_disk(&mut self, node: NodeId, disk: Disk) {
         self.env.note(format_args!("    {node} gets a disk of {:?}", disk.history));
-        self.nodes[node.0].crash();
+        self.nodes[node.0].crash(&mut self.env);
         let old = std::mem::replace(&mut self.env.disks[node.0], disk);
         self.old_disks.retain(|(from, it)| (*from, it.history) != (node, old.history));
         self.old_disks.push((node, old));
@@ -289,7 +298,7 @@ impl<M: Model> World<M> {
         self.env.note(format_args!("    the nodes of {history} stop"));
         for node in NodeId::all() {
             if self.runs(node, history) {
-                self.nodes[node.0].crash();
+                self.nodes[node.0].crash(&mut self.env);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A storm on virtual machines, whose clocks stand still while they are paused.
 //!
-//! Only servers are put back to snapshots here. A node that may have been reverted restarts before
+//! Only servers, and relays apart from the nodes, are put back to snapshots here. A node that may have been reverted restarts before
 //! it says anything, and the ordinary crash of a node already starts it from any old disk.
 
 use std::collections::BTreeMap;
@@ -14,8 +14,9 @@ use super::storm::BOTH_LANES;
 use crate::clock::ms;
 use crate::judge::Verdict;
 use crate::network::{Cut, Lane};
-use crate::party::{NodeId, Party, ServerId};
+use crate::party::{NodeId, Party, RelayAt, ServerId, StationId};
 use crate::plan::{LONGEST_FAULT, Plan};
+use crate::relay::Relay;
 use crate::server::Image;
 use crate::store::Model;
 use crate::tally::Count;
@@ -33,8 +34,11 @@ enum Interruption {
     Revert,
     /// An image is taken, and the replies to what the server then asks arrive only after the revert.
     RevertAheadOfReplies,
-    /// A server reports entries that only its feeder has, and loses them before the other nodes catch up.
+    /// A server reports entries that only its relay has, and loses them before the other nodes catch up.
     RevertBehindReports,
+    FreezeRelay,
+    /// A relay goes back by a moment, in which it has granted and reported, and its caches hear no more of the log.
+    RevertRelay,
 }
 
 impl<M: Model> World<M> {
@@ -72,6 +76,7 @@ impl<M: Model> World<M> {
         }
         let thaws = self.servers.iter().map(|it| it.host.frozen_until());
         let thaws = thaws.chain(self.nodes.iter().map(|it| it.paused_until));
+        let thaws = thaws.chain(self.stations.iter().map(|it| it.paused_until));
         self.run_for(thaws.max().unwrap_or_default().saturating_sub(self.env.now))
     }
 
@@ -124,7 +129,45 @@ impl<M: Model> World<M> {
                 self.revert(guest, &image, span);
             }
             Interruption::RevertBehindReports => self.revert_behind_reports(guest, span / 8)?,
+            Interruption::FreezeRelay => {
+                if let Some(station) = self.any_guest_station() {
+                    self.env.tally.count(Count::RelaysFrozen);
+                    self.stations[station.0].freeze(now, now + span);
+                }
+            }
+            Interruption::RevertRelay => self.revert_relay()?,
         }
+        Ok(())
+    }
+
+    fn any_guest_station(&mut self) -> Option<StationId> {
+        let guests =
+            Vec::from_iter(self.stations().filter(|it| !self.sites[it.site()].trusts_clocks));
+        (!guests.is_empty()).then(|| self.env.dice.pick(&guests))
+    }
+
+    fn revert_relay(&mut self) -> Verdict {
+        let Some(station) = self.any_guest_station() else { return Ok(()) };
+        let image: Relay = self.stations[station.0].clone();
+        let taken = self.env.now;
+        let first_run = self.env.dice.spell(ms(400));
+        let [cut, takes] = [self.env.outage(), self.env.dice.spell(ms(20))];
+        // Either it forgets entries that it has reported, or its caches never get those that it will.
+        let parties = self.parties();
+        let here = [Party::Station(station)];
+        let forgets = self.env.dice.chance(0.5);
+        if forgets {
+            self.write();
+        }
+        self.run_for(first_run)?;
+        self.env.tally.count(Count::RelaysReverted);
+        self.env.note(format_args!("    {} is put back to its image", RelayAt::Station(station)));
+        let resumes = self.env.now + takes;
+        self.stations[station.0].revert(&mut self.env, image, taken, resumes);
+        let (from, to) =
+            if forgets { (&parties[..], &here[..]) } else { (&here[..], &parties[..]) };
+        self.cut(from, to, &[Lane::Feed], cut);
+        self.write();
         Ok(())
     }
 
@@ -132,7 +175,9 @@ impl<M: Model> World<M> {
     fn revert_behind_reports(&mut self, guest: ServerId, takes: Duration) -> Verdict {
         let image = self.servers[guest.0].image(self.env.now);
         let lag = ms(3_000) + self.env.dice.up_to(ms(2_000));
-        for node in NodeId::all().filter(|&it| Some(it) != self.servers[guest.0].feeder()) {
+        for node in
+            NodeId::all().filter(|&it| Some(RelayAt::Node(it)) != self.servers[guest.0].home())
+        {
             self.nodes[node.0].stalled_until = self.env.now + lag;
         }
         self.write();
@@ -151,9 +196,9 @@ impl<M: Model> World<M> {
     }
 
     fn hold_replies(&mut self, guest: ServerId, lanes: &[Lane], span: Duration) {
-        for node in NodeId::all() {
+        for party in self.parties() {
             for &lane in lanes {
-                let wire = self.env.network.wire(Party::Node(node), Party::Server(guest), lane);
+                let wire = self.env.network.wire(party, Party::Server(guest), lane);
                 wire.cut(Cut::Holds, self.env.now + span);
             }
         }

@@ -9,16 +9,36 @@ use crate::plan::{LONGEST_FAULT, Plan, Weather};
 use crate::server::Server;
 use crate::store::Model;
 
-/// After the last fault has ended: a redial or a node's silence, a suppression, and slack.
+/// After the last fault has ended: a redial or a node's silence, a return to the site's relays, and slack.
 const RECOVERY: Duration = ms(8_000);
 
 /// How long the cluster must stay well to count as such. It spans a renewal of the longest lease.
 const STEADY: Duration = ms(600);
 
 /// A few calm round trips. A write that takes longer has waited for something.
-pub(super) const PROMPT: Duration = ms(20);
+const PROMPT: Duration = ms(20);
 
 impl<M: Model> World<M> {
+    /// The longest that a write takes when it waits for nobody.
+    pub(super) fn prompt(&self) -> Duration {
+        PROMPT + 2 * self.sites.iter().map(|site| site.distance).max().unwrap_or_default()
+    }
+
+    /// The round trip that each of a server's leases takes, beyond its relay.
+    pub(super) fn detour(&self, server: &Server<M>) -> Duration {
+        let site = server.host.site_relays.first().and_then(|it| self.site_of(it.party()));
+        let site = site.map(|site| self.sites[site]).filter(|site| !site.trusts_clocks);
+        site.map_or(Duration::ZERO, |site| 2 * site.distance)
+    }
+
+    /// Whether `server` has been without a lease for longer than `span`. A fixed lease may be too short
+    /// for a detour, and the server's checks then wait.
+    pub(super) fn has_lapsed(&self, server: &Server<M>, span: Duration) -> bool {
+        let excused =
+            if server.host.lease.is_some() { 2 * self.detour(server) } else { Duration::ZERO };
+        !server.host.has_lease_at(self.env.now.saturating_sub(span + excused))
+    }
+
     pub(super) fn recover(&mut self, plan: &Plan) -> Verdict {
         self.env.note(format_args!("THE STORM IS OVER"));
         self.env.weather = Weather::CALM;
@@ -50,15 +70,16 @@ impl<M: Model> World<M> {
     fn ailment(&self) -> Option<&'static str> {
         let now = self.env.now;
         let last = self.env.log().last();
-        let states = || self.servers.iter().map(|server| server.host.answers_from(now));
-        if states().any(|state| state.is_none()) {
+        let waits = |it: &Server<M>| {
+            it.waiting_since().is_some_and(|since| now > since + PROMPT + 4 * self.detour(it))
+        };
+        if self.servers.iter().any(|it| self.has_lapsed(it, Duration::ZERO)) {
             Some("a cache refuses")
-        } else if states().flatten().any(|state| state.history != last.history) {
+        } else if self.servers.iter().any(|it| it.history() != Some(last.history)) {
             Some("a cache follows another history")
-        } else if self.servers.iter().filter_map(Server::waiting_since).any(|it| now > it + PROMPT)
-        {
+        } else if self.servers.iter().any(waits) {
             Some("a check is waiting")
-        } else if self.longest_wait() > PROMPT {
+        } else if self.longest_wait() > self.prompt() {
             Some("a write is waiting")
         } else if !last.members.iter().all(|node| self.nodes[node.0].is_vouching(now)) {
             Some("a node does not vouch")

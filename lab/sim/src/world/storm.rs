@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::World;
 use crate::clock::ms;
-use crate::event::{CacheTimer, Event, ToNode, ToServer};
+use crate::event::{CacheTimer, Event, RelayTimer, ToNode, ToRelay};
 use crate::judge::{Verdict, Violation};
 use crate::network::{Cut, Lane};
-use crate::party::{NodeId, Nodes, Party, ServerId};
+use crate::party::{NodeId, Nodes, Party, RelayAt, ServerId};
 use crate::plan::{Fault, Plan};
 use crate::store::Model;
 use crate::tally::Count;
@@ -61,6 +61,13 @@ impl<M: Model> World<M> {
                 host.paused_until = until.max(host.paused_until);
                 Count::Pauses
             }
+            Fault::PauseRelay
+            | Fault::SuspendRelay
+            | Fault::CrashRelay
+            | Fault::StopRelay
+            | Fault::CutSite => {
+                return self.strike_site(fault, span);
+            }
             Fault::StallNode => {
                 self.nodes[node.0].stalled_until = until;
                 Count::NodeStalls
@@ -94,10 +101,49 @@ impl<M: Model> World<M> {
         self.env.tally.count(count);
     }
 
+    fn strike_site(&mut self, fault: Fault, span: Duration) {
+        let stations = Vec::from_iter(self.stations());
+        if stations.is_empty() {
+            return;
+        }
+        let station = self.env.dice.pick(&stations);
+        let relay = &mut self.stations[station.0];
+        let until = self.env.now + span;
+        self.env.note(format_args!("    it is {}", RelayAt::Station(station)));
+        let count = match fault {
+            Fault::PauseRelay => {
+                relay.paused_until = until.max(relay.paused_until);
+                Count::Pauses
+            }
+            Fault::SuspendRelay => {
+                relay.suspend(self.env.now, until);
+                Count::RelaysSuspended
+            }
+            Fault::CrashRelay => {
+                relay.crash(&mut self.env);
+                self.env.after(span / 4, Event::Relay(RelayAt::Station(station), ToRelay::Start));
+                Count::RelayCrashes
+            }
+            Fault::StopRelay => {
+                return relay.set_timer(&mut self.env, Duration::ZERO, RelayTimer::Stop);
+            }
+            _ => self.cut_site(station.site(), span),
+        };
+        self.env.tally.count(count);
+    }
+
+    pub(super) fn cut_site(&mut self, site: usize, span: Duration) -> Count {
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.parties().into_iter().partition(|&it| self.site_of(it) == Some(site));
+        self.cut(&inside, &outside, BOTH_LANES, span);
+        self.cut(&outside, &inside, BOTH_LANES, span);
+        Count::SitesCut
+    }
+
     /// It often comes back well within the leases that it has forgotten, and is slow to catch up.
     fn crash_node(&mut self, id: NodeId) -> Count {
         let node = &mut self.nodes[id.0];
-        node.crash();
+        node.crash(&mut self.env);
         let downtime = self.env.dice.spell(ms(1_000));
         self.env.after(downtime, Event::Node(id, ToNode::Start));
         if self.env.dice.chance(0.3) {
@@ -106,18 +152,19 @@ impl<M: Model> World<M> {
         Count::NodeCrashes
     }
 
-    /// Cuts one direction of one link, or of both links, between a node and a cache.
+    /// Cuts one direction of a cache's link to its home, or of that relay's link to a node.
     fn cut_link(&mut self, node: NodeId, server: ServerId, span: Duration) -> Count {
-        let node = [Party::Node(node)];
-        let server = [Party::Server(server)];
-        let (from, to) = if self.env.dice.chance(0.5) { (node, server) } else { (server, node) };
+        let relay = [self.servers[server.0].home().unwrap_or(RelayAt::Node(node)).party()];
+        let other = [self.env.dice.pick(&[Party::Node(node), Party::Server(server)])];
+        let (from, to) = if self.env.dice.chance(0.5) { (relay, other) } else { (other, relay) };
         let lanes = self.env.dice.pick(&[&[Lane::Control], &[Lane::Feed], BOTH_LANES]);
         self.cut(&from, &to, lanes, span);
         Count::LinksCut
     }
 
     fn isolate(&mut self, node: NodeId, server: ServerId, span: Duration) -> Count {
-        let victim = self.env.dice.pick(&[Party::Node(node), Party::Server(server)]);
+        let home = self.servers[server.0].home().unwrap_or(RelayAt::Node(node)).party();
+        let victim = self.env.dice.pick(&[Party::Node(node), home, Party::Server(server)]);
         self.separate(|party| party == victim, span)
     }
 
@@ -128,9 +175,8 @@ impl<M: Model> World<M> {
 
     /// Cuts off the parties that are `inside`: both ways, one way, or only from data.
     fn separate(&mut self, inside: impl Fn(Party) -> bool, span: Duration) -> Count {
-        let servers = (0..self.servers.len()).map(|id| Party::Server(ServerId(id)));
         let (inside, outside): (Vec<_>, Vec<_>) =
-            NodeId::all().map(Party::Node).chain(servers).partition(|&it| inside(it));
+            self.parties().into_iter().partition(|&it| inside(it));
         let (inward, outward) = self.env.dice.pick(&[(true, true), (true, false), (false, true)]);
         let lanes = self.env.dice.pick(&[BOTH_LANES, BOTH_LANES, &[Lane::Feed]]);
         if inward {
@@ -161,9 +207,13 @@ impl<M: Model> World<M> {
     }
 
     fn close_link(&mut self, node: NodeId, server: ServerId) -> Count {
-        let news = [ToServer::LeaseLinkClosed(node), ToServer::FeedLinkClosed(node)];
-        let news = self.env.dice.pick(&news);
-        self.env.after(Duration::ZERO, Event::Server(server, news));
+        let relay = self.servers[server.0].home().unwrap_or(RelayAt::Node(node));
+        if self.env.dice.chance(0.5) {
+            self.servers[server.0].lose_link(&mut self.env, relay);
+        } else if let Some(link) = self.relay(relay).link_to(node) {
+            self.env
+                .after(Duration::ZERO, Event::Relay(relay, ToRelay::NodeLinkClosed(node, link)));
+        }
         Count::LinksClosed
     }
 

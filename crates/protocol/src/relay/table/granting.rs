@@ -52,7 +52,8 @@ impl Table {
             let held = if is_held_within { self.limits.next_turn(allowed) } else { Duration::ZERO };
             let needed = (allowed + held + asked.health.clock.allowance()).min(MAX_CACHE_LEASE);
             self.longest.note(now.raw, needed);
-            if !self.due.is_behind(asked.arrived, last.applied, allowed) {
+            let tolerated = self.limits.tolerated_lag(allowed, least);
+            if !self.due.is_behind(asked.arrived, last.applied, tolerated) {
                 terms.length = needed;
             }
         }

@@ -9,6 +9,7 @@ use crate::policy::tuning::{RELAY_PROBES_EVERY, RELAY_RENEWS_EVERY, SHORTEST_LEA
 use crate::policy::weighted_median;
 use crate::relay::Effect;
 use crate::relay::uplink::Uplink;
+use crate::time::usable;
 use crate::{Moment, RelayRequest, Report, Round, Seen, Summary, ToNode};
 
 /// Renewals that can wait for their turn gather for this long, and share one round.
@@ -141,6 +142,14 @@ impl Upstream {
         } else {
             longest
         }
+    }
+
+    /// Whether its renewals are so late that it must cut its caches' leases short. They had better move
+    /// while those still run.
+    pub(super) fn is_running_short(&self, now: Moment) -> bool {
+        let backing = &self.news.backing;
+        let needed = self.longest_needed().min(usable(backing.length) * 3 / 4);
+        self.settings.trusts_clock && !needed.is_zero() && backing.until < now + needed
     }
 
     fn next_round_at(&self, now: Moment) -> Option<Moment> {
