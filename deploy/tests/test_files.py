@@ -75,5 +75,5 @@ def test_no_unit_or_manifest_hides_the_hosts_clock():
 def test_the_example_proxies_outwait_the_grace_period():
     for file, setting in [("nginx.conf", "proxy_read_timeout"), ("envoy.yaml", "timeout:")]:
         text = (DEPLOY.parent / "examples/proxies" / file).read_text()
-        ((number, unit),) = re.findall(rf"{setting} ([\d.]+)(m?s)", text)
-        assert float(number) / (1000 if unit == "ms" else 1) > 1, file
+        timeouts = re.findall(rf"{setting} ([\d.]+)(m?s)", text)
+        assert min(float(number) / (1000 if unit == "ms" else 1) for number, unit in timeouts) > 1
