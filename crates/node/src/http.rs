@@ -142,6 +142,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         token_expiry: TokenExpiry::default(),
     });
     tokio::spawn(api.arrivals.clone().run());
+    tokio::spawn(api.leases.clone().keep_caches_listed());
     tokio::spawn(api.lag.clone().follow(api.leases.clone()));
     let finish = middleware::map_response_with_state(api.clone(), finish_reply);
     let tickets = middleware::from_fn_with_state(api.clone(), arrivals::issue_ticket);

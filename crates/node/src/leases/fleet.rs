@@ -1,5 +1,6 @@
 //! What a node knows of the relays, and through them of the caches.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_feed::SurveyedCaches;
@@ -19,6 +20,8 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 /// Enough for a relay on the other side of the world to list its caches.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(500);
 
+const RELIST_AFTER: Duration = Duration::from_secs(5);
+
 impl Leases {
     /// Every relay that has asked for a lease lately.
     pub(crate) fn relays(&self) -> Vec<RelayView> {
@@ -32,6 +35,21 @@ impl Leases {
             Vec::from_iter(caches.iter().map(|&cache| (relay, site, aged(cache, age))))
         };
         self.granting.survey(SURVEY_PATIENCE).await.into_iter().flat_map(list).collect()
+    }
+
+    /// Asks for the caches whenever their numbers have changed. If a site is then cut off, the status
+    /// can still name its servers, although nobody had looked at it before.
+    pub(crate) async fn keep_caches_listed(self: Arc<Self>) {
+        let mut listed = Vec::new();
+        loop {
+            sleep(RELIST_AFTER).await;
+            let numbers = |relay: RelayView| Some((relay.id, relay.summary?.caches));
+            let present = Vec::from_iter(self.relays().into_iter().filter_map(numbers));
+            if present != listed {
+                self.granting.survey(SURVEY_PATIENCE).await;
+                listed = present;
+            }
+        }
     }
 
     /// V1: the oldest version among the servers of each relay.
