@@ -175,7 +175,10 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     let count = |clock| status.caches.iter().filter(|cache| cache.clock == clock).count() as u64;
     let clocks = inforce_protocol::ClockTrust::ALL.map(|clock| (clock.as_str(), count(clock)));
     scrape.gauges("caches_by_clock", "Caches by the clock that they go by", "trusted", clocks);
-    if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
+    // In an outage no lease runs, and the graph should show the last ones and not a gap.
+    let ended = || LeaseLengths::of(status.caches.iter().map(|it| it.lease_ms));
+    if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases.or_else(ended)
+    {
         for (name, length) in
             [("shortest", shortest_ms), ("median", median_ms), ("longest", longest_ms)]
         {

@@ -57,7 +57,10 @@ pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
         applied: relay.applied,
         lease_ms: relay.lease.as_millis() as u64,
         lease_left_ms: relay.lease_left.as_millis() as u64,
-        caches: relay.summary.filter(|_| relay.standing != Standing::Lapsed).map_or(0, |it| it.caches),
+        caches: relay
+            .summary
+            .filter(|_| relay.standing != Standing::Lapsed)
+            .map_or(0, |it| it.caches),
         round_trip_ms: relay.summary.map_or(0, |it| it.round_trip.as_millis() as u64),
         trusts_clock: relay.summary.is_some_and(|it| it.trusts_clock),
     }
