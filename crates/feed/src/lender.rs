@@ -1,12 +1,13 @@
-//! Sends snapshots, within each member's allowance and its share of the bandwidth.
+//! Sends snapshots, each within its member's share of the bandwidth.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Link, LinkError, Purpose};
+use inforce_link::{Identity, Link, LinkError, Purpose};
 use inforce_protocol::{FromFeeder, SignedRecord, ToFeeder};
 
-use crate::{Incarnations, Shares, Snapshots};
+use crate::{Download, Incarnations, Shares, Snapshots};
 
 /// A cache says what it wants as soon as its link is open.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -16,8 +17,7 @@ pub struct Lender {
     snapshots: Snapshots,
     /// What each member may ask for.
     pub incarnations: Incarnations,
-    /// Who may send now.
-    pub shares: Shares,
+    shares: Shares,
 }
 
 impl Lender {
@@ -27,7 +27,7 @@ impl Lender {
     }
 
     /// Serves a feed link or a share link: shows the founding `records`, and then sends a snapshot if
-    /// it `has_state`. It charges the member for as much as was written, whether that was read or not.
+    /// it `has_state`.
     pub async fn serve(
         &self,
         purpose: Purpose,
@@ -45,14 +45,21 @@ impl Lender {
         if !has_state() {
             return Ok(());
         }
-        let allowance = self.incarnations.allowance(Instant::now(), &member);
-        allowance.admit_snapshot(Instant::now())?;
         let snapshot = self.snapshots.recent();
-        let sent = match offer {
-            Some((name, offer)) => snapshot.share(name, offer, link, &self.shares).await,
-            None => snapshot.send(link, &self.shares).await,
-        };
-        allowance.charge_snapshot(Instant::now(), snapshot.bytes());
-        sent
+        if !self.incarnations.allowance(Instant::now(), &member).take_snapshot(Instant::now()) {
+            // Or a member that hangs up and asks again would have a new one written each time.
+            let kept = Arc::clone(&snapshot);
+            tokio::spawn(async move { kept.linger().await });
+        }
+        let begin = || self.begin_download(&member);
+        match offer {
+            Some((name, offer)) => snapshot.share(name, offer, link, begin).await,
+            None => snapshot.send(link, begin).await,
+        }
+    }
+
+    /// A link of `member` is about to be sent a snapshot, or the log's past.
+    pub fn begin_download(&self, member: &Identity) -> Download {
+        self.shares.begin(member.clone(), self.incarnations.allowance(Instant::now(), member))
     }
 }

@@ -3,7 +3,11 @@
 //! TCP shares a line equally among connections. So every server may send on the same number of them
 //! at a time: as many as the server with the fewest downloads has. Its links take those lanes in
 //! turn, for a fixed time, so a link that has stalled holds up nobody but its own server. A server that
-//! downloads alone is not slowed at all, and there is no allowance that broken links could use up.
+//! downloads alone has as many lanes as links.
+//!
+//! Even one connection can fill the line's queue, where commits and grants then wait. So once a server
+//! has spent its allowance, it may have only a little under way. It is never refused: nearby it still
+//! gets all that the line has to spare, and broken links cannot keep it from catching up.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -11,13 +15,23 @@ use std::time::Duration;
 
 use inforce_link::Identity;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
+
+use crate::Allowance;
 
 /// A link keeps its lane for this long, which is long enough to use it.
 const SLICE: Duration = Duration::from_millis(25);
 
 /// But each has a turn in about this time, or its cache would take it for dead.
 const LONGEST_CYCLE: Duration = Duration::from_millis(200);
+
+/// What a server that has spent its allowance may have under way, which takes 4 ms at 1 Gbit/s, and on
+/// how many links.
+const GENTLE_BYTES: usize = 512 << 10;
+const GENTLE_LANES: usize = 8;
+
+/// No event says that bytes have arrived.
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
 /// The downloads that are under way. Clones are cheap.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +57,7 @@ struct Line {
 pub struct Download {
     shares: Shares,
     member: Identity,
+    allowance: Arc<Allowance>,
     id: u64,
 }
 
@@ -51,12 +66,12 @@ impl Shares {
     pub const UNSENT_BYTES: usize = 128 << 10;
 
     /// Begins a download by `member`.
-    pub fn begin(&self, member: Identity) -> Download {
+    pub(crate) fn begin(&self, member: Identity, allowance: Arc<Allowance>) -> Download {
         let mut downloads = self.0.lock();
         downloads.last_id += 1;
         let id = downloads.last_id;
         downloads.change(&member, |ids| ids.push_back(id));
-        Download { shares: self.clone(), member, id }
+        Download { shares: self.clone(), member, allowance, id }
     }
 }
 
@@ -77,26 +92,34 @@ impl Downloads {
 }
 
 impl Download {
-    /// How long to wait before asking again, unless the link may send now.
-    pub fn wait(&self) -> Option<Duration> {
+    /// How long to wait before asking again, unless the link may send so many `bytes` now. It can tell
+    /// how many it has `under_way`.
+    pub fn wait(&self, bytes: usize, under_way: impl FnOnce() -> usize) -> Option<Duration> {
+        let now = Instant::now().into_std();
+        let is_spent = self.allowance.is_spent(now);
+        match self.lanes(if is_spent { GENTLE_LANES } else { usize::MAX }) {
+            Err(wait) => Some(wait),
+            Ok(lanes) if is_spent && under_way() >= GENTLE_BYTES / lanes => Some(LOOK_AGAIN),
+            Ok(_) => {
+                self.allowance.take_download(now, bytes);
+                None
+            }
+        }
+    }
+
+    /// How many lanes its member has, of the `most`, if this link has one. Otherwise how long to wait.
+    fn lanes(&self, most: usize) -> Result<usize, Duration> {
         let Downloads { members, counts, .. } = &mut *self.shares.0.lock();
         let line = members.get_mut(&self.member).expect("it is listed until it is dropped");
-        let lanes = counts.keys().next().copied().unwrap_or(1);
+        let lanes = counts.keys().next().map_or(1, |&fewest| fewest.min(most));
         let slice = SLICE.min(LONGEST_CYCLE / line.ids.len().div_ceil(lanes) as u32);
         if line.moved_at.elapsed() >= slice {
             line.moved_at = Instant::now();
             line.ids.rotate_left(lanes);
         }
-        let turns_ahead = line.ids.iter().position(|&id| id == self.id)? / lanes;
+        let turns_ahead = line.ids.iter().take_while(|&&id| id != self.id).count() / lanes;
         let wait = (slice * turns_ahead as u32).saturating_sub(line.moved_at.elapsed());
-        (turns_ahead > 0).then_some(wait.min(SLICE))
-    }
-
-    /// Returns once the link may send.
-    pub async fn turn(&self) {
-        while let Some(wait) = self.wait() {
-            sleep(wait).await;
-        }
+        if turns_ahead == 0 { Ok(lanes) } else { Err(wait.min(SLICE)) }
     }
 }
 
@@ -107,9 +130,9 @@ impl Drop for Download {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures_util::future::join_all;
-    use tokio::time::timeout;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
@@ -118,17 +141,30 @@ mod tests {
     /// This takes 1 ms at 1 Gbit/s, which is the timer's resolution.
     const PIECE_BYTES: usize = 125_000;
 
-    fn server(name: &str) -> Identity {
-        Identity::Cache(name.parse().unwrap())
+    /// Begins downloads for one server.
+    fn server(shares: &Shares, name: &str) -> impl Fn() -> Download + use<> {
+        let allowance = Arc::new(Allowance::new(Instant::now().into_std(), 64));
+        let (shares, member) = (shares.clone(), Identity::Cache(name.parse().unwrap()));
+        move || shares.begin(member.clone(), allowance.clone())
+    }
+
+    pub(crate) fn download(name: &str) -> Download {
+        server(&Shares::default(), name)()
+    }
+
+    async fn turn(link: &Download, bytes: usize) {
+        while let Some(wait) = link.wait(bytes, || 0) {
+            sleep(wait).await;
+        }
     }
 
     /// Downloads on a line of 1 Gbit/s which, like TCP, gives each connection an equal share.
     /// Returns the longest time for which the link was quiet.
-    async fn download(line: &tokio::sync::Mutex<()>, link: Download, bytes: usize) -> Duration {
+    async fn carry(line: &tokio::sync::Mutex<()>, link: Download, bytes: usize) -> Duration {
         let mut longest_quiet = Duration::ZERO;
         for _ in 0..bytes / PIECE_BYTES {
             let asked = Instant::now();
-            link.turn().await;
+            turn(&link, PIECE_BYTES).await;
             longest_quiet = longest_quiet.max(asked.elapsed());
             let _sending = line.lock().await;
             sleep(Duration::from_millis(1)).await;
@@ -140,10 +176,10 @@ mod tests {
     async fn catch_up_beside(links: usize) -> Duration {
         let (shares, line) = (Shares::default(), Default::default());
         let began = Instant::now();
-        let greedy = (0..links).map(|_| download(&line, shares.begin(server("greedy")), 100 * MIB));
+        let greedy = server(&shares, "greedy");
         tokio::select! {
-            _ = join_all(greedy) => {}
-            _ = download(&line, shares.begin(server("ward")), 100 * MIB) => {}
+            _ = join_all((0..links).map(|_| carry(&line, greedy(), 100 * MIB))) => {}
+            _ = carry(&line, server(&shares, "ward")(), 100 * MIB) => {}
         }
         began.elapsed()
     }
@@ -158,30 +194,40 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn none_of_a_servers_64_links_falls_quiet_while_they_share_one_lane() {
         let (shares, line) = (Shares::default(), Default::default());
-        let _other = shares.begin(server("ward"));
-        let links = Vec::from_iter((0..64).map(|_| shares.begin(server("web"))));
-        let quiet = join_all(links.into_iter().map(|it| download(&line, it, 3 * MIB))).await;
+        let (_other, web) = (server(&shares, "ward")(), server(&shares, "web"));
+        let links = Vec::from_iter((0..64).map(|_| web()));
+        let quiet = join_all(links.into_iter().map(|it| carry(&line, it, 3 * MIB))).await;
         assert!(quiet.iter().all(|it| *it < 2 * LONGEST_CYCLE), "{quiet:?}");
     }
 
     /// Each link carries 60 MiB a second, and for 30 s breaks half-way through what it lacks.
     #[tokio::test(start_paused = true)]
-    async fn a_servers_8_private_caches_catch_up_in_time_whatever_broken_links_have_taken() {
-        let shares = Shares::default();
-        let carry = async |mib| {
-            let link = shares.begin(server("ward"));
-            for _ in 0..mib {
-                link.turn().await;
-                sleep(Duration::from_secs(1) / 60).await;
-            }
+    async fn a_servers_8_private_caches_catch_up_in_time_once_broken_links_have_spent_the_allowance()
+     {
+        let ward = server(&Shares::default(), "ward");
+        let catch_up = |mib| {
+            let links = Vec::from_iter((0..8).map(|_| ward()));
+            join_all(links.into_iter().map(move |link| async move {
+                for _ in 0..mib {
+                    turn(&link, MIB).await;
+                    sleep(Duration::from_secs(1) / 60).await;
+                }
+            }))
         };
-        let breaking = async {
-            loop {
-                join_all((0..8).map(|_| carry(50))).await;
-            }
-        };
-        _ = timeout(Duration::from_secs(30), breaking).await;
-        timeout(Duration::from_secs(5), join_all((0..8).map(|_| carry(100)))).await.unwrap();
-        assert!(shares.0.lock().members.is_empty());
+        let breaking = async { while !catch_up(50).await.is_empty() {} };
+        timeout(Duration::from_secs(30), breaking).await.unwrap_err();
+        assert!(ward().allowance.is_spent(Instant::now().into_std()));
+        timeout(Duration::from_secs(5), catch_up(100)).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_can_fill_the_lines_queue_only_while_its_allowance_lasts() {
+        let web = server(&Shares::default(), "web");
+        let links = Vec::from_iter((0..64).map(|_| web()));
+        let senders =
+            |under_way| links.iter().filter(|it| it.wait(0, || under_way).is_none()).count();
+        assert_eq!(senders(4 * MIB), 64);
+        (0..8 << 10).for_each(|_| _ = links[0].wait(MIB, || 0));
+        assert_eq!([senders(0), senders(GENTLE_BYTES / GENTLE_LANES)], [GENTLE_LANES, 0]);
     }
 }

@@ -52,5 +52,6 @@ pub use receiver::Receiver;
 pub use reloader::Reloader;
 pub use sender::Sender;
 pub use shared_sender::SharedSender;
+pub use socket::UnderWay;
 pub use spool::{Spool, Spooler};
 pub use wire::Wire;

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::credentials::Admission;
-use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, Wire, socket};
+use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, UnderWay, Wire, socket};
 
 /// The TLS state that a link's halves share. Neither holds it while waiting.
 pub(crate) type Session = Arc<Mutex<Connection>>;
@@ -99,6 +99,11 @@ impl Link {
     /// See [`Wire::limit_unsent`].
     pub fn limit_unsent(&self, bytes: usize) -> Result<(), LinkError> {
         Ok(socket::limit_unsent(self.receiver.socket.as_ref(), bytes)?)
+    }
+
+    /// See [`Wire::under_way`].
+    pub fn under_way(&self) -> UnderWay {
+        socket::under_way(self.receiver.socket.as_ref())
     }
 
     /// Takes the link off its runtime, for a thread that polls the socket itself.

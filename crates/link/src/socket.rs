@@ -31,8 +31,12 @@ sockopt_impl!(LeastResendMicros, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize)
 
 sockopt_impl!(MostUnsent, Both, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
 
-/// The start of `struct tcp_info`, whose last word is `tcpi_last_data_sent`, in milliseconds.
-type TcpInfoWords = [u32; 12];
+/// The start of `struct tcp_info`, and the places of some of its words.
+type TcpInfoWords = [u32; 38];
+const SEGMENT_BYTES: usize = 4;
+const UNACKNOWLEDGED_SEGMENTS: usize = 6;
+const LAST_DATA_SENT_MS: usize = 11;
+const LEAST_ROUND_TRIP_US: usize = 37;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoWords);
 
@@ -62,16 +66,28 @@ pub(crate) fn limit_unsent(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
 
 /// How long ago a connection was made on which this end has sent nothing yet.
 pub(crate) fn age(socket: &TcpStream) -> Duration {
-    Duration::from_millis(getsockopt(socket, TcpInfo).map_or(0, |[.., ms]| ms.into()))
+    Duration::from_millis(
+        getsockopt(socket, TcpInfo).map_or(0, |info| info[LAST_DATA_SENT_MS].into()),
+    )
 }
 
-/// About how many bytes have been sent and not acknowledged. The last segment does not count, since
-/// its acknowledgement may be put off.
-pub(crate) fn unacknowledged(socket: &impl AsFd) -> usize {
-    let bytes = |[_, _, _, _, mss, _, segments, ..]: TcpInfoWords| {
-        segments.saturating_sub(1) as usize * mss as usize
+/// What has left a socket, and may still be queued somewhere on its way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UnderWay {
+    /// Sent and not acknowledged. The last segment does not count, since its acknowledgement may be
+    /// put off.
+    pub bytes: usize,
+    /// The shortest round trip so far.
+    pub distance: Duration,
+}
+
+pub(crate) fn under_way(socket: &impl AsFd) -> UnderWay {
+    let of = |info: TcpInfoWords| UnderWay {
+        bytes: info[UNACKNOWLEDGED_SEGMENTS].saturating_sub(1) as usize
+            * info[SEGMENT_BYTES] as usize,
+        distance: Duration::from_micros(info[LEAST_ROUND_TRIP_US].into()),
     };
-    getsockopt(socket, TcpInfo).map_or(0, bytes)
+    getsockopt(socket, TcpInfo).map(of).unwrap_or_default()
 }
 
 /// The idle links of a machine that has lost its power must not count against its quota for ever.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::sync::watch;
 use tokio::task::yield_now;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Frame, Link, LinkError};
 
@@ -33,29 +33,27 @@ impl Spool {
         frames.wait_for(|all| all.len() > place).await.ok().map(|all| all[place].clone())
     }
 
-    /// The size of the frames that have come so far.
-    pub fn bytes(&self) -> usize {
-        self.0.borrow().iter().map(Frame::size).sum()
-    }
-
     /// Sends all but the first `skipped` frames, waiting for those that are yet to come.
     pub async fn send(&self, link: &mut Link, skipped: usize) -> Result<(), LinkError> {
-        self.send_in_turn(link, skipped, || std::future::ready(())).await
+        self.send_in_turn(link, skipped, |_, _| None).await
     }
 
-    /// The same, but each frame waits for its `turn`.
-    pub async fn send_in_turn<F: Future<Output = ()>>(
+    /// The same, but before a frame of some size goes, `wait` is asked until it names no more time.
+    pub async fn send_in_turn(
         &self,
         link: &mut Link,
         skipped: usize,
-        turn: impl Fn() -> F,
+        wait: impl Fn(&Link, usize) -> Option<Duration>,
     ) -> Result<(), LinkError> {
         let mut next = skipped;
         while let Some(frame) = self.frame(next).await {
-            turn().await;
-            timeout(SEND_TIMEOUT, link.send_frame(&frame))
-                .await
-                .map_err(|_| LinkError::TimedOut)??;
+            let sending = async {
+                while let Some(wait) = wait(link, frame.size()) {
+                    sleep(wait).await;
+                }
+                link.send_frame(&frame).await
+            };
+            timeout(SEND_TIMEOUT, sending).await.map_err(|_| LinkError::TimedOut)??;
             next += 1;
             // Handshakes share these threads.
             yield_now().await;

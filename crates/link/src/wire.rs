@@ -20,7 +20,7 @@ use crate::credentials::Admission;
 use crate::frame::HEADER_BYTES;
 use crate::inbound::{Inbound, READ_BYTES};
 use crate::sender::encrypt;
-use crate::{Certificate, Frame, LinkError, Receiver, Sender, socket};
+use crate::{Certificate, Frame, LinkError, Receiver, Sender, UnderWay, socket};
 
 /// A frame up to this size is copied beside its neighbours, so that they all share one record.
 const COPIED_BYTES: usize = 2 << 10;
@@ -139,9 +139,9 @@ impl Wire {
         Ok(socket::limit_unsent(&self.socket, bytes)?)
     }
 
-    /// About how many bytes have left the socket, and may still be queued somewhere on their way.
-    pub fn bytes_under_way(&self) -> usize {
-        socket::unacknowledged(&self.socket)
+    /// Asks the kernel what has been sent and has not arrived.
+    pub fn under_way(&self) -> UnderWay {
+        socket::under_way(&self.socket)
     }
 
     /// What the other end has proved.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -75,6 +75,8 @@ pub struct Relay {
     pub(crate) ticker: Notify,
     pub(crate) has_left: CancellationToken,
     pub(crate) turns: AtomicU64,
+    /// How many threads give turns. One is started when it gets its first server.
+    pub(crate) threads: AtomicUsize,
     seating: Mutex<Seating>,
 }
 
@@ -83,8 +85,6 @@ pub struct Relay {
 struct Seating {
     threads: HashMap<CacheName, usize>,
     servers: Vec<usize>,
-    /// A thread is started when it gets its first server.
-    started: usize,
 }
 
 impl Relay {
@@ -112,6 +112,7 @@ impl Relay {
             ticker: Notify::new(),
             has_left: CancellationToken::new(),
             turns: AtomicU64::new(0),
+            threads: AtomicUsize::new(0),
             seating: Mutex::new(Seating { servers: vec![0; threads.get()], ..Seating::default() }),
         });
         let leases = &relay.runtimes.leases;
@@ -125,9 +126,9 @@ impl Relay {
     pub fn serve_cache(self: &Arc<Self>, server: CacheName, link: Link) -> Result<(), LinkError> {
         let mut seating = self.seating.lock();
         let thread = seating.thread_of(server);
-        while seating.started <= thread {
-            turns::start(self.clone(), seating.started)?;
-            seating.started += 1;
+        for new in self.threads.load(Relaxed)..=thread {
+            turns::start(self.clone(), new)?;
+            self.threads.store(new + 1, Relaxed);
         }
         drop(seating);
         self.mailboxes[thread].post(Mail::Link(server, Box::new(link.into_wire()?)));
@@ -155,7 +156,7 @@ impl Relay {
 
     /// Every cache that it knows of.
     pub(crate) async fn caches(&self) -> Vec<CacheView> {
-        let used = self.seating.lock().started;
+        let used = self.threads.load(Relaxed);
         let ask = |mailbox: &Mailbox| {
             let (answer, answered) = oneshot::channel();
             mailbox.post(Mail::Survey(answer));

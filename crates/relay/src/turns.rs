@@ -54,7 +54,7 @@ pub(crate) fn start(relay: Arc<Relay>, index: usize) -> io::Result<()> {
     epoll::add(&epoll, &relay.mailboxes[index], EventData::new_u64(MAILBOX), flags)?;
     let turns = Turns {
         table: Table::new(index),
-        bulk: Bulk::new(relay.mailboxes.len()),
+        bulk: Bulk::default(),
         relay,
         index,
         epoll,

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Identity, Link, LinkError};
+use inforce_link::{Frame, Identity, Link, LinkError};
 use inforce_protocol::{FromFeeder, Origin, Position, SMALL_RANGE_BYTES, ToFeeder, Version};
 use tokio::time::{sleep, timeout};
 
@@ -144,17 +144,24 @@ impl<'a> Follower<'a> {
         if stretch.since >= self.followed {
             self.download = None;
         } else if self.download.is_none() {
-            self.download = Some(self.server.lender.shares.begin(self.member.clone()));
+            self.download = Some(self.server.lender.begin_download(&self.member));
         }
         let mut unsent = Some(stretch);
         while let Some(piece) = Stretch::take_piece(&mut unsent) {
-            if let Some(download) = &self.download {
-                download.turn().await;
-            }
-            match piece {
-                Piece::Part(part) => self.send(&FromFeeder::Part(part)).await?,
-                Piece::Last(range) => self.send(&FromFeeder::Range(range)).await?,
-            }
+            let frame = Frame::encode(&match piece {
+                Piece::Part(part) => FromFeeder::Part(part),
+                Piece::Last(range) => FromFeeder::Range(range),
+            });
+            let Self { link, download, .. } = self;
+            within_timeout(async {
+                let wait =
+                    |link: &Link| download.as_ref()?.wait(frame.size(), || link.under_way().bytes);
+                while let Some(wait) = wait(link) {
+                    sleep(wait).await;
+                }
+                link.send_frame(&frame).await
+            })
+            .await?;
         }
         Ok(())
     }
@@ -172,9 +179,14 @@ impl<'a> Follower<'a> {
         self.send(&FromFeeder::Version(version)).await
     }
 
-    /// Each piece has its own timeout. One for the whole would cut off a slow line that works.
     async fn send(&mut self, message: &FromFeeder) -> Result<(), LinkError> {
-        let sent = timeout(IDLE_TIMEOUT, self.link.send(message)).await;
-        sent.map_err(|_| LinkError::Silent(IDLE_TIMEOUT))?
+        within_timeout(self.link.send(message)).await
     }
+}
+
+/// Each piece has its own timeout. One for the whole would cut off a slow line that works.
+async fn within_timeout(
+    sending: impl Future<Output = Result<(), LinkError>>,
+) -> Result<(), LinkError> {
+    timeout(IDLE_TIMEOUT, sending).await.map_err(|_| LinkError::Silent(IDLE_TIMEOUT))?
 }

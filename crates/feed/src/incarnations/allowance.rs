@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use inforce_link::LinkError;
 use inforce_protocol::{Rate, TokenBucket};
 use parking_lot::Mutex;
 
@@ -14,23 +13,28 @@ const USUAL_CACHES: u32 = 64;
 const MESSAGES: Rate = Rate::per_second(20_000, 20_000);
 
 /// In KiB: 8 GiB at once, which is 20 snapshots of 60 million grants, and then 32 MiB a second.
-const SNAPSHOTS: Rate = Rate::per_second(32 << 10, 8 << 20);
+const DOWNLOADS: Rate = Rate::per_second(32 << 10, 8 << 20);
 
-/// A snapshot costs this much besides its size, or small ones would be free.
-const SNAPSHOT_OVERHEAD: usize = 1 << 20;
+/// Snapshots that are cut afresh for a member: enough for all its caches, and then one in 10 s.
+const SNAPSHOTS: Rate = Rate { every: Duration::from_secs(10), burst: USUAL_CACHES };
 
 /// One member's rate limits. Each is a bucket of its own, so loading never holds up a renewal.
 #[derive(Debug)]
 pub struct Allowance {
     messages: Mutex<TokenBucket<Instant>>,
+    downloads: Mutex<TokenBucket<Instant>>,
     snapshots: Mutex<TokenBucket<Instant>>,
 }
 
 impl Allowance {
-    pub(super) fn new(now: Instant, caches: u32) -> Self {
+    pub(crate) fn new(now: Instant, caches: u32) -> Self {
         let times = caches.div_ceil(USUAL_CACHES);
         let bucket = |rate: Rate| Mutex::new(TokenBucket::full(now, rate.times(times)));
-        Self { messages: bucket(MESSAGES), snapshots: bucket(SNAPSHOTS) }
+        Self {
+            messages: bucket(MESSAGES),
+            downloads: bucket(DOWNLOADS),
+            snapshots: bucket(SNAPSHOTS),
+        }
     }
 
     /// Books some messages. Returns how long the link must go unread for them.
@@ -38,49 +42,23 @@ impl Allowance {
         self.messages.lock().book(now, count)
     }
 
-    /// Fails while earlier snapshots are unpaid. The cache then tries elsewhere.
-    pub(crate) fn admit_snapshot(&self, now: Instant) -> Result<(), LinkError> {
-        self.snapshots.lock().wait(now).is_zero().then_some(()).ok_or(LinkError::OverLimit)
+    /// Books `bytes` of a download. What goes beyond the allowance leaves no debt.
+    pub(crate) fn take_download(&self, now: Instant, bytes: usize) {
+        self.downloads.lock().try_take(now, bytes.div_ceil(1 << 10) as u32);
     }
 
-    /// A snapshot is paid for afterwards, since it is sent while it is written.
-    pub(crate) fn charge_snapshot(&self, now: Instant, bytes: usize) {
-        self.snapshots.lock().book(now, (SNAPSHOT_OVERHEAD + bytes).div_ceil(1 << 10) as u64);
+    /// Whether less than a second's worth of those bytes is left.
+    pub fn is_spent(&self, now: Instant) -> bool {
+        !self.downloads.lock().wait_for(now, 32 << 10).is_zero()
     }
 
-    /// Whether a new allowance would allow no more bytes.
+    /// Whether the member may have a snapshot that is dropped as soon as nobody is loading it.
+    pub(crate) fn take_snapshot(&self, now: Instant) -> bool {
+        self.snapshots.lock().try_take(now, 1)
+    }
+
+    /// Whether a new allowance would allow no more.
     pub(super) fn is_repaid(&self, now: Instant) -> bool {
-        self.snapshots.lock().is_full(now)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn snapshots_that_begin_together_exceed_the_burst_and_are_paid_for_afterwards() {
-        let start = Instant::now();
-        let server = Allowance::new(start, 64);
-        (0..128).for_each(|_| server.admit_snapshot(start).unwrap());
-        (0..128).for_each(|_| server.charge_snapshot(start, 400 << 20));
-        server.admit_snapshot(start + Duration::from_secs(22 * 60)).unwrap_err();
-        server.admit_snapshot(start + Duration::from_secs(23 * 60)).unwrap();
-    }
-
-    #[test]
-    fn a_server_that_loads_all_that_it_can_gets_34_mib_a_second_and_still_renews() {
-        let start = Instant::now();
-        let server = Allowance::new(start, 64);
-        let hour = Duration::from_secs(3_600);
-        let mut mib = 0;
-        for now in (0..36_000).map(|tenth| start + hour * tenth / 36_000) {
-            if server.admit_snapshot(now).is_ok() {
-                server.charge_snapshot(now, 400 << 20);
-                mib += 400;
-            }
-            assert!(server.book_messages(now, 1).is_zero());
-        }
-        assert!((32..=34).contains(&(mib / hour.as_secs())), "{mib} MiB");
+        self.downloads.lock().is_full(now) && self.snapshots.lock().is_full(now)
     }
 }

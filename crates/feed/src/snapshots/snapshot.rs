@@ -11,10 +11,10 @@ use inforce_protocol::sharing::{
 };
 use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::Shares;
+use crate::{Download, Shares};
 
 /// A cache that loads from another can fall back on this node for so long.
 pub(super) const STANDING_BY: Duration = PASSED_ON_WITHIN.saturating_add(Duration::from_secs(15));
@@ -33,6 +33,7 @@ pub(crate) struct Snapshot {
     digests: OnceLock<Spool>,
     sharers: Mutex<Tree>,
     withdrawn: CancellationToken,
+    lingers: OnceLock<()>,
 }
 
 impl Snapshot {
@@ -43,6 +44,7 @@ impl Snapshot {
             digests: OnceLock::new(),
             sharers: Mutex::default(),
             withdrawn: CancellationToken::new(),
+            lingers: OnceLock::new(),
         }
     }
 
@@ -50,9 +52,11 @@ impl Snapshot {
         self.begun.elapsed() < SHARED_FOR
     }
 
-    /// How much of it has been written.
-    pub(crate) fn bytes(&self) -> usize {
-        self.frames.bytes()
+    /// Returns once it is no longer given to newcomers. Only the first caller waits for that.
+    pub(crate) async fn linger(&self) {
+        if self.lingers.set(()).is_ok() {
+            sleep_until(self.begun + SHARED_FOR).await;
+        }
     }
 
     /// Hangs up on whoever is still loading it.
@@ -61,19 +65,27 @@ impl Snapshot {
     }
 
     /// Sends all of it.
-    pub(crate) async fn send(&self, mut link: Link, shares: &Shares) -> Result<(), LinkError> {
-        self.until_withdrawn(self.send_rest(&mut link, 0, shares)).await
+    pub(crate) async fn send(
+        &self,
+        mut link: Link,
+        begin: impl FnOnce() -> Download,
+    ) -> Result<(), LinkError> {
+        self.until_withdrawn(self.send_rest(&mut link, 0, begin)).await
     }
 
     async fn send_rest(
         &self,
         link: &mut Link,
         skipped: usize,
-        shares: &Shares,
+        begin: impl FnOnce() -> Download,
     ) -> Result<(), LinkError> {
         link.limit_unsent(Shares::UNSENT_BYTES)?;
-        let download = shares.begin(link.peer_certificate().holder.clone());
-        self.frames.send_in_turn(link, skipped, || download.turn()).await
+        let download = begin();
+        self.frames
+            .send_in_turn(link, skipped, |link, bytes| {
+                download.wait(bytes, || link.under_way().bytes)
+            })
+            .await
     }
 
     /// Sends it, or says which cache will and what exactly that one must send.
@@ -82,7 +94,7 @@ impl Snapshot {
         name: CacheName,
         offer: Offer,
         mut link: Link,
-        shares: &Shares,
+        begin: impl FnOnce() -> Download,
     ) -> Result<(), LinkError> {
         let address = SocketAddr::new(link.peer_ip()?, offer.port).to_string();
         let source = self.sharers.lock().join(name, address, offer.ticket);
@@ -93,7 +105,7 @@ impl Snapshot {
                 let standing_by = timeout(STANDING_BY, self.stand_by(&mut link));
                 skipped = standing_by.await.map_err(|_| LinkError::TimedOut)??;
             }
-            self.send_rest(&mut link, skipped, shares).await?;
+            self.send_rest(&mut link, skipped, begin).await?;
             // While frames are on their way the cache is still loading, and others can join it.
             link.receive_within(HANGING_UP).await
         })

@@ -43,12 +43,9 @@ async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
     tokio::spawn(async move {
         let link = acceptor.accept(listener.accept().await?.0).await?.link;
         snapshot
-            .share(
-                name,
-                Offer { port: 1, ticket: Ticket([0; 16]) },
-                link,
-                &crate::Shares::default(),
-            )
+            .share(name, Offer { port: 1, ticket: Ticket([0; 16]) }, link, || {
+                crate::shares::tests::download(name.as_str())
+            })
             .await
     });
     let dialer = Dialer::new(issue(Identity::Cache(name)), Vec::new());

@@ -7,10 +7,11 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use inforce_feed::{PART_BYTES, Piece, Stretch, clock};
-use inforce_link::Frame;
+use inforce_link::{Frame, UnderWay};
 use inforce_protocol::{FromRelay, Moment};
 
 use super::Turns;
@@ -20,8 +21,14 @@ use crate::past::Next;
 /// For all of a relay's threads together. It takes 8 ms at 1 Gbit/s, and 1 ms at 10.
 const UNDER_WAY_BYTES: usize = 1 << 20;
 
-/// A piece that takes longer is on a long or a broken way, and no longer holds others up.
+/// A piece that takes longer is on a broken way, and no longer holds others up.
 const LONGEST_WAY: Duration = Duration::from_millis(50);
+
+/// A round trip within a site.
+const NEAR: Duration = Duration::from_millis(2);
+
+/// Beyond this many, those whose pieces have arrived are forgotten.
+const MOST_SENDERS: usize = 64;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
@@ -31,32 +38,40 @@ const PAST_POLL: Duration = Duration::from_millis(10);
 /// Encrypting these takes about as long as a pass of turns does.
 const PIECES_A_PASS: usize = 8;
 
+#[derive(Default)]
 pub(super) struct Bulk {
     /// The links that could take a piece.
     pub(super) line: VecDeque<usize>,
-    /// Each link that was sent a piece lately, when, and how many bytes were under way at the last look.
-    under_way: Vec<(usize, Moment, usize)>,
-    most_bytes: usize,
+    senders: Vec<Sender>,
+}
+
+/// A link that was sent a piece lately.
+struct Sender {
+    link: usize,
+    sent_at: Moment,
+    /// At most this much of it is queued on its way.
+    bytes: usize,
 }
 
 impl Bulk {
-    pub(super) fn new(threads: usize) -> Self {
-        let most_bytes = (UNDER_WAY_BYTES / threads).max(PART_BYTES);
-        Self { line: VecDeque::new(), under_way: Vec::new(), most_bytes }
-    }
-
     /// No event says that bytes have arrived.
     pub(super) fn next_look(&self, now: Moment) -> Option<Moment> {
         (!self.line.is_empty()).then(|| now + LOOK_AGAIN)
     }
 
-    fn has_room(&mut self, now: Moment, peers: &[Option<Box<Peer>>]) -> bool {
-        let is_full =
-            |it: &Self| it.under_way.iter().map(|it| it.2).sum::<usize>() >= it.most_bytes;
-        if is_full(self) {
-            self.under_way.retain_mut(|(link, sent_at, bytes)| {
+    fn note_sent(&mut self, now: Moment, link: usize, bytes: usize) {
+        match self.senders.iter_mut().find(|it| it.link == link) {
+            Some(sender) => *sender = Sender { link, sent_at: now, bytes: sender.bytes + bytes },
+            None => self.senders.push(Sender { link, sent_at: now, bytes }),
+        }
+    }
+
+    fn has_room(&mut self, now: Moment, most_bytes: usize, peers: &[Option<Box<Peer>>]) -> bool {
+        let is_full = |it: &Self| it.senders.iter().map(|it| it.bytes).sum::<usize>() >= most_bytes;
+        if is_full(self) || self.senders.len() > MOST_SENDERS {
+            self.senders.retain_mut(|Sender { link, sent_at, bytes }| {
                 let peer = peers[*link].as_ref().filter(|_| now.since(*sent_at) < LONGEST_WAY);
-                *bytes = peer.map_or(0, |peer| peer.wire.bytes_under_way().min(*bytes));
+                *bytes = peer.map_or(0, |peer| queued_bytes(peer));
                 *bytes > 0
             });
         }
@@ -64,13 +79,25 @@ impl Bulk {
     }
 }
 
+/// Most of what is under way to a distant cache is on the line, and in no queue. But a server can
+/// pretend to be distant, so that is believed only while its allowance lasts.
+fn queued_bytes(peer: &Peer) -> usize {
+    let UnderWay { bytes, distance } = peer.wire.under_way();
+    if distance <= NEAR || peer.allowance.is_spent(Instant::now()) {
+        return bytes;
+    }
+    (bytes as f64 * NEAR.div_duration_f64(distance)) as usize
+}
+
 impl Turns {
     /// Sends a few pieces, and returns whether more could go at once.
     pub(super) fn send_bulk(&mut self) -> bool {
+        let most_bytes =
+            (UNDER_WAY_BYTES / self.relay.threads.load(Relaxed).max(1)).max(PART_BYTES);
         for _ in 0..PIECES_A_PASS {
             let Some(&link) = self.bulk.line.front() else { return false };
             let now = clock::now();
-            if !self.bulk.has_room(now, &self.peers) {
+            if !self.bulk.has_room(now, most_bytes, &self.peers) {
                 return false;
             }
             self.bulk.line.pop_front();
@@ -83,7 +110,7 @@ impl Turns {
                     Ok(None) => {}
                     Ok(Some(message)) => {
                         let frame = Frame::encode(&message);
-                        this.bulk.under_way.push((link, now, frame.size()));
+                        this.bulk.note_sent(now, link, frame.size());
                         peer.wire.push_frame(&frame);
                     }
                     Err(wait) => {
@@ -116,13 +143,15 @@ impl Turns {
             if next.since >= debt.followed {
                 debt.download = None;
             } else if debt.download.is_none() {
-                let server = peer.wire.peer_certificate().holder.clone();
-                debt.download = Some(self.relay.lender.shares.begin(server));
+                let server = &peer.wire.peer_certificate().holder;
+                debt.download = Some(self.relay.lender.begin_download(server));
             }
             debt.sent = Some(next.upto);
             peer.unsent = Some(next);
         }
-        if let Some(wait) = peer.debt.as_ref().and_then(|debt| debt.download.as_ref()?.wait()) {
+        let bytes = peer.unsent.as_ref().map_or(0, |it| it.bytes().min(PART_BYTES));
+        let download = peer.debt.as_ref().and_then(|debt| debt.download.as_ref());
+        if let Some(wait) = download.and_then(|it| it.wait(bytes, || peer.wire.under_way().bytes)) {
             return Err(wait);
         }
         Ok(Stretch::take_piece(&mut peer.unsent).map(|piece| match piece {

@@ -21,7 +21,7 @@ pub(super) struct Peer {
     /// What the epoll reports of it.
     pub(super) interest: EventFlags,
     pub(super) heard_at: Moment,
-    allowance: Arc<Allowance>,
+    pub(super) allowance: Arc<Allowance>,
     /// The one incarnation that its requests may name.
     incarnation: Option<Incarnation>,
     /// Messages that have yet to be charged to the allowance, and those that need not be.
