@@ -4,39 +4,39 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_feed::{RelayServer, hand_over};
-use inforce_link::{Arrival, Credentials, Identity, Limits, Link, LinkError, Listener, Purpose};
-use inforce_log::Log;
-use inforce_relay::Relay;
+use inforce_feed::hand_over;
+use inforce_link::{Arrival, Identity, Limits, Link, LinkError, Listener, Purpose};
 use tokio::net::TcpListener;
 
-use crate::audit::{self, Audit};
-use crate::leases::{self, Leases};
+use crate::read::StateReader;
 use crate::registrar::Registrar;
 use crate::runtimes::Runtimes;
+use crate::serving::Served;
+use crate::{Node, audit, leases};
 
 /// A server that enrols says so as soon as its link is open.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What serves the links that come in.
 pub(crate) struct Services {
-    pub(crate) credentials: Credentials,
-    pub(crate) runtimes: Runtimes,
-    pub(crate) log: Log,
-    pub(crate) audit: Arc<Audit>,
-    pub(crate) leases: Arc<Leases>,
-    pub(crate) relays: Arc<RelayServer>,
-    pub(crate) relay: Arc<Relay>,
+    pub(crate) node: Node,
     pub(crate) registrar: Registrar,
+    pub(crate) served: Served,
+    pub(crate) runtimes: Runtimes,
 }
 
 /// Accepts links for ever, and hands each to the runtime for its purpose.
-pub(crate) async fn listen(node: Arc<Services>, socket: TcpListener, limits: Limits) -> Infallible {
-    let Runtimes { reception, arrivals, .. } = &node.runtimes;
-    let mut listener = Listener::start(socket, node.credentials.clone(), limits, arrivals.clone());
+pub(crate) async fn listen(
+    services: Arc<Services>,
+    socket: TcpListener,
+    limits: Limits,
+) -> Infallible {
+    let Runtimes { reception, arrivals, .. } = &services.runtimes;
+    let credentials = services.node.credentials.clone();
+    let mut listener = Listener::start(socket, credentials, limits, arrivals.clone());
     loop {
         let Arrival { peer: identity, purpose, link } = listener.next().await;
-        let greeting = greet(node.clone(), identity.clone(), purpose, link);
+        let greeting = greet(services.clone(), identity.clone(), purpose, link);
         let runtime = if purpose.is_urgent() { reception } else { arrivals };
         runtime.spawn(async move {
             greeting
@@ -47,32 +47,34 @@ pub(crate) async fn listen(node: Arc<Services>, socket: TcpListener, limits: Lim
 }
 
 async fn greet(
-    node: Arc<Services>,
+    services: Arc<Services>,
     identity: Identity,
     purpose: Purpose,
     mut link: Link,
 ) -> Result<(), LinkError> {
-    let runtimes = node.runtimes.clone();
+    let Services { node, registrar, served, runtimes } = &*services;
+    let StateReader { log, leases, .. } = &node.reader;
     match (purpose, identity) {
-        (Purpose::Raft | Purpose::Operate, identity) => node.log.serve(identity, purpose, link),
+        (Purpose::Raft | Purpose::Operate, identity) => log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.trail.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
-        (Purpose::Records, peer) => node.leases.records.serve(&node.log, peer, link).await?,
+        (Purpose::Records, peer) => leases.records.serve(log, peer, link).await?,
         (Purpose::Enrol, _) => {
             let request = link.receive_within(HELLO_TIMEOUT).await?;
-            let reply = node.registrar.answer(link.peer_certificate(), &request).await;
+            let reply = registrar.answer(link.peer_certificate(), &request).await;
             // This node has applied the entry by now, so a revocation before it has ended the link.
             link.send(&reply).await?;
         }
         (Purpose::Vouch, Identity::Node(peer)) => {
+            let leases = Arc::clone(leases);
             hand_over(&runtimes.vouches, link, async move |link| {
-                leases::serve_peer(&node.leases, peer, link).await
+                leases::serve_peer(&leases, peer, link).await
             });
         }
-        (Purpose::Uplink, _) => node.relays.clone().serve_uplink(link),
-        (Purpose::Follow, _) => node.relays.clone().serve_follower(link),
-        (Purpose::Feed | Purpose::Share, _) => node.relays.lend_snapshot(purpose, link).await?,
-        (Purpose::Lease, Identity::Cache(server)) => node.relay.serve_cache(server, link)?,
+        (Purpose::Uplink, _) => served.relays.clone().serve_uplink(link),
+        (Purpose::Follow, _) => served.relays.clone().serve_follower(link),
+        (Purpose::Feed | Purpose::Share, _) => served.relays.lend_snapshot(purpose, link).await?,
+        (Purpose::Lease, Identity::Cache(server)) => served.relay.serve_cache(server, link)?,
         (Purpose::Lease | Purpose::Vouch, identity) => {
             return Err(LinkError::Forbidden { identity: identity.into(), purpose });
         }

@@ -2,18 +2,19 @@
 
 use std::io::{self, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use inforce_feed::{Feed, Lender, PinnedState, RelayServer, Snapshots};
+use inforce_feed::{Batcher, Feed, Lender, PinnedState, RelayServer, Snapshots};
 use inforce_index::machine::MachineClock;
 use inforce_ledger::Pin;
 use inforce_link::Dialer;
 use inforce_protocol::{ClockSetting, Head};
 use inforce_relay::{OwnNode, Relay};
 
-use crate::leases::Leases;
+use crate::leases::{Leases, probe_peers};
 use crate::runtimes::Runtimes;
 use crate::shared_state::SharedState;
 
@@ -28,15 +29,23 @@ pub(crate) struct Terms {
     pub(crate) clock: ClockSetting,
 }
 
-/// Call it before the log is applied, so that the relay misses no range.
+/// What takes the links of relays, and of caches.
+pub(crate) struct Served {
+    pub(crate) relays: Arc<RelayServer>,
+    pub(crate) relay: Arc<Relay>,
+}
+
+/// Both have the log from the batcher, which keeps its last ranges in the directory `data`.
 pub(crate) fn start(
-    leases: &Leases,
-    state: SharedState,
-    feed: Arc<Feed>,
+    data: &Path,
+    leases: &Arc<Leases>,
+    state: &SharedState,
     dialer: &Dialer,
     terms: Terms,
     runtimes: &Runtimes,
-) -> io::Result<(Arc<RelayServer>, Arc<Relay>)> {
+) -> io::Result<(Served, Batcher)> {
+    let (feed, batcher) = Feed::start(data, leases.granting.clone())?;
+    let state = Arc::clone(state);
     let pin = move || {
         let (head, grants) = state.lock().pin();
         Some(PinnedGrants { head, grants })
@@ -69,7 +78,8 @@ pub(crate) fn start(
         lease_runtime: runtimes.leases.clone(),
         feed_runtime: runtimes.feeds.clone(),
     };
-    Ok((Arc::new(server), relay))
+    runtimes.feeds.spawn(probe_peers(leases.clone(), relay.clone()));
+    Ok((Served { relays: Arc::new(server), relay }, batcher))
 }
 
 struct PinnedGrants {

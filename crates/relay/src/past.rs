@@ -46,6 +46,7 @@ struct Kept {
 }
 
 /// What a follower is to be sent.
+#[expect(clippy::large_enum_variant, reason = "it is only returned, and is nearly always a stretch")]
 pub(crate) enum Next {
     Stretch(Stretch),
     /// Nothing, for now.
