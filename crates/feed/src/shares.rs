@@ -50,6 +50,8 @@ struct Downloads {
 struct Line {
     ids: VecDeque<u64>,
     moved_at: Instant,
+    /// The first link, once it has found that it has a lane. One that wakes late keeps its turn.
+    claimed_by: Option<u64>,
 }
 
 /// One link's download of a snapshot, or of the log's past. It ends when this is dropped.
@@ -77,7 +79,7 @@ impl Shares {
 
 impl Downloads {
     fn change(&mut self, member: &Identity, change: impl FnOnce(&mut VecDeque<u64>)) {
-        let new = || Line { ids: VecDeque::new(), moved_at: Instant::now() };
+        let new = || Line { ids: VecDeque::new(), moved_at: Instant::now(), claimed_by: None };
         let mut line = self.members.remove(member).unwrap_or_else(new);
         match self.counts.get_mut(&line.ids.len()) {
             Some(count @ 2..) => *count -= 1,
@@ -113,13 +115,17 @@ impl Download {
         let line = members.get_mut(&self.member).expect("it is listed until it is dropped");
         let lanes = counts.keys().next().map_or(1, |&fewest| fewest.min(most));
         let slice = SLICE.min(LONGEST_CYCLE / line.ids.len().div_ceil(lanes) as u32);
-        if line.moved_at.elapsed() >= slice {
-            line.moved_at = Instant::now();
+        let is_claimed = line.claimed_by == line.ids.front().copied();
+        if line.moved_at.elapsed() >= if is_claimed { slice } else { 2 * SLICE } {
+            (line.moved_at, line.claimed_by) = (Instant::now(), None);
             line.ids.rotate_left(lanes);
+        }
+        if line.ids.front() == Some(&self.id) && line.claimed_by.replace(self.id) != Some(self.id) {
+            line.moved_at = Instant::now();
         }
         let turns_ahead = line.ids.iter().take_while(|&&id| id != self.id).count() / lanes;
         let wait = (slice * turns_ahead as u32).saturating_sub(line.moved_at.elapsed());
-        if turns_ahead == 0 { Ok(lanes) } else { Err(wait.min(SLICE)) }
+        if turns_ahead == 0 { Ok(lanes) } else { Err(wait.clamp(LOOK_AGAIN, SLICE)) }
     }
 }
 
