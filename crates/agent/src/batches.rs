@@ -27,21 +27,27 @@ impl Api {
         Ok(questions.iter().zip(outcomes).map(record).collect())
     }
 
-    /// Asking one by one tells which checks fail. If a write came between the others, they are asked
-    /// again together.
+    /// Most batches have no check that fails, and are answered by one call. Otherwise, asking one by
+    /// one tells which fail. If a write came between the others, they are asked again together.
     async fn at_one_position(
         &self,
         questions: &[Question<'_>],
     ) -> Result<Vec<Outcome>, CheckError> {
         let mut outcomes = Vec::with_capacity(questions.len());
         let began = &mut Began::default();
+        let mut allowed = vec![false; questions.len()];
+        match self.ask(questions, &mut allowed, None, None, began).await {
+            Ok(answered) => return Ok(allowed.into_iter().map(|it| Ok((it, answered))).collect()),
+            Err(refusal @ CheckError::NotCurrent(_)) => return Err(refusal),
+            Err(_) => {}
+        }
         for &question in questions {
             let mut allowed = [false];
             match self.ask(&[question], &mut allowed, None, None, began).await {
                 Err(refusal @ CheckError::NotCurrent(_)) => return Err(refusal),
                 asked => outcomes.push(asked.map(|answered| (allowed[0], answered))),
             }
-            // A check can be costly, and the agent serves every caller from one thread.
+            // A check can be costly, and the agent serves every caller from a few threads.
             yield_now().await;
         }
         let tokens = Vec::from_iter(outcomes.iter().flatten().map(|(_, answered)| answered.token));

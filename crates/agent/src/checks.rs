@@ -168,7 +168,7 @@ impl Api {
     }
 
     /// Repeats an `attempt` at so many `checks`. It waits here and not in the worker's library,
-    /// whose waiting would block the only thread.
+    /// whose waiting would block a thread.
     async fn persist<T>(
         &self,
         checks: u64,

@@ -13,6 +13,7 @@ mod health;
 mod openfga;
 mod probe_report;
 mod routes;
+mod threads;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -96,7 +97,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         let api = Arc::new(Api::new(place, cache.progress(), credentials, http));
         // Dropping the decision log would wait for its disk without limit.
         std::mem::forget(api.clone());
-        routes::serve(listener, api).await
+        threads::hosting(routes::serve(listener, api)).await
     };
     tokio::select! {
         () = stop => {}
@@ -113,6 +114,7 @@ impl Http {
         if self.token.is_none() && !self.endpoint.is_local() {
             return Err(Error::Unguarded(self.endpoint));
         }
+        let _threads = threads::enter();
         Ok((Listener::bind(&self.endpoint, self.tls.take())?, self))
     }
 }

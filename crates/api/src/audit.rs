@@ -122,7 +122,8 @@ pub struct TupleEffects {
     pub label_prefix: String,
     /// How many of them to pass over at the position just past `after`.
     pub skipped: usize,
-    /// The most to list of each entry. The rest are not counted as omitted.
+    /// The most to list of each entry. The rest are not counted as omitted. The page ends once it
+    /// has as many.
     pub most: usize,
 }
 

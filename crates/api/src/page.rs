@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{Name, Ulid};
@@ -49,6 +50,9 @@ pub struct Cursor {
     pub store: Option<Ulid>,
     /// The last check that was looked at there, if any was.
     pub row: Option<RowKey>,
+    /// A position from the time of this paging, if the list is long. A node may go on with the
+    /// candidates that it has found at that position or a later one.
+    pub since: Option<Position>,
 }
 
 /// The names of a row, in the order that a list is sorted by.
@@ -69,6 +73,7 @@ pub struct BadCursor;
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.since.iter().try_for_each(|since| write!(f, "{}~", since.0))?;
         write!(f, "{}.", self.store.as_deref().unwrap_or_default())?;
         let Some(RowKey { other, action, own }) = &self.row else { return Ok(()) };
         write!(f, "{}.{other}{}.{action}{own}", other.len(), action.len())
@@ -80,9 +85,13 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, BadCursor> {
         let (store, row) = text.split_once('.').ok_or(BadCursor)?;
+        let (since, store) = match store.split_once('~') {
+            Some((since, store)) => (Some(Position(since.parse().map_err(|_| BadCursor)?)), store),
+            None => (None, store),
+        };
         let store = (!store.is_empty()).then(|| store.parse().map_err(|_| BadCursor));
         let row = (!row.is_empty()).then(|| RowKey::parse(row).ok_or(BadCursor));
-        Ok(Self { store: store.transpose()?, row: row.transpose()? })
+        Ok(Self { store: store.transpose()?, row: row.transpose()?, since })
     }
 }
 

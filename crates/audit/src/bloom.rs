@@ -29,6 +29,12 @@ impl Probe {
         Self(xxhash_rust::xxh3::xxh3_64_with_seed(from.as_bytes(), kind as u64))
     }
 
+    /// The tuples of the store whose id begins this label.
+    pub(crate) fn store(label: &str) -> Self {
+        let id = label.split_once(':').map_or(label, |(id, _)| id);
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(id.as_bytes(), u64::MAX))
+    }
+
     /// Which of `words` holds its bits.
     pub(crate) fn word(self, words: u64) -> u64 {
         (self.0 >> 32) % words
@@ -43,11 +49,16 @@ impl Probe {
     }
 }
 
-pub(crate) fn build(segment: &Segment) -> Vec<u64> {
+/// The filters of release 0.1 are not `with_stores`.
+pub(crate) fn build(segment: &Segment, with_stores: bool) -> Vec<u64> {
     let mut probes = Vec::new();
     for linked in &segment.records {
         let (record, api_token) = linked.parts();
         add_probes(&record, &mut probes);
+        let tuples = record.implied.iter().filter(|it| with_stores && it.0.kind == FactKind::Tuple);
+        for store in tuples.map(|(fact, _)| Probe::store(fact.action)) {
+            probes.extend((probes.last() != Some(&store)).then_some(store));
+        }
         probes.extend(issuers(api_token()).map(|it| Probe::of(&it)));
     }
     probes.sort_unstable();

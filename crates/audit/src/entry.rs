@@ -85,9 +85,12 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
     if !matches {
         return None;
     }
-    let shown = filter.query.changes_each.unwrap_or(usize::MAX);
+    // A search for tuples needs the changes only for their conditions, and sends none of them.
+    let has_condition = |op: &Op<'_>| matches!(op, Op::WriteTuple { condition: Some(_), .. });
+    let needs_changes = tuples.is_none() || record.request.changes.iter().any(has_condition);
+    let each = filter.query.changes_each.unwrap_or(usize::MAX);
+    let shown = if needs_changes { each } else { 0 };
     let asked_bytes = changes().take(shown).map(weight_of_change).sum::<usize>();
-    // A search for tuples needs the changes for their conditions, and sends none of them.
     let lists_changes = asked_bytes <= CHANGES_BYTES || tuples.is_some();
     let lists_effects = !lists_changes || !record.did_as_asked();
     let mut bytes = 0;

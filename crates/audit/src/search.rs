@@ -7,12 +7,13 @@ use inforce_api::{
     AuditEntry, AuditOutcome, AuditPage, AuditQuery, Name, PageSize, Timestamp, unix_ms,
 };
 use inforce_protocol::Position;
+use memchr::memmem::Finder;
 
 use crate::bloom::Probe;
 use crate::entry::Filter;
 use crate::reader::TIME_PER_REPLY;
 use crate::segment::{Segment, SegmentMeta};
-use crate::{ReadError, Reader, entry};
+use crate::{ReadError, Reader, SegmentStore, entry};
 
 /// A page ends, at the latest, with the entry that brings it to about this size: that of
 /// 50,000 ordinary grants.
@@ -36,12 +37,17 @@ impl Reader {
             None => (Position::ZERO, self.position()),
         };
         let started = Instant::now();
-        let mut page = Page { filter: Filter::new(query, groups), entries: Vec::new(), bytes: 0 };
+        let mut page =
+            Page { filter: Filter::new(query, groups), entries: Vec::new(), bytes: 0, effects: 0 };
         for meta in in_order(self.metas(after, through), query) {
             if !self.may_match(meta, &page.filter) {
                 continue;
             }
-            let mut next = self.fill(&mut page, &self.segment(meta)?, after, through);
+            let segment = match query.only_tuples {
+                Some(_) => self.read(meta, SegmentStore::get_and_keep)?,
+                None => self.segment(meta)?,
+            };
+            let mut next = self.fill(&mut page, &segment, after, through);
             if next.is_none() && started.elapsed() > TIME_PER_REPLY {
                 let first = meta.after.position.next();
                 next = Some(if query.oldest_first { meta.last.position } else { first });
@@ -78,6 +84,8 @@ impl Reader {
         (may_have(subjects) || groups.iter().any(|it| may_mention(it)))
             && may_have(resources)
             && may_have(query.actor.as_slice())
+            && (query.only_tuples.as_ref())
+                .is_none_or(|it| self.store.may_have_store(meta, &it.label_prefix))
     }
 
     /// Adds a segment's matches. If the page fills, returns the position of its last entry.
@@ -90,10 +98,14 @@ impl Reader {
     ) -> Option<Position> {
         let query = page.filter.query;
         let records = segment.between(after, through);
+        let label = query.only_tuples.as_ref().map(|it| Finder::new(&it.label_prefix));
         for linked in in_order(records.iter(), query) {
             let position = linked.link.position;
             let time = linked.link.unix_ms;
-            if !overlaps(query, time, time) {
+            // That takes far less time than decoding another store's record.
+            let lacks_label =
+                label.as_ref().is_some_and(|it| it.find(linked.stored.bytes()).is_none());
+            if lacks_label || !overlaps(query, time, time) {
                 continue;
             }
             let Some((mut entry, bytes)) = entry::matching(linked, &page.filter) else {
@@ -101,8 +113,10 @@ impl Reader {
             };
             entry.in_force_by = segment.in_force_ms(position).map(inforce_api::time);
             page.bytes += bytes;
+            page.effects += entry.effects.as_ref().map_or(0, Vec::len);
             page.entries.push(entry);
-            if page.entries.len() == query.limit.get() || page.bytes >= PAGE_BYTES {
+            let has_enough = query.only_tuples.as_ref().is_some_and(|it| page.effects >= it.most);
+            if has_enough || page.entries.len() == query.limit.get() || page.bytes >= PAGE_BYTES {
                 return Some(position);
             }
         }
@@ -114,6 +128,7 @@ struct Page<'a> {
     filter: Filter<'a>,
     entries: Vec<AuditEntry>,
     bytes: usize,
+    effects: usize,
 }
 
 impl Page<'_> {

@@ -64,7 +64,7 @@ impl SegmentMeta {
 #[derive(Clone)]
 pub(crate) struct ChainedRecord {
     pub(crate) link: ChainLink,
-    stored: EncodedRecord,
+    pub(crate) stored: EncodedRecord,
 }
 
 impl ChainedRecord {

@@ -67,6 +67,11 @@ impl EncodedRecord {
         to.write_all(&self.bytes)
     }
 
+    /// Packed or not, they hold each of its names in one piece.
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub(crate) fn header(&self) -> Option<Header> {
         postcard::from_bytes(&self.bytes).ok()
     }

@@ -145,3 +145,37 @@ fn changes_that_no_caller_could_pay_for_are_only_counted_and_can_still_be_search
     let query = AuditQuery { resource: Some(name("\u{1}", 7_499)), ..AuditQuery::default() };
     assert_eq!(trail.search(&query).unwrap().entries[0].changes.len(), 1);
 }
+
+#[test]
+fn a_search_for_one_stores_tuples_reads_no_segment_that_has_only_anothers() {
+    let users = json!({"directly_related_user_types": [{"type": "user"}]});
+    let chart = json!({"type": "chart", "relations": {"reader": {"this": {}}}, "metadata": {"relations": {"reader": users}}});
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, chart]});
+    let request = |changes: Value| serde_json::from_value(changes).unwrap();
+    let create = |id: &str| request(json!([{"op": "create_store", "name": &id[..1], "id": id}]));
+    let define = |id| request(json!([{"op": "write_model", "store": id, "definition": model}]));
+    let write = |id: &str, n| json!({"op": "write_tuple", "store": &id[..1], "user": "user:ana", "relation": "reader", "object": format!("chart:{n:01000}")});
+    let [small, large] = &["1", "2"].map(|digit| digit.repeat(26));
+    let fill = |first: usize| request((first..first + 5_000).map(|n| write(large, n)).collect());
+    let (trail, dir) = trail_of([
+        create(small),
+        create(large),
+        define(small),
+        define(large),
+        fill(0),
+        request(json!([write(small, 0)])),
+        fill(5_000),
+    ]);
+    let [only_large, _] = &trail.sealed()[..] else { panic!("each large request fills one") };
+    let file = dir.path().join(only_large.file_name());
+    let bytes = std::fs::read(&file).unwrap();
+    std::fs::write(file, &bytes[..bytes.len() - 100]).unwrap();
+
+    let search = |id: &str| {
+        let tuples = TupleEffects { label_prefix: format!("{id}:"), skipped: 0, most: 9 };
+        let query = AuditQuery { only_tuples: Some(tuples), ..AuditQuery::default() };
+        trail.search(&AuditQuery { oldest_first: true, ..query })
+    };
+    assert!(search(small).unwrap().entries.iter().map(|it| it.position).eq([Position(6)]));
+    search(large).unwrap_err();
+}

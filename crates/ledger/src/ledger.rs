@@ -15,6 +15,7 @@ use crate::expiries::Expiries;
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable};
 use crate::names::Names;
 use crate::parents::Parents;
+use crate::queries::LongLists;
 use crate::reads::edge_of;
 use crate::region::new_region;
 use crate::request::{Op, Precondition, Request, Triple};
@@ -36,6 +37,7 @@ pub struct Ledger {
     pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
     search_cache: SearchCache,
+    long_lists: LongLists,
     pub(crate) case_index: CaseIndex,
     pub(crate) expiries: Expiries,
     clock: LogClock,
@@ -94,6 +96,7 @@ impl Ledger {
             name_bytes: 0,
             stores: Stores::default(),
             search_cache: SearchCache::default(),
+            long_lists: LongLists::default(),
             case_index: CaseIndex::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
@@ -133,6 +136,7 @@ impl Ledger {
                 name_bytes,
                 stores,
                 search_cache,
+                long_lists: LongLists::default(),
                 case_index: folding.join().expect("folding names cannot fail"),
                 expiries,
                 clock,
@@ -292,10 +296,15 @@ impl Ledger {
 
     /// The state at this position, for as long as the pin lives. Taking one copies nothing.
     pub fn pin(&self) -> Pin {
+        self.pin_with(self.reverse.pin())
+    }
+
+    pub(crate) fn pin_with(&self, reverse: inforce_index::Pinned) -> Pin {
         Pin {
             position: self.position,
             index: self.index.pin(),
-            reverse: self.reverse.pin(),
+            reverse,
+            long_lists: self.long_lists.clone(),
             search_cache: self.search_cache.clone(),
             stores: self.stores.clone(),
         }

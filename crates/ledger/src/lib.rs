@@ -52,7 +52,7 @@ pub use limits::actions::Crowded;
 pub use limits::parents::AncestryError;
 pub use limits::usersets::{LineageError, may_move_many};
 pub use objection::{Hazard, Objection};
-pub use pin::Pin;
+pub use pin::{PendingPin, Pin};
 pub use receipt::Baseline;
 pub use request::{BadRequest, Op, Precondition, Request, Triple, TupleKey};
 pub use size::{Growth, deactivation_bytes};

@@ -5,7 +5,10 @@ use std::io::{self, Write};
 use inforce_index::{Edge, Expiry, Footprint, Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
+use crate::Ledger;
+use crate::queries::LongLists;
 use crate::reads::{name_of, prefetched};
+use crate::reverse::LaterPin;
 use crate::search_cache::SearchCache;
 use crate::stores::Stores;
 
@@ -16,7 +19,34 @@ pub struct Pin {
     pub(crate) index: Pinned,
     pub(crate) reverse: Pinned,
     pub(crate) search_cache: SearchCache,
+    pub(crate) long_lists: LongLists,
     pub(crate) stores: Stores,
+}
+
+/// A [`Pin`] whose reverse index another thread may still be bringing up to date.
+pub struct PendingPin {
+    /// Its reverse index is only a stand-in.
+    pin: Pin,
+    reverse: LaterPin,
+}
+
+impl Ledger {
+    /// Like [`pin`](Self::pin), but whoever waits for the reverse index need not hold the ledger.
+    pub fn pin_later(&self) -> PendingPin {
+        PendingPin { pin: self.pin_with(self.index.pin()), reverse: self.reverse.pin_later() }
+    }
+}
+
+impl PendingPin {
+    /// Whether [`wait`](Self::wait) is sure to return at once.
+    pub fn is_ready(&self) -> bool {
+        self.reverse.is_ready()
+    }
+
+    /// Blocks until the pin is whole.
+    pub fn wait(self) -> Pin {
+        Pin { reverse: self.reverse.wait(), ..self.pin }
+    }
 }
 
 impl Pin {
@@ -31,7 +61,7 @@ impl Pin {
     pub fn expired_by(&self, unix_ms: u64) -> Self {
         let [index, reverse] =
             [&self.index, &self.reverse].map(|it| it.expired_by(Expiry::at(unix_ms)));
-        Self { index, reverse, ..self.clone() }
+        Self { index, reverse, long_lists: LongLists::default(), ..self.clone() }
     }
 
     /// What the pin costs, in each of the ledger's two regions.

@@ -7,17 +7,21 @@ mod access;
 mod explain;
 mod facts;
 mod lists;
+mod long_lists;
 mod names;
 mod paths;
 mod profile;
 mod reach;
 mod searches;
 mod smallest;
+mod sorted;
 
 use inforce_api::Name;
 use inforce_index::{Edge, Id, Relation, Space, Verdict, View};
 
 pub(crate) use self::access::End;
+pub(crate) use self::long_lists::LongLists;
+pub(crate) use self::sorted::Sorter;
 use crate::Pin;
 use crate::reads::checked_name;
 use crate::suspensions::{is_suspended, suspended_name};

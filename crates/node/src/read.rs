@@ -1,6 +1,11 @@
-//! Reads of the replicated state: local ones that may lag, and linearizable ones behind a barrier.
+//! Reads of the replicated state: local ones that may lag, and linearizable ones.
+//!
+//! A linearizable read adds nothing to the log. It asks the leader for a read index, waits until this
+//! node has applied that, and takes what it needs from the state. Then it waits until the position
+//! that it took that at is in force, or a list could show access as gone while a server allows it.
+//! On a quiet log, only the first step takes any time.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use inforce_ledger::Pin;
@@ -9,6 +14,7 @@ use inforce_protocol::Position;
 use inforce_rights::Administrators;
 use inforce_state::{FoundingKind, State};
 use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use crate::leases::Leases;
@@ -30,8 +36,25 @@ pub(crate) struct StateReader {
     pub(crate) peers: Arc<Peers>,
     pub(crate) state: SharedState,
     pub(crate) rights: SharedRights,
+    pub(crate) turns: Arc<Turns>,
+}
+
+/// Readers take turns at each step, and one's result serves all those that it is recent enough for.
+/// So the leader and the state's lock each have one of them to deal with, however many there are.
+#[derive(Default)]
+pub(crate) struct Turns {
     /// The last read index, and when it was asked for.
-    pub(crate) read_index: Arc<Mutex<Option<(Instant, Position)>>>,
+    read_index: Mutex<Option<(Instant, Position)>>,
+    /// The last pin, while it waits to be in force. A pin that was kept would hold memory.
+    pinned: Mutex<Weak<Pinned>>,
+}
+
+/// The grants at one position.
+#[derive(Clone)]
+pub(crate) struct Pinned {
+    pub(crate) pin: Pin,
+    /// When the first of them expires, in Unix milliseconds.
+    pub(crate) next_expiry: Option<u64>,
 }
 
 impl StateReader {
@@ -54,21 +77,20 @@ impl StateReader {
     /// Returns once the rights include every change acknowledged before the call.
     /// Rights are judged by nodes alone, so unlike a [`read`](Self::read) it waits for no cache.
     pub(crate) async fn refresh_rights(&self) -> Result<(), WriteError> {
-        self.apply_through(self.log.barrier().await?).await
+        self.apply_acknowledged().await.map(drop)
     }
 
-    /// The same with no entry in the log, for requests that anybody can cause. One read index is on
-    /// its way at a time, and serves all the calls that came before it was asked for.
-    pub(crate) async fn refresh_rights_unlogged(&self) -> Result<(), WriteError> {
+    /// Waits until this node has applied all that had committed before the call, and says how far that is.
+    async fn apply_acknowledged(&self) -> Result<Position, WriteError> {
         let called = Instant::now();
-        let turn = timeout(TURN_TIMEOUT, self.read_index.lock()).await;
+        let turn = timeout(TURN_TIMEOUT, self.turns.read_index.lock()).await;
         let mut last = turn.map_err(|_| ProposeError::NotApplied)?;
         let position = match *last {
             Some((asked, position)) if asked > called => position,
             _ => last.insert((Instant::now(), self.log.read_index().await?)).1,
         };
         drop(last);
-        self.apply_through(position).await
+        self.apply_through(position).await.map(|()| position)
     }
 
     /// Waits until this node has applied `position`.
@@ -80,7 +102,37 @@ impl StateReader {
     /// The grants at one position, which is in force and includes every write acknowledged before
     /// the call. Writes go on while it is read.
     pub(crate) async fn pin(&self) -> Result<Pin, WriteError> {
-        self.read(|state| state.ledger.pin()).await
+        self.pinned().await.map(|it| it.pin)
+    }
+
+    /// The same, with the next expiry.
+    pub(crate) async fn pinned(&self) -> Result<Pinned, WriteError> {
+        let wanted = self.apply_acknowledged().await?;
+        let mut last = self.turns.pinned.lock().await;
+        let pinned = match last.upgrade().filter(|it| it.pin.position() >= wanted) {
+            Some(pinned) => pinned,
+            None => Arc::new(self.pin_applied().await),
+        };
+        *last = Arc::downgrade(&pinned);
+        drop(last);
+        wait_until_in_force(&self.leases, pinned.pin.position()).await?;
+        Ok(Arc::unwrap_or_clone(pinned))
+    }
+
+    /// Whatever the reverse index still has to do is waited for outside the state's lock.
+    async fn pin_applied(&self) -> Pinned {
+        let take = |state: &State| (state.ledger.pin_later(), state.ledger.next_expiry());
+        let at_once = self.state.try_lock().map(|state| take(&state));
+        let (pin, next_expiry) = match at_once {
+            Some(taken) => taken,
+            None => with_state(self.state.clone(), take).await,
+        };
+        let pin = if pin.is_ready() {
+            pin.wait()
+        } else {
+            spawn_blocking(|| pin.wait()).await.expect("a panic stops the node")
+        };
+        Pinned { pin, next_expiry }
     }
 
     /// Takes something from the state, at such a position as [`pin`](Self::pin) describes.
@@ -88,7 +140,7 @@ impl StateReader {
         &self,
         take: fn(&State) -> T,
     ) -> Result<T, WriteError> {
-        self.catch_up().await?;
+        self.apply_acknowledged().await?;
         let (position, taken) =
             with_state(self.state.clone(), move |state| (state.ledger.position(), take(state)))
                 .await;
@@ -96,7 +148,7 @@ impl StateReader {
         Ok(taken)
     }
 
-    /// Waits until all that has committed so far is in force, and returns its position.
+    /// Commits a barrier, waits until that is in force, and returns its position.
     pub(crate) async fn catch_up(&self) -> Result<Position, WriteError> {
         let barrier = self.log.barrier().await?;
         wait_until_in_force(&self.leases, barrier).await.map(|_| barrier)

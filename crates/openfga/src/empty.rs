@@ -25,7 +25,7 @@ where
     text.map(|text| text.parse().map_err(Error::custom)).transpose()
 }
 
-/// Protocol buffers take `5`, `5.0` and `"5"` alike.
+/// Protocol buffers take `5`, `5.0` and `"5"` alike, and 0 for no size.
 pub(crate) fn page_size<'de, D: Deserializer<'de>>(from: D) -> Result<PageSize, D::Error> {
     let rows = match Value::deserialize(from)? {
         Value::Null => return Ok(PageSize::default()),
@@ -33,6 +33,9 @@ pub(crate) fn page_size<'de, D: Deserializer<'de>>(from: D) -> Result<PageSize, 
         Value::String(text) => text.parse().ok(),
         number => number.as_f64(),
     };
+    if rows == Some(0.0) {
+        return Ok(PageSize::default());
+    }
     let rows = rows.filter(|it| it.fract() == 0.0).unwrap_or_default();
     PageSize::try_from(rows as usize).map_err(Error::custom)
 }

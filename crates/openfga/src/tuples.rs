@@ -208,7 +208,7 @@ pub struct Changes {
 }
 
 /// A tuple was written or deleted at some time.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the type's comment explains its fields")]
 pub struct TupleChange {
     pub tuple_key: TupleKey,

@@ -46,8 +46,10 @@ fn a_field_in_camel_case_is_not_dropped() {
 }
 
 #[test]
-fn an_empty_page_size_counts_as_absent() {
-    for (size, rows) in [("", Some(100)), ("7", Some(7)), ("0", None), ("-1", None), ("x", None)] {
+fn a_page_size_that_is_empty_or_0_counts_as_absent() {
+    for (size, rows) in
+        [("", Some(100)), ("7", Some(7)), ("0", Some(100)), ("-1", None), ("x", None)]
+    {
         let uri = format!("/?page_size={size}&continuation_token=").parse().unwrap();
         let sizes = [
             Query::<Paging>::try_from_uri(&uri).ok().map(|it| it.page_size.get()),

@@ -18,6 +18,7 @@ mod local;
 mod models;
 mod news;
 mod probe;
+mod reads;
 mod remote;
 mod report;
 mod rows;
@@ -63,6 +64,7 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Part {
+    Reads(reads::Args),
     Models(models::Args),
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
@@ -112,6 +114,7 @@ impl Machine {
 pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     match &args.part {
         None => return local::run(&args.local, format),
+        Some(Part::Reads(args)) => print_rows(format, |show| reads::run(args, show))?,
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Models(args)) => print_rows(format, |show| models::run(args, show))?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,

@@ -45,6 +45,7 @@ mod outside;
 mod pauses;
 mod poison;
 mod ports;
+mod reads;
 mod receipts;
 mod relations;
 mod releases;

@@ -11,8 +11,17 @@ use inforce_index::Space;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_model::Tuple;
 
+use super::long_lists::{ListId, Paging};
 use super::smallest::cut;
+use super::sorted::Sorter;
 use crate::{Pin, Store};
+
+/// The most candidates that one page takes from a store. Those that are denied fill no row, so this
+/// is what bounds the page's work. It is over the largest page.
+const MAX_CANDIDATES: usize = 20_000;
+
+/// Whoever asks for a page of this size is likely to ask for the next.
+const LARGE_PAGE: usize = 1_000;
 
 /// The end of a check that a list is about. Its rows are sorted by the other end.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +46,7 @@ struct Pager<'a> {
     pin: &'a Pin,
     window: Window<'a>,
     is_late: &'a dyn Fn() -> bool,
+    paging: Paging<'a>,
     page: AccessPage,
     /// How many more checks it may list, as allowed or as left out.
     room: usize,
@@ -84,9 +94,14 @@ impl Pin {
             next: None,
             suspended: None,
         };
-        let mut pager = Pager { pin: self, window, is_late, page, room: window.limit.get() };
+        let room = window.limit.get();
+        let goes_on = window.after.is_some() || room >= LARGE_PAGE;
+        let since = window.after.and_then(|after| after.since);
+        let paging = self.long_lists.paging(self.position, since, goes_on);
+        let mut pager = Pager { pin: self, window, is_late, paging, page, room };
         let next = pager.add_grants().or_else(|| pager.add_stores());
-        AccessPage { next, ..pager.page }
+        let since = pager.paging.end(next.is_some());
+        AccessPage { next: next.map(|next| Cursor { since, ..next }), ..pager.page }
     }
 }
 
@@ -97,13 +112,14 @@ impl Pager<'_> {
         if only_stores || after.is_some_and(|after| after.store.is_some()) {
             return None;
         }
-        let of_spelling = |name| self.pin.granted_rows(Window { name, ..self.window });
+        let of_spelling =
+            |name| self.pin.granted_rows(Window { name, ..self.window }, &mut self.paging);
         let mut rows = Vec::from_iter(self.page.covers.iter().flat_map(of_spelling));
-        rows.sort_by_cached_key(|row| about.key_of(row));
+        rows.sort_by(|one, other| about.names_of(one).cmp(&about.names_of(other)));
         let last = cut(&mut rows, limit).map(|row| about.key_of(row));
         self.room -= rows.len();
         self.page.access = rows;
-        last.map(|row| Cursor { store: None, row: Some(row) })
+        last.map(|row| Cursor { store: None, row: Some(row), since: None })
     }
 
     fn add_stores(&mut self) -> Option<Cursor> {
@@ -118,39 +134,44 @@ impl Pager<'_> {
         let scope = Scope::new(&store.id);
         let id = store.id.parse().ok();
         let resumed = after.filter(|after| after.store == id);
-        let mut last = resumed.and_then(|after| after.row.as_ref());
-        let cursor = |row: Option<&RowKey>| Some(Cursor { store: id.clone(), row: row.cloned() });
+        let start = resumed.and_then(|after| after.row.as_ref()).map(pack).unwrap_or_default();
+        let cursor = |key: &[u8]| Some(Cursor { store: id.clone(), row: unpack(key), since: None });
         if resumed.is_none() && (self.is_late)() {
-            return cursor(None);
+            return cursor(&[]);
         }
         // A store with no model allows nothing.
         let mut lister = self.pin.lister(scope, self.is_late).ok()?;
         if store.models.len() > 1 {
             self.page.older_models_not_asked.push(self.pin.key_of(store));
         }
+        let list = ListId::of(self.window, Some([&store.id, &lister.model().id]));
         let store = self.pin.key_of(store);
-        let Ok(found) = lister.candidates(about, name, action.map(Name::as_str), last) else {
+        let find = |to: &mut Sorter| lister.candidates(about, name, action.map(Name::as_str), to);
+        let Ok(found) = self.paging.candidates(list, &start, MAX_CANDIDATES + 1, find) else {
             // A store is given up on only after it has had a page's whole time to itself.
             if resumed.is_none() {
-                return cursor(None);
+                return cursor(&[]);
             }
             self.leave_out(&store, None);
             return None;
         };
         found.too_long.iter().for_each(|relation| self.leave_out(&store, Some(relation)));
-        for key in &found.first {
-            let check = about.check(key.clone());
+        let mut keys = found.from(&start).map(|(key, _)| key).filter(|&key| key != start);
+        let mut last = &start[..];
+        for key in keys.by_ref().take(MAX_CANDIDATES) {
+            let check = about.check(unpack(key).expect("only names are offered"));
             let decision = self.decide(scope, &check);
             if decision != Ok(false) && self.room == 0 {
                 return cursor(last);
             }
             self.add_check(&store, check, decision);
-            last = Some(key);
+            last = key;
             if (self.is_late)() {
                 return cursor(last);
             }
         }
-        cursor(last).filter(|_| found.is_cut)
+        let goes_on = keys.next().is_some() || found.is_cut();
+        cursor(last).filter(|_| goes_on)
     }
 
     fn decide(&self, scope: Scope<'_>, check: &Grant) -> Result<bool, Unanswerable> {
@@ -189,16 +210,32 @@ impl Pager<'_> {
     }
 }
 
+/// Names hold no NUL, so these bytes sort as the keys do.
+fn pack(RowKey { other, action, own }: &RowKey) -> Vec<u8> {
+    [other, action, own].map(|name| name.as_bytes()).join(&0)
+}
+
+fn unpack(key: &[u8]) -> Option<RowKey> {
+    let mut names = str::from_utf8(key).ok()?.split('\0').map(|name| Name::new(name).ok());
+    Some(RowKey { other: names.next()??, action: names.next()??, own: names.next()?? })
+}
+
 impl End {
-    pub(crate) fn key(self, subject: Name, action: Name, resource: Name) -> RowKey {
+    /// The names of a check, in the order that a list is sorted by.
+    pub(crate) fn order<T>(self, [subject, action, resource]: [T; 3]) -> [T; 3] {
         match self {
-            Self::Subject => RowKey { other: resource, action, own: subject },
-            Self::Resource => RowKey { other: subject, action, own: resource },
+            Self::Subject => [resource, action, subject],
+            Self::Resource => [subject, action, resource],
         }
     }
 
-    pub(super) fn key_of(self, row: &Access) -> RowKey {
-        self.key(row.subject.clone(), row.action.clone(), row.resource.clone())
+    pub(super) fn names_of(self, row: &Access) -> [&Name; 3] {
+        self.order([&row.subject, &row.action, &row.resource])
+    }
+
+    fn key_of(self, row: &Access) -> RowKey {
+        let [other, action, own] = self.names_of(row).map(Name::clone);
+        RowKey { other, action, own }
     }
 
     fn check(self, RowKey { other, action, own }: RowKey) -> Grant {

@@ -1,54 +1,131 @@
 //! The rows of a list of access that grants allow.
-//!
-//! Pages are in the order of names, which the index does not keep. So each page looks once at
-//! every name of the whole list, and keeps the first few after the cursor.
 
-use foldhash::HashSet;
-use inforce_api::{Access, Name, RowKey};
+use std::convert::Infallible;
+
+use foldhash::{HashMap, HashSet};
+use inforce_api::{Access, HeldGrant, Name, RowKey, time};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::access::{End, Window};
+use super::long_lists::{ListId, Paging};
 use super::smallest::Smallest;
+use super::sorted::Sorter;
 use crate::Pin;
-use crate::reads::{held_grant, prefetched};
+use crate::reads::prefetched;
+
+/// Makes the rows of one list, and remembers what most of them share.
+struct Rows<'a> {
+    pin: &'a Pin,
+    window: Window<'a>,
+    own: Id,
+    /// The groups or the parents of the name that the list is about, and itself.
+    above_own: Vec<Id>,
+    /// For some granted actions and roles, the actions to ask about, by name.
+    actions: HashMap<Vec<Id>, Vec<(Name, Id)>>,
+}
+
+impl Rows<'_> {
+    /// Adds the rows after the cursor that have this `other` end, which is called `name`.
+    fn add(&mut self, other: Id, name: &Name, rows: &mut Vec<Access>) {
+        let Self { pin, window, own, .. } = *self;
+        let above_other = pin.above(window.about.spaces()[1], other);
+        let [groups, parents] = window.about.ends([&self.above_own, &above_other]);
+        let granted =
+            if window.action.is_some() { Vec::new() } else { pin.granted_between(groups, parents) };
+        let actions = self.actions.entry(granted).or_insert_with_key(|granted| {
+            let ids = match window.action {
+                Some(only) => Vec::from_iter(pin.view().id(Space::Action, only)),
+                None => pin.closure(Relation::Actions, granted.clone()),
+            };
+            let mut named =
+                Vec::from_iter(ids.into_iter().map(|id| (pin.name(Space::Action, id), id)));
+            named.sort_unstable();
+            named
+        });
+        let [(from, subject), (to, resource)] =
+            window.about.ends([(own, window.name), (other, name)]);
+        let last = window.last_row().map(|it| [&it.other, &it.action, &it.own]);
+        for (action, id) in actions.iter().filter(|it| Some([name, &it.0, window.name]) > last) {
+            let Some(grant) = pin.allowing(Edge::grant(from, *id, to)) else { continue };
+            let name = |space, id, asked, name: &Name| {
+                if id == asked { name.clone() } else { pin.name(space, id) }
+            };
+            let grant = HeldGrant {
+                subject: name(Space::Subject, grant.from, from, subject),
+                action: name(Space::Action, grant.action, *id, action),
+                resource: name(Space::Resource, grant.to, to, resource),
+                expires_at: pin.view().expiry(grant).map(time),
+            };
+            let [subject, action, resource] = [subject, action, resource].map(Name::clone);
+            rows.push(Access { subject, action, resource, grant: Some(grant), store: None });
+        }
+    }
+}
+
+impl End {
+    /// Turns the list's own end and the other into the subject and the resource, or back.
+    fn ends<T>(self, [own, other]: [T; 2]) -> [T; 2] {
+        if self == Self::Subject { [own, other] } else { [other, own] }
+    }
+
+    /// Those of the list's own end, and of the other.
+    fn spaces(self) -> [Space; 2] {
+        self.ends([Space::Subject, Space::Resource])
+    }
+}
 
 impl Pin {
     /// The rows in `window` of exactly its name, and at least one more if there are more.
-    pub(super) fn granted_rows(&self, window: Window<'_>) -> Vec<Access> {
-        let space = match window.about {
-            End::Subject => Space::Subject,
-            End::Resource => Space::Resource,
-        };
-        let Some(own) = self.view().id(space, window.name) else { return Vec::new() };
-        let mut access = Vec::new();
-        for other in self.other_ends(own, window) {
-            let rows = match window.about {
-                End::Subject => self.rows(own, other, window.action),
-                End::Resource => self.rows(other, own, window.action),
-            };
-            let is_new = |row: &Access| Some(&window.about.key_of(row)) > window.last_row();
-            access.extend(rows.into_iter().filter(is_new));
-            if access.len() > window.limit.get() {
-                break;
-            }
+    pub(super) fn granted_rows(&self, window: Window<'_>, paging: &mut Paging<'_>) -> Vec<Access> {
+        let view = self.view();
+        let [own_space, space] = window.about.spaces();
+        let Some(own) = view.id(own_space, window.name) else { return Vec::new() };
+        if window.about == End::Subject && self.suspension(own).is_some() {
+            return Vec::new();
         }
-        access
+        let above_own = self.above(own_space, own);
+        let mut rows = Rows { pin: self, window, own, above_own, actions: HashMap::default() };
+        let mut access = Vec::new();
+        let mut buffer = Vec::new();
+        let mut start =
+            window.last_row().map(|row| row.other.as_bytes().to_vec()).unwrap_or_default();
+        // Most candidates give a row, and one row past the page shows that there is a next.
+        let mut count = window.limit.get() + 2;
+        loop {
+            let find = |to: &mut Sorter| {
+                self.offer_other_ends(own, window, to);
+                Ok::<_, Infallible>(Vec::new())
+            };
+            let Ok(found) = paging.candidates(ListId::of(window, None), &start, count, find);
+            for (name, id) in prefetched(view, found.from(&start), |&(_, id)| (space, id)) {
+                // Since the candidates were found, the name may have lost its id, or got another.
+                let is_same = view.name_in(space, id, &mut buffer) == Some(name);
+                let name = str::from_utf8(name).ok().and_then(|name| Name::new(name).ok());
+                let name = name.expect("names are validated before the log");
+                let Some(id) = is_same.then_some(id).or_else(|| view.id(space, &name)) else {
+                    continue;
+                };
+                rows.add(id, &name, &mut access);
+                if access.len() > window.limit.get() {
+                    return access;
+                }
+            }
+            let Some(rest) = found.rest() else { return access };
+            start = rest.to_vec();
+            count = count.saturating_mul(64);
+        }
     }
 
-    fn other_ends(&self, own: Id, window: Window<'_>) -> Vec<Id> {
-        let count = window.candidates();
-        match window.about {
-            End::Subject if self.suspension(own).is_some() => Vec::new(),
-            End::Subject => {
-                let resources = self.reached_by(own, window.action);
-                self.first_names(Space::Resource, resources, count, |_, name| window.includes(name))
-            }
-            End::Resource => {
-                let subjects = self.reaching(own, window.action);
-                self.first_names(Space::Subject, subjects, count, |id, name| {
-                    window.includes(name) && self.suspension(id).is_none()
-                })
-            }
+    fn offer_other_ends(&self, own: Id, window: Window<'_>, to: &mut Sorter) {
+        let view = self.view();
+        let space = window.about.spaces()[1];
+        let ids = match window.about {
+            End::Subject => self.reached_by(own, window.action),
+            End::Resource => self.reaching(own, window.action),
+        };
+        let mut buffer = Vec::new();
+        for id in prefetched(view, ids.into_iter(), |&id| (space, id)) {
+            view.name_in(space, id, &mut buffer).inspect(|name| to.offer(name, id));
         }
     }
 
@@ -82,6 +159,7 @@ impl Pin {
         let mut seen = HashSet::default();
         let mut found = Vec::new();
         while !level.is_empty() {
+            seen.reserve(level.len());
             level.retain(|&id| seen.insert(id));
             found.extend(&level);
             let ids =
@@ -111,34 +189,18 @@ impl Pin {
         first.into_ids()
     }
 
-    /// What `subject` may do to `resource`, by the action's name.
-    fn rows(&self, subject: Id, resource: Id, only: Option<&Name>) -> Vec<Access> {
-        let actions = match only {
-            Some(name) => Vec::from_iter(self.view().id(Space::Action, name)),
-            None => self.closure(Relation::Actions, self.granted_actions(subject, resource)),
-        };
-        let mut rows = Vec::new();
-        for action in actions {
-            rows.extend(self.allowing(Edge::grant(subject, action, resource)).map(|grant| {
-                Access {
-                    subject: self.name(Space::Subject, subject),
-                    action: self.name(Space::Action, action),
-                    resource: self.name(Space::Resource, resource),
-                    grant: Some(held_grant(self.view(), grant)),
-                    store: None,
-                }
-            }));
-        }
-        rows.sort_by(|one, other| one.action.cmp(&other.action));
-        rows
-    }
-
     /// The actions and roles of the grants that reach from `subject` to `resource`.
     pub(super) fn granted_actions(&self, subject: Id, resource: Id) -> Vec<Id> {
-        let parents = self.above(Space::Resource, resource);
+        self.granted_between(
+            &self.above(Space::Subject, subject),
+            &self.above(Space::Resource, resource),
+        )
+    }
+
+    fn granted_between(&self, groups: &[Id], parents: &[Id]) -> Vec<Id> {
         let mut actions = Vec::new();
-        for group in self.above(Space::Subject, subject) {
-            for &parent in &parents {
+        for &group in groups {
+            for &parent in parents {
                 let onward = self.view().edges_from(Edge::grant(group, Id(0), parent));
                 actions.extend(onward.take_while(|grant| grant.to == parent).map(|g| g.action));
             }
@@ -150,15 +212,5 @@ impl Pin {
 impl<'a> Window<'a> {
     fn last_row(self) -> Option<&'a RowKey> {
         self.after?.row.as_ref()
-    }
-
-    /// Each candidate gives at least one row, except perhaps the one that the cursor is in. One
-    /// row past the page shows that there is a next.
-    fn candidates(self) -> usize {
-        self.limit.get() + 2
-    }
-
-    fn includes(self, name: &[u8]) -> bool {
-        self.last_row().is_none_or(|row| name >= row.other.as_bytes())
     }
 }

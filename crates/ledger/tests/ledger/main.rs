@@ -4,6 +4,7 @@ mod cases;
 mod histories;
 mod large;
 mod lockouts;
+mod long_lists;
 mod receipts;
 mod reference;
 mod relations;

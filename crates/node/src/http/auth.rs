@@ -1,8 +1,7 @@
 //! Authenticates, authorizes and rate-limits a request, before a byte of its body is read.
 //!
 //! This node's copy of the rights may lag, so a change is judged again at its own position. A read
-//! is judged after a barrier, so no dismissal is ever missed. A barrier is an entry of the log, so
-//! only a current administrator can cause one.
+//! is judged after a read index, so no dismissal is ever missed.
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
@@ -195,13 +194,13 @@ impl Api {
         Ok(())
     }
 
-    /// Turns away whoever is no administrator, without adding to the log.
+    /// Turns away whoever is no administrator.
     pub(super) async fn screen(&self, caller: &Caller) -> Result<(), Problem> {
         match self.judge(caller, Need::Nothing) {
             Ok(_) => return Ok(()),
             Err(Refusal::BadToken) => return Err(Refusal::BadToken.into()),
             // They may have been appointed or resumed a moment ago, through another node.
-            Err(_) => self.node.reader.refresh_rights_unlogged().await.map_err(unavailable)?,
+            Err(_) => self.node.reader.refresh_rights().await.map_err(unavailable)?,
         }
         Ok(self.judge(caller, Need::Nothing).map(drop)?)
     }

@@ -27,6 +27,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
 
+pub(super) use self::changes::ReadAhead;
 use super::age::Sent;
 use super::auth::Caller;
 use super::changes::Draft;

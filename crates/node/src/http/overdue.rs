@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::problems::unavailable;
 use crate::Node;
+use crate::read::Pinned;
 use crate::write::refuse_if_retired;
 
 /// How long a question waits for an expiry. A clock can be 5 s behind, and not be outvoted.
@@ -50,8 +51,8 @@ impl Node {
         let deadline = Instant::now() + EXPIRY_TIMEOUT;
         let now_ms = self.latest_ms(deadline).await.map_err(unavailable)?;
         loop {
-            let read = self.reader.read(|it| (it.ledger.pin(), it.ledger.next_expiry()));
-            let (pin, due_ms) = read.await.map_err(unavailable)?;
+            let Pinned { pin, next_expiry: due_ms } =
+                self.reader.pinned().await.map_err(unavailable)?;
             refuse_if_retired(&self.reader.leases).map_err(unavailable)?;
             let overdue = due_ms.and_then(|it| now_ms.checked_sub(it)).map(Duration::from_millis);
             let unexpired = overdue.map(|_| pin.expired_by(now_ms));

@@ -12,6 +12,7 @@ use inforce_api::{
     ProfileQuery,
 };
 use inforce_http::{Failures, FairQueue, Query};
+use inforce_index::UsualPriority;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::Pin;
 use inforce_model::{Given, Tuple};
@@ -194,7 +195,11 @@ impl Api {
                 let ask = Arc::clone(&ask);
                 async move {
                     self.hand_out(caller, &present.pin)?;
-                    queue.run(move || present.settle(&*ask)).await
+                    let settle = move || {
+                        let _priority = UsualPriority::take();
+                        present.settle(&*ask)
+                    };
+                    queue.run(settle).await
                 }
             })
             .await

@@ -48,7 +48,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
 }
 
 /// A request by someone who seems to have the right `provision`. That is judged again at the
-/// position of a change, and after the barrier of a read.
+/// position of a change, and after the read index of a read.
 struct Scim {
     arrival: Tick,
     caller: Caller,

@@ -217,3 +217,12 @@ async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
         assert!((20.0..95.0).contains(&share["value"].as_f64().unwrap()), "{share}");
     }
 }
+
+#[tokio::test]
+async fn it_lists_every_holder_and_finds_a_small_stores_change() {
+    let lab = Lab::new().await;
+    let line = "bench reads --holders 12000 --tuples 1000 --length 100ms --json --scratch .";
+    let rows = lab.run(line).await.json();
+    assert_eq!(rows[3]["what"], "all holders by grants");
+    assert_eq!(rows[3]["figures"][1]["value"], 12_000.0);
+}

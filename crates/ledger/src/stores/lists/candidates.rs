@@ -1,30 +1,28 @@
 //! The checks of one store that may be allowed for a name, whatever their relations and types.
 
 use std::collections::BTreeSet;
+use std::fmt::Write;
 
-use inforce_api::{Name, RowKey};
+use inforce_api::Name;
+use inforce_index::{Id, Space};
 use inforce_model::{Object, Plan, Tuple, User, WILDCARD, spellings};
 
 use super::{Lister, walk};
-use crate::queries::End;
-
-/// The most candidates that one page takes from a store. Those that are denied fill no row, so this
-/// is what bounds the page's work. It is over the largest page.
-const MAX_CANDIDATES: usize = 20_000;
+use crate::queries::{End, Sorter};
+use crate::reads::prefetched;
 
 /// The walks ran out of time, so any candidate may be missing.
 pub(crate) struct Late;
 
-/// The first candidates after a cursor.
-pub(crate) struct Candidates<'a> {
+/// Where the candidates go.
+struct Candidates<'a, 's> {
     about: End,
     action: Option<&'a str>,
-    after: Option<&'a RowKey>,
-    pub(crate) first: BTreeSet<RowKey>,
-    /// Whether more come after those.
-    pub(crate) is_cut: bool,
+    sorter: &'s mut Sorter,
     /// The relations whose walk passed its budget.
-    pub(crate) too_long: BTreeSet<&'a str>,
+    too_long: BTreeSet<&'a str>,
+    /// The subject, the resource and the key of the last one.
+    texts: [String; 3],
 }
 
 /// A type, or a relation of one, and its place in the plan.
@@ -36,22 +34,17 @@ struct Definition<'a> {
 }
 
 impl<'a> Lister<'a> {
-    /// Proposes the checks after `after` that have `name` at the end that the list is `about`.
+    /// Offers the checks that have `name` at the end that the list is `about`. Returns the relations
+    /// that are too long to list.
     pub(crate) fn candidates(
         &mut self,
         about: End,
         name: &str,
         action: Option<&'a str>,
-        after: Option<&'a RowKey>,
-    ) -> Result<Candidates<'a>, Late> {
-        let mut found = Candidates {
-            about,
-            action,
-            after,
-            first: BTreeSet::new(),
-            is_cut: false,
-            too_long: BTreeSet::new(),
-        };
+        sorter: &mut Sorter,
+    ) -> Result<Vec<String>, Late> {
+        let too_long = BTreeSet::new();
+        let mut found = Candidates { about, action, sorter, too_long, texts: Default::default() };
         let userset = User::parse(name).ok().filter(|user| user.relation.is_some());
         for definition in definitions(self.graph.plan) {
             let Definition { kind, relation, .. } = definition;
@@ -67,7 +60,7 @@ impl<'a> Lister<'a> {
                 End::Resource => self.users_of(object, definition, &mut found)?,
             }
         }
-        Ok(found)
+        Ok(found.too_long.into_iter().map(str::to_owned).collect())
     }
 
     /// `asker` says whether the user is `who` itself, or which userset of it.
@@ -75,7 +68,7 @@ impl<'a> Lister<'a> {
         &mut self,
         who: Object<'_>,
         asker: Definition<'a>,
-        found: &mut Candidates<'a>,
+        found: &mut Candidates<'a, '_>,
     ) -> Result<(), Late> {
         let user = User { object: who, relation: asker.relation };
         // A suspension would deny each of what may be millions of candidates.
@@ -89,8 +82,7 @@ impl<'a> Lister<'a> {
                 found.too_long.insert(relation);
                 continue;
             };
-            for id in ids {
-                let name = self.graph.name(id);
+            for name in self.names(ids.into_iter()) {
                 found.offer(Tuple { user, relation, object: Object::of_subject(root.kind, &name) });
             }
         }
@@ -101,7 +93,7 @@ impl<'a> Lister<'a> {
         &mut self,
         object: Object<'_>,
         root: Definition<'a>,
-        found: &mut Candidates<'a>,
+        found: &mut Candidates<'a, '_>,
     ) -> Result<(), Late> {
         let relation = found.wanted(root).filter(|_| object.id != WILDCARD);
         let Some(relation) = relation else { return Ok(()) };
@@ -111,8 +103,7 @@ impl<'a> Lister<'a> {
                 found.too_long.insert(relation);
                 continue;
             };
-            for id in ids.into_keys() {
-                let name = self.graph.name(id);
+            for name in self.names(ids.into_iter().map(|(id, _)| id)) {
                 let who = Object::of_subject(asker.kind, &name);
                 let user = User { object: who, relation: asker.relation };
                 found.offer(Tuple { user, relation, object });
@@ -121,37 +112,40 @@ impl<'a> Lister<'a> {
         Ok(())
     }
 
+    fn names(&self, ids: impl Iterator<Item = Id>) -> impl Iterator<Item = String> {
+        let ids = prefetched(self.pin.index.view(), ids, |&id| (Space::Subject, id));
+        ids.map(|id| self.graph.name(id))
+    }
+
     fn in_time(&self) -> Result<(), Late> {
         if (self.is_late)() { Err(Late) } else { Ok(()) }
     }
 }
 
-impl<'a> Candidates<'a> {
+impl<'a> Candidates<'a, '_> {
     /// The relation that `definition` is, if the list has it.
     fn wanted(&self, definition: Definition<'a>) -> Option<&'a str> {
         definition.relation.filter(|&it| self.action.is_none_or(|only| only == it))
     }
 
-    fn offer(&mut self, check: Tuple<'_>) {
+    fn offer(&mut self, Tuple { user, relation, object }: Tuple<'_>) {
         // A userset has relations on its own object with no tuple at all, which tells nothing.
-        if check.user.relation.is_some() && check.user.object == check.object {
+        if user.relation.is_some() && user.object == object {
             return;
         }
-        let Some(key) = self.key(check).filter(|key| Some(key) > self.after) else { return };
-        self.first.insert(key);
-        if self.first.len() > MAX_CANDIDATES {
-            self.first.pop_last();
-            self.is_cut = true;
+        self.texts.iter_mut().for_each(String::clear);
+        let [subject, resource, key] = &mut self.texts;
+        _ = write!(subject, "{user}");
+        _ = write!(resource, "{object}");
+        let names = [subject.as_str(), relation, resource];
+        // No check can spell it if, for example, a group of the directory has a space in its name.
+        if names.iter().all(|name| Name::check(name).is_ok())
+            && Tuple::parse(subject, relation, resource).is_ok_and(|parsed| parsed.user == user)
+        {
+            let [other, action, own] = self.about.order(names);
+            key.extend([other, "\0", action, "\0", own]);
+            self.sorter.offer(key.as_bytes(), Id(0));
         }
-    }
-
-    /// Nothing, if no check can spell it, as when a group of the directory has a space in its name.
-    fn key(&self, Tuple { user, relation, object }: Tuple<'_>) -> Option<RowKey> {
-        let subject = Name::new(user.to_string()).ok()?;
-        let resource = Name::new(object.to_string()).ok()?;
-        let parsed = Tuple::parse(&subject, relation, &resource).ok()?;
-        let action = Name::new(relation).ok().filter(|_| parsed.user == user)?;
-        Some(self.about.key(subject, action, resource))
     }
 }
 

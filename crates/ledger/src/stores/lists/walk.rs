@@ -4,8 +4,6 @@
 //! one. The choice matters: few people treat a patient, and a million are clinicians. No statistics
 //! are kept, so each choice is tried in turn under a budget, which grows until one of them fits.
 
-use std::collections::BTreeMap;
-
 use foldhash::{HashMap, HashSet};
 use inforce_index::Id;
 use inforce_model::{Object, Plan, Step, WILDCARD};
@@ -131,17 +129,17 @@ pub(super) fn users(
     object: Object<'_>,
     root: u32,
     kind: u32,
-) -> Result<BTreeMap<Id, Sign>, ListError> {
+) -> Result<Vec<(Id, Sign)>, ListError> {
     let object = graph.id(object);
     let routes = [Route::Every].into_iter().chain(narrow_routes(graph.plan));
     first_to_fit(routes, |route, budget| {
         let mut frontier = Frontier::new(budget);
-        let mut found = BTreeMap::new();
+        let mut found = Vec::new();
         let leaves = leaves_below(graph.plan, &[root], route);
         frontier.add((root, object, Sign::Positive))?;
         while let Some((definition, id, outer)) = frontier.waiting.pop() {
             if definition == kind {
-                found.entry(id).and_modify(|sign| *sign = outer.min(*sign)).or_insert(outer);
+                found.push((id, outer));
             }
             for &(leaf, inner) in leaves.get(&definition).into_iter().flatten() {
                 frontier.spend()?;
@@ -175,6 +173,8 @@ pub(super) fn users(
                 }
             }
         }
+        found.sort_unstable();
+        found.dedup_by_key(|&mut (id, _)| id);
         Some(found)
     })
 }

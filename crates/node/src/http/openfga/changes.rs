@@ -1,6 +1,7 @@
 //! OpenFGA's ReadChanges, from the audit trail: every tuple that came or went, for whatever reason.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -12,6 +13,7 @@ use inforce_audit::{ReadError, Reader};
 use inforce_model::Tuple;
 use inforce_openfga::{Changes, Code, Failure, Operation, ReadChanges, TupleChange, TupleKey};
 use inforce_protocol::{Origin, Position};
+use parking_lot::Mutex;
 
 use super::{Call, Reply};
 
@@ -22,9 +24,28 @@ const SEARCH_TIME: Duration = Duration::from_secs(5);
 /// then searches from the same place, so one that takes this long moves the token on.
 const IDLE_SEARCH_TIME: Duration = Duration::from_millis(100);
 
+/// Decoding an entry takes as long for one page as for many. So whoever goes on within an entry has
+/// this many of its changes read ahead, and that is done for so many readers.
+const READ_AHEAD: usize = 10_000;
+const MAX_READERS: usize = 8;
+
+/// The changes that have been read ahead, the least recently read first.
+#[derive(Default)]
+pub(in crate::http) struct ReadAhead(Mutex<VecDeque<Arc<Stretch>>>);
+
+/// Consecutive changes of one entry.
+struct Stretch {
+    /// The store's id, and the scope of the tokens.
+    key: [String; 2],
+    start: Cursor,
+    changes: Vec<TupleChange>,
+    /// The cursor after the last of them.
+    end: Cursor,
+}
+
 /// A continuation token: the changes through `position` have been listed, and `listed` of those at
 /// the next position.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Cursor {
     position: Position,
     listed: usize,
@@ -50,12 +71,16 @@ pub(super) async fn read(call: Call) -> Reply<Changes> {
     let through = pin.position();
     drop(pin);
     let origin = call.api.leases.origin();
-    let search = move |trail: &Reader| Ok(Search { trail, store, query, origin, through }.page());
+    let api = call.api.clone();
+    let search = move |trail: &Reader| {
+        Ok(Search { trail, read_ahead: &api.read_ahead, store, query, origin, through }.page())
+    };
     call.api.consult(through, search).await?.map(Json)
 }
 
 struct Search<'a> {
     trail: &'a Reader,
+    read_ahead: &'a ReadAhead,
     store: StoreInfo,
     query: ReadChanges,
     origin: Origin,
@@ -71,12 +96,22 @@ impl Search<'_> {
         let start = self.start(&scope)?;
         let mut cursor = start;
         let mut changes = Vec::new();
-        let is_full = |changes: &Vec<_>| changes.len() == self.query.page_size.get();
+        let size = self.query.page_size.get();
+        let is_full = |changes: &Vec<_>| changes.len() == size;
         while cursor.position < self.through && !is_full(&changes) && began.elapsed() < SEARCH_TIME
         {
-            let page = self.trail.search(&self.after(cursor)).map_err(Problem::from)?;
+            if cursor.listed > 0 {
+                let stretch = self.stretch_at(cursor, &scope)?;
+                let rest = &stretch.changes[cursor.listed - stretch.start.listed..];
+                let count = rest.len().min(size - changes.len());
+                changes.extend_from_slice(&rest[..count]);
+                let within = Cursor { listed: cursor.listed + count, ..cursor };
+                cursor = if count < rest.len() { within } else { stretch.end };
+                continue;
+            }
+            let page = self.trail.search(&self.after(cursor, size)).map_err(Problem::from)?;
             for entry in page.entries.iter().take_while(|entry| entry.position <= self.through) {
-                self.take(entry, &mut cursor, &mut changes);
+                self.take(entry, &mut cursor, &mut changes, size);
                 if is_full(&changes) {
                     break;
                 }
@@ -93,6 +128,35 @@ impl Search<'_> {
             changes,
             continuation_token: if stays { given } else { cursor.token(&scope) },
         })
+    }
+
+    /// Some changes of the entry that `start` is within, among them the one that it points at.
+    fn stretch_at(&self, start: Cursor, scope: &str) -> Result<Arc<Stretch>, Problem> {
+        let key = [self.store.id.to_string(), scope.to_owned()];
+        let is_within = |it: &&Arc<Stretch>| {
+            let listed = it.start.listed..it.start.listed + it.changes.len();
+            it.key == key && it.start.position == start.position && listed.contains(&start.listed)
+        };
+        if let Some(stretch) = self.read_ahead.0.lock().iter().find(is_within) {
+            return Ok(stretch.clone());
+        }
+        let limit = PageSize::try_from(1).expect("a page may have 1 row");
+        let query = AuditQuery { limit, since: None, ..self.after(start, READ_AHEAD) };
+        let mut end = Cursor { position: start.position.next(), listed: 0 };
+        let mut changes = Vec::new();
+        let entries = self.trail.search(&query)?.entries;
+        if let Some(entry) = entries.first().filter(|entry| entry.position == end.position) {
+            end = start;
+            self.take(entry, &mut end, &mut changes, READ_AHEAD);
+        }
+        let stretch = Arc::new(Stretch { key, start, changes, end });
+        let mut kept = self.read_ahead.0.lock();
+        kept.retain(|it| it.key != stretch.key || it.end != start);
+        kept.push_back(stretch.clone());
+        if kept.len() > MAX_READERS {
+            kept.pop_front();
+        }
+        Ok(stretch)
     }
 
     /// Whether an entry from over a day ago follows `cursor`. A token that stayed there for good would
@@ -121,22 +185,28 @@ impl Search<'_> {
         Ok(cursor)
     }
 
-    fn after(&self, Cursor { position, listed }: Cursor) -> AuditQuery {
+    fn after(&self, Cursor { position, listed }: Cursor, size: usize) -> AuditQuery {
         let since = self.query.start_time.filter(|_| self.query.continuation_token.is_none());
         let after = Some(position);
         let limit = PageSize::default();
         let kind = self.query.kind.as_ref().map(|kind| format!("{kind}#")).unwrap_or_default();
         let label_prefix = format!("{}:{kind}", self.store.id);
         // One more than a page holds shows whether the entry goes on.
-        let most = self.query.page_size.get() + 1;
+        let most = size + 1;
         let only_tuples = Some(TupleEffects { label_prefix, skipped: listed, most });
         AuditQuery { since, after, limit, only_tuples, oldest_first: true, ..AuditQuery::default() }
     }
 
-    /// Adds as many of an entry's changes as fit, and moves the cursor past them.
-    fn take(&self, entry: &AuditEntry, cursor: &mut Cursor, page: &mut Vec<TupleChange>) {
+    /// Adds as many of an entry's changes as fit in `size`, and moves the cursor past them.
+    fn take(
+        &self,
+        entry: &AuditEntry,
+        cursor: &mut Cursor,
+        page: &mut Vec<TupleChange>,
+        size: usize,
+    ) {
         let skipped = if entry.position == cursor.position.next() { cursor.listed } else { 0 };
-        let room = self.query.page_size.get() - page.len();
+        let room = size - page.len();
         let before = page.len();
         let mut rest = self.changes(entry);
         page.extend(rest.by_ref().take(room));
