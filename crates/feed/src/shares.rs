@@ -19,11 +19,12 @@ use tokio::time::Instant;
 
 use crate::Allowance;
 
-/// A link keeps its lane for this long, which is long enough to use it.
+/// A link keeps its lane for this long. In each turn it fills its socket's buffer, so with shorter
+/// turns all of a server's links would still be sending at once on a slow line.
 const SLICE: Duration = Duration::from_millis(25);
 
-/// But each has a turn in about this time, or its cache would take it for dead.
-const LONGEST_CYCLE: Duration = Duration::from_millis(200);
+/// But each has a turn in about this time. A cache gives a snapshot up after 5 s of silence.
+const LONGEST_CYCLE: Duration = Duration::from_millis(1_600);
 
 /// What a server that has spent its allowance may have under way, which takes 4 ms at 1 Gbit/s, and on
 /// how many links.
@@ -202,7 +203,7 @@ pub(crate) mod tests {
         let (shares, line) = (Shares::default(), Default::default());
         let (_other, web) = (server(&shares, "ward")(), server(&shares, "web"));
         let links = Vec::from_iter((0..64).map(|_| web()));
-        let quiet = join_all(links.into_iter().map(|it| carry(&line, it, 3 * MIB))).await;
+        let quiet = join_all(links.into_iter().map(|it| carry(&line, it, 10 * MIB))).await;
         assert!(quiet.iter().all(|it| *it < 2 * LONGEST_CYCLE), "{quiet:?}");
     }
 
