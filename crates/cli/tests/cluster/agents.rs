@@ -142,6 +142,7 @@ async fn flapping_costs_little(fault: ProcessFault, times: usize, down: Duration
             assert!(waited < longest + SLACK, "fault {time} cost a write {waited:?}");
             assert_eq!(worker.check(&ana).await, expected, "after fault {time}");
         }
+        cluster.write([ana.clone().revoke()]).await;
     };
     cluster.under_load(flaps).await;
 }
