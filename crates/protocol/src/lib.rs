@@ -44,9 +44,9 @@ pub use founding::{FoundingRecord, Foundings, SignedRecord};
 pub use head::{Head, Membership, Range, Section};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::{
-    CacheRequest, Census, Fleet, FromFeeder, FromNode, FromRelay, Grant, Health, Lease, NodeGrant,
-    Readiness, RecordRequest, RelayRequest, Report, RequestId, Round, SMALL_RANGE_BYTES, Seen,
-    Summary, ToFeeder, ToNode, ToRelay, Vouch, Want,
+    CacheRequest, Census, Fleet, FromFeeder, FromNode, FromRelay, Grant, Headcount, Health, Lease,
+    NodeGrant, Readiness, RecordRequest, RelayRequest, Report, RequestId, Round, SMALL_RANGE_BYTES,
+    Seen, Summary, ToFeeder, ToNode, ToRelay, Vouch, Want,
 };
 pub use name::{
     BadName, CacheName, CertificateId, Incarnation, NodeName, RelayId, RelayName, SiteName,

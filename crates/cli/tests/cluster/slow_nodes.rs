@@ -14,7 +14,7 @@ const SERVERS: usize = 4;
 pub(crate) async fn subscribers(cluster: &Cluster, node: usize) -> usize {
     let scrape = cluster.http(node, Method::GET, "/metrics").send().await.unwrap();
     let scrape = scrape.text().await.unwrap();
-    let count = scrape.lines().find_map(|line| line.strip_prefix("inforce_relayed_caches "));
+    let count = scrape.lines().find_map(|line| line.strip_prefix("inforce_relay_caches "));
     count.unwrap().parse().unwrap()
 }
 

@@ -74,6 +74,8 @@ pub struct Health {
     pub has_fixed_lease: bool,
     /// Whether it depends on the relays inside the nodes (R3).
     pub uses_nodes: bool,
+    /// Whether this is the one relay that is to [count](crate::Headcount) it.
+    pub is_registered: bool,
     /// The clock that its checks go by.
     pub clock: ClockTrust,
 }

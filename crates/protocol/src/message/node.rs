@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CacheView, Census, Generation, Incarnation, Lease, Mark, Origin, Position, RequestId,
-    SignedRecord, Version,
+    CacheView, Generation, Incarnation, Lease, Mark, Origin, Position, RequestId, SignedRecord,
+    Version,
 };
 
 /// From a relay to a node.
@@ -36,7 +36,31 @@ pub struct Report {
     /// The position reported.
     pub applied: Mark,
     /// The tally of its caches at that position.
-    pub census: Census,
+    pub census: Headcount,
+}
+
+/// A relay's part of a [`Census`](crate::Census).
+///
+/// A cache changes its home just when a write is held up, so both homes may report for it, or neither.
+/// It is therefore counted where it is *registered*, which follows its home only once that has settled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headcount {
+    /// The caches that are registered with the relay, wherever their home is.
+    pub registered: u32,
+    /// Those whose home it is, wherever they are registered.
+    pub at_home: u32,
+    /// Those of the last that lack the position.
+    pub fenced: u32,
+}
+
+impl std::iter::Sum for Headcount {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            registered: sum.registered.saturating_add(part.registered),
+            at_home: sum.at_home.saturating_add(part.at_home),
+            fenced: sum.fenced.saturating_add(part.fenced),
+        })
+    }
 }
 
 /// A relay's request for a lease.

@@ -10,8 +10,8 @@ use crate::policy::tuning::{LATELY, RELAY_PROBES_EVERY, REMEMBER_SILENT};
 use crate::policy::weighted_median;
 use crate::timeline::Timeline;
 use crate::{
-    Census, Fleet, Incarnation, Moment, Position, RelayId, RelayView, Seen, SiteName, Standing,
-    Summary,
+    Census, Fleet, Headcount, Incarnation, Moment, Position, RelayId, RelayView, Seen, SiteName,
+    Standing, Summary,
 };
 
 /// A relay that has missed a probe is taken to have lost its caches to its neighbours.
@@ -32,7 +32,7 @@ pub(super) struct Relay {
     /// Whether it last asked for more than an empty lease, and what it got.
     pub(super) wants_lease: bool,
     pub(super) lease: Duration,
-    pub(super) census: Census,
+    pub(super) census: Headcount,
     pub(super) summary: Option<Summary>,
 }
 
@@ -134,17 +134,19 @@ impl Relays {
     pub(super) fn census(&self, now: Moment, position: Position) -> Census {
         let has_relay = |site| self.rows().any(|it| it.about.site == site && it.is_present(now));
         let of = |row: &RelayRow| {
-            let Census { caches, fenced } = row.about.census;
+            let count = row.about.census;
             let is_present = row.is_present(now);
             if is_present && row.account.applied() >= position {
-                row.about.census
+                count
             } else if is_present || !has_relay(row.about.site) {
-                Census { caches: 0, fenced: caches.saturating_add(fenced) }
+                Headcount { fenced: count.at_home, ..count }
             } else {
-                Census::default()
+                Headcount::default()
             }
         };
-        self.rows().filter(|row| row.about.left_at.is_none()).map(of).sum()
+        let all: Headcount = self.rows().filter(|row| row.about.left_at.is_none()).map(of).sum();
+        let fenced = all.fenced.min(all.registered);
+        Census { caches: all.registered - fenced, fenced }
     }
 
     /// The incarnation of each relay that was heard last, unless it has left.

@@ -30,6 +30,9 @@ const FLOWING: Duration = Duration::from_millis(250);
 /// A cache without a lease asks this often, so that a check waits for little more than one round trip.
 const ASK_LAPSED_EVERY: Duration = Duration::from_millis(50);
 
+/// The cache is counted at its home once it has been there for this long.
+const REGISTERS_AFTER: Duration = Duration::from_secs(1);
+
 /// How often the cache looks for a better home.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -58,8 +61,13 @@ pub(crate) struct Situation {
 /// A step that the policy calls for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Call {
-    /// With the number of the subscription, if the relay is the home.
-    Ask(RelayId, Want, Option<u32>),
+    Ask {
+        relay: RelayId,
+        want: Want,
+        /// The number of the subscription, if the relay is the home.
+        follow: Option<u32>,
+        is_registered: bool,
+    },
     Redial(RelayId),
 }
 
@@ -67,6 +75,7 @@ pub(crate) enum Call {
 #[derive(Clone, Debug)]
 struct Stay {
     contact: usize,
+    since: Moment,
     /// The request that the home is owed, and whether it cannot wait.
     owed: Option<bool>,
     grant_due: Moment,
@@ -89,6 +98,8 @@ pub(crate) struct Homes {
     has_site: bool,
     contacts: Vec<Contact>,
     stay: Option<Stay>,
+    /// The contact that [counts](crate::Headcount) the cache.
+    registrar: Option<usize>,
     subscription: u32,
     lateness: Lateness,
     /// The length of the last lease that was not empty.
@@ -116,6 +127,7 @@ impl Homes {
             has_site,
             contacts: Vec::new(),
             stay: None,
+            registrar: None,
             subscription: 0,
             lateness: Lateness::default(),
             lease: Duration::ZERO,
@@ -169,6 +181,7 @@ impl Homes {
         let index = self.index_of(relay);
         self.contacts[index].set_connected(is_connected);
         self.stay.take_if(|stay| stay.contact == index);
+        self.registrar.take_if(|registrar| *registrar == index);
         self.review_at = Moment::ZERO;
         self.next_tick = Moment::ZERO;
     }
@@ -258,6 +271,7 @@ impl Homes {
             }
         }
         self.reconsider(now, cache);
+        self.register(now);
         self.ask_home(now, cache, &mut call);
         let home = self.stay.as_ref().map(|stay| stay.contact);
         for (index, contact) in self.contacts.iter_mut().enumerate() {
@@ -268,7 +282,9 @@ impl Homes {
                 _ => continue,
             };
             contact.ask(now, want, cache.applied);
-            call(Call::Ask(contact.id, want, (home == Some(index)).then_some(self.subscription)));
+            let follow = (home == Some(index)).then_some(self.subscription);
+            let is_registered = self.registrar == Some(index);
+            call(Call::Ask { relay: contact.id, want, follow, is_registered });
         }
         let timers = self.contacts.iter().flat_map(|it| [it.probe_at(), it.redial_at()]);
         let own = [self.give_up_at(cache), self.stall_at(cache), self.ask_again_at(cache)];
@@ -299,6 +315,16 @@ impl Homes {
             && self.home().is_some_and(|home| home.is_well(now) && !home.is_compacted);
         if is_overdue || has_stalled || best != home && !is_busy {
             self.move_to(now, best, has_stalled || best != home);
+        }
+    }
+
+    /// Both relays are told at once.
+    fn register(&mut self, now: Moment) {
+        let is_elsewhere = |stay: &&mut Stay| Some(stay.contact) != self.registrar;
+        let Some(stay) = self.stay.as_mut().filter(is_elsewhere) else { return };
+        if self.registrar.is_none() || now >= stay.since + REGISTERS_AFTER {
+            self.registrar.replace(stay.contact).inspect(|&old| self.contacts[old].probe_now());
+            stay.owed.get_or_insert(false);
         }
     }
 
@@ -350,6 +376,7 @@ impl Homes {
         }
         self.stay = Some(Stay {
             contact: index,
+            since: now,
             owed: Some(true),
             grant_due: now + patience(contact, self.moves),
             fed_at: now,
@@ -382,7 +409,8 @@ impl Homes {
             None => return,
         };
         home.ask(now, want, cache.applied);
-        call(Call::Ask(home.id, want, Some(self.subscription)));
+        let is_registered = self.registrar == Some(stay.contact);
+        call(Call::Ask { relay: home.id, want, follow: Some(self.subscription), is_registered });
     }
 
     /// When the home has failed to renew the lease in time, or to confirm a round.

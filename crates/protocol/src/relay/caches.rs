@@ -11,7 +11,7 @@ use crate::policy::tuning::{LATELY, REMEMBER_SILENT};
 use crate::policy::{rank, weighted_median};
 use crate::timeline::Timeline;
 use crate::{
-    CacheName, CacheRequest, CacheView, Census, GRACE_PERIOD, Health, Incarnation, LogPrefix,
+    CacheName, CacheRequest, CacheView, GRACE_PERIOD, Headcount, Health, Incarnation, LogPrefix,
     Moment, Position, Seen, Standing,
 };
 
@@ -56,6 +56,12 @@ pub(super) struct Digest {
     pub(super) seen: Seen,
 }
 
+impl Cache {
+    fn is_ours(&self) -> bool {
+        self.is_home || self.health.is_registered
+    }
+}
+
 impl CacheRow {
     pub(super) fn is_silent(&self, now: Moment) -> bool {
         now.since(self.about.heard_at) > LATELY
@@ -63,6 +69,10 @@ impl CacheRow {
 
     fn is_counted(&self) -> bool {
         self.about.is_home && self.about.agent_status != AgentStatus::Replaced
+    }
+
+    fn is_registered(&self) -> bool {
+        self.about.health.is_registered && self.about.agent_status != AgentStatus::Replaced
     }
 
     /// It has been granted a lease with this `floor`.
@@ -97,7 +107,7 @@ impl CacheRow {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Caches {
     pub(super) book: Book<(CacheName, Incarnation), Cache>,
-    /// The rows whose home this may be.
+    /// The rows whose home this may be, or that may be registered here.
     homes: Vec<usize>,
     /// Whether caches have come, gone or moved since the last census, and since the last digest.
     pub(super) has_changed: [bool; 2],
@@ -122,7 +132,9 @@ impl Caches {
         is_home: bool,
     ) {
         let about = &mut self.book[number].about;
-        if about.is_home != is_home || about.agent_status == AgentStatus::Replaced {
+        let has_moved =
+            (about.is_home, about.health.is_registered) != (is_home, request.health.is_registered);
+        if has_moved || about.agent_status == AgentStatus::Replaced {
             self.has_changed = [true; 2];
         }
         (about.heard_at, about.health, about.is_home) = (now, request.health, is_home);
@@ -131,7 +143,7 @@ impl Caches {
             about.served_at = granted_at;
         }
         self.answering += u64::from(!request.health.refusing);
-        if is_home && !std::mem::replace(&mut about.is_listed, true) {
+        if about.is_ours() && !std::mem::replace(&mut about.is_listed, true) {
             self.homes.push(number);
         }
     }
@@ -142,18 +154,19 @@ impl Caches {
         let Row { account, about, .. } = &mut self.book[number];
         account.leave();
         (about.left_at, about.is_home) = (Some(now), false);
+        about.health.is_registered = false;
         about.agent_status = AgentStatus::NoAgent;
         self.has_changed = [true; 2];
     }
 
-    pub(super) fn census(&mut self, history: &LogPrefix, position: Position) -> Census {
-        let mut census = Census::default();
+    pub(super) fn census(&mut self, history: &LogPrefix, position: Position) -> Headcount {
+        let mut census = Headcount::default();
         for &number in &self.homes {
             let row = &mut self.book[number];
             row.account.match_report(history);
-            let has_applied = row.account.applied() >= position;
-            *if has_applied { &mut census.caches } else { &mut census.fenced } +=
-                u32::from(row.is_counted());
+            census.registered += u32::from(row.is_registered());
+            census.at_home += u32::from(row.is_counted());
+            census.fenced += u32::from(row.is_counted() && row.account.applied() < position);
         }
         census
     }
@@ -223,12 +236,15 @@ impl Caches {
             BTreeSet::from_iter(excess.map(|&(server, _, incarnation)| (server, incarnation)));
         self.book.forget(now, |row| {
             let is_long_gone = now.since(row.about.heard_at) > REMEMBER_SILENT;
-            let is_unwanted = !row.is_counted() || is_long_gone || excess.contains(&row.key);
+            let is_unwanted = !(row.is_counted() || row.is_registered())
+                || is_long_gone
+                || excess.contains(&row.key);
             row.about.links == 0 && row.is_silent(now) && is_unwanted
         });
-        let keys = Vec::from_iter(self.book.rows().filter(|it| it.about.is_home).map(|it| it.key));
+        let keys =
+            Vec::from_iter(self.book.rows().filter(|it| it.about.is_ours()).map(|it| it.key));
         self.homes = keys.iter().filter_map(|key| self.book.find(key)).collect();
-        self.book.rows_mut().for_each(|row| row.about.is_listed = row.about.is_home);
+        self.book.rows_mut().for_each(|row| row.about.is_listed = row.about.is_ours());
         self.has_changed[0] = true;
     }
 }

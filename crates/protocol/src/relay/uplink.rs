@@ -40,6 +40,8 @@ pub(super) struct Uplink {
     /// Until then it may hold a write back for the relay's report.
     pub(super) owed_until: Moment,
     pub(super) reported: Position,
+    /// The caches in its last report: those registered, and those at home.
+    pub(super) counted: (u32, u32),
     pub(super) summarized_at: Option<Moment>,
     unanswered: VecDeque<Moment>,
     /// When it last granted anything, whether the relay could use that or not.

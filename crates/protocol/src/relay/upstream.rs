@@ -19,8 +19,8 @@ use crate::holding::Requests;
 use crate::policy::source::{Share, Sources};
 use crate::policy::tuning::RELAY_PROBES_EVERY;
 use crate::{
-    Census, Fleet, Head, Incarnation, Misfit, Moment, NodeGrant, NodeName, Origin, Position, Range,
-    Readiness, SignedRecord, ToFeeder, ToNode, Version,
+    Fleet, Head, Headcount, Incarnation, Misfit, Moment, NodeGrant, NodeName, Origin, Position,
+    Range, Readiness, SignedRecord, ToFeeder, ToNode, Version,
 };
 
 /// A range of this size is a burst. It holds about 8,000 revocations.
@@ -56,7 +56,7 @@ pub(super) struct News {
 pub(super) struct Slot {
     /// A table that has no caches to serve has no vouch. It grants nothing until it has synced again.
     pub(super) vouch: Option<Position>,
-    pub(super) census: Census,
+    pub(super) census: Headcount,
     pub(super) followers: u32,
     /// The longest lease that it has lately had to grant.
     pub(super) longest: Duration,

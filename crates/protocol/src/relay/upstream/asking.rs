@@ -10,7 +10,7 @@ use crate::policy::weighted_median;
 use crate::relay::Effect;
 use crate::relay::uplink::Uplink;
 use crate::time::usable;
-use crate::{Moment, RelayRequest, Report, Round, Seen, Summary, ToNode};
+use crate::{Headcount, Moment, RelayRequest, Report, Round, Seen, Summary, ToNode};
 
 /// Renewals that can wait for their turn gather for this long, and share one round.
 const GATHER: Duration = Duration::from_millis(4);
@@ -76,7 +76,8 @@ impl Upstream {
         let mark =
             history.map(|it| it.mark_from(self.reported)).filter(|it| it.position == self.reported);
         let applied = mark.unwrap_or_default();
-        let census = self.slots.iter().map(|slot| slot.census).sum();
+        let census: Headcount = self.slots.iter().map(|slot| slot.census).sum();
+        let counted = (census.registered, census.at_home);
         let report = |nonce| Report { incarnation: self.incarnation, nonce, applied, census };
         let Some((_, length)) = self.round_began else { return };
         let round = self.requests.round();
@@ -100,12 +101,16 @@ impl Upstream {
                         length,
                     })
                 }
-                Some(last) if uplink.reported < applied.position && now < uplink.owed_until => {
+                Some(last)
+                    if uplink.reported < applied.position && now < uplink.owed_until
+                        || uplink.counted != counted && uplink.is_free(now) =>
+                {
                     ToNode::Report(report(last))
                 }
                 _ => continue,
             };
             uplink.reported = applied.position;
+            uplink.counted = counted;
             self.effects.push_back(Effect::Tell(node, message));
         }
     }
