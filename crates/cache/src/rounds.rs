@@ -25,6 +25,18 @@ const LONGEST_ROUND: Duration = Duration::from_millis(20);
 /// between them would take that for a pause of the machine.
 const TOGETHER: Duration = Duration::from_millis(1);
 
+/// How long after its last usable lease a cache that trusts no clock still counts as well.
+const WELL_FOR: Duration = Duration::from_millis(100);
+
+/// What to publish for a `deadline` that has just been set.
+///
+/// Where no clock is trusted, every check needs a confirmed round, and the deadline only tells it
+/// whether one is to be expected (K5). So a lease that is short or empty is a sign of life too.
+pub(crate) fn published_deadline(clock: ClockTrust, now: Moment, deadline: Moment) -> Moment {
+    let is_sign_of_life = clock == ClockTrust::None && deadline != Moment::ZERO;
+    if is_sign_of_life { deadline.max(now + WELL_FOR) } else { deadline }
+}
+
 /// Shows `watch` both clocks.
 pub(crate) fn read_host(host: &dyn HostClock, watch: &mut HostWatch) -> Option<HostAnchor> {
     let read = || (boottime(), host.read());

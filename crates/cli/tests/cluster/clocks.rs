@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use inforce_api::CheckRequest;
 use inforce_cache::{Layout, MachineClock, RunningCache};
+use inforce_faults::Flow;
 use inforce_index::machine::{HostClock, HostReading};
 use inforce_link::{Credentials, Dialer};
 use inforce_local::ServerConfig;
@@ -65,6 +67,27 @@ async fn a_lease_from_before_a_check_does_not_answer_it() {
     assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
     cluster.nodes()[..2].iter().for_each(|node| node.kill());
     assert_eq!(worker.check(&reader("ana")).await, Refused);
+}
+
+/// Its leases are over before they arrive.
+#[tokio::test]
+async fn a_distant_server_makes_its_round_trip_for_a_caller_who_would_not_wait_for_a_lease() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 4;
+        config.clock = Some(ClockSetting::None);
+        config.server.lease = None;
+        config.server.proxied = true;
+    })
+    .await;
+    cluster.network.set_around("server-1", Flow::Delayed(Duration::from_millis(100)));
+    let cache = Cache::open(&cluster.server(0).cache).with_grace(Duration::ZERO);
+    let cache = Arc::new(cache);
+    eventually("it answers 10 checks in a row", async || {
+        let cache = Arc::clone(&cache);
+        let checks = move || (0..10).all(|_| cache.check("ana", "read", "ward/4").is_ok());
+        tokio::task::spawn_blocking(checks).await.unwrap()
+    })
+    .await;
 }
 
 #[tokio::test]
