@@ -1,4 +1,4 @@
-//! The default, with no `--lease`: leases ride on the feed, and are short while all is well (N5).
+//! The default, with no `--lease`: leases are short while all is well (P3).
 //!
 //! Other topics use adaptive leases too. These tests first wait until the leases are short.
 
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{Cluster, eventually, reader};
 
-/// Half of what a cache starts with.
+/// Far less than the grace period.
 const SHORT_MS: u64 = 250;
 
 /// Longer than a short lease and the checks' grace period together.
@@ -67,7 +67,7 @@ async fn a_frozen_server_is_fenced_after_the_short_lease_that_status_shows() {
     assert_eq!(frozen.check_waiting(&ana).await, Deny);
 }
 
-/// Each node has its turn, so each server loses its feeder at least once.
+/// Each node has its turn, so each server loses its relay at least once.
 async fn refusals_as_each_node_fails(fault: ProcessFault) -> usize {
     let cluster = start(|_| {}).await;
     let refused = cluster.under_load(async |load| {
@@ -86,12 +86,12 @@ async fn refusals_as_each_node_fails(fault: ProcessFault) -> usize {
 }
 
 #[tokio::test]
-async fn a_killed_feeder_refuses_no_check() {
+async fn a_killed_node_refuses_no_check() {
     assert_eq!(refusals_as_each_node_fails(ProcessFault::Kill).await, 0);
 }
 
 #[tokio::test]
-async fn a_frozen_feeder_refuses_no_check() {
+async fn a_frozen_node_refuses_no_check() {
     assert_eq!(refusals_as_each_node_fails(ProcessFault::Freeze).await, 0);
 }
 
@@ -111,7 +111,7 @@ async fn a_cache_that_reaches_one_node_answers_until_that_node_is_cut_from_the_o
         }
     };
     cut("server-1");
-    // Every lease that it got directly from the other two has run out by then.
+    // Every lease that it got from the other two has run out by then.
     sleep(MAX_LEASE).await;
     assert_eq!(worker.check_waiting(&ana).await, Deny);
     for (change, expected) in [(ana.clone().grant(), Allow), (ana.clone().revoke(), Deny)] {

@@ -301,8 +301,8 @@ async fn a_learner_that_has_died_is_given_up_while_a_voter_is_down() {
     assert_eq!(refused.await, 0);
 }
 
-/// Two servers with adaptive leases, so that a feeder relays those of a node that they cannot reach.
-async fn start_with_relayed_leases(spare_nodes: usize) -> Cluster {
+/// Two servers with adaptive leases, whose links can be cut.
+async fn start_with_proxied_servers(spare_nodes: usize) -> Cluster {
     Cluster::start_with(|config| {
         config.spare_nodes = spare_nodes;
         config.servers = 2;
@@ -325,8 +325,8 @@ async fn waits_for_a_link(cluster: &Cluster, command: &str, node: &str) {
 }
 
 #[tokio::test]
-async fn a_node_is_not_replaced_by_one_that_a_server_reaches_only_through_a_feeder() {
-    let cluster = start_with_relayed_leases(1).await;
+async fn a_node_is_not_replaced_by_one_that_a_server_cannot_reach() {
+    let cluster = start_with_proxied_servers(1).await;
     let new = &cluster.nodes()[3];
     cluster.network.set("server-1", "node-4", Flow::Cut);
     new.start().unwrap();
@@ -337,8 +337,8 @@ async fn a_node_is_not_replaced_by_one_that_a_server_reaches_only_through_a_feed
 }
 
 #[tokio::test]
-async fn a_node_is_not_drained_or_removed_while_a_server_reaches_another_only_through_a_feeder() {
-    let cluster = start_with_relayed_leases(0).await;
+async fn a_node_is_not_drained_or_removed_while_a_server_cannot_reach_another() {
+    let cluster = start_with_proxied_servers(0).await;
     cluster.network.set("server-1", "node-3", Flow::Cut);
     cluster.nodes()[2].restart().unwrap();
     cluster.wait_for_node(2).await.unwrap();
@@ -352,7 +352,7 @@ async fn a_node_is_not_drained_or_removed_while_a_server_reaches_another_only_th
 
 #[tokio::test]
 async fn a_link_that_is_only_idle_holds_up_no_drain_and_one_that_is_silently_cut_does() {
-    let cluster = start_with_relayed_leases(0).await;
+    let cluster = start_with_proxied_servers(0).await;
     cluster.network.set("server-1", "node-3", Flow::Cut);
     // Longer than a node counts a link that carries nothing.
     sleep(Duration::from_secs(13)).await;

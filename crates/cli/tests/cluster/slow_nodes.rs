@@ -4,18 +4,16 @@ use std::future::pending;
 use std::time::Duration;
 
 use inforce_faults::Flow;
-use reqwest::Method;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually};
 
 const SERVERS: usize = 4;
 
+/// The caches whose home is the relay in this node.
 pub(crate) async fn subscribers(cluster: &Cluster, node: usize) -> usize {
-    let scrape = cluster.http(node, Method::GET, "/metrics").send().await.unwrap();
-    let scrape = scrape.text().await.unwrap();
-    let count = scrape.lines().find_map(|line| line.strip_prefix("inforce_relay_caches "));
-    count.unwrap().parse().unwrap()
+    let caches = cluster.client.only(node).status().await.unwrap().caches;
+    caches.iter().filter(|cache| cache.relay == cluster.nodes()[node].name).count()
 }
 
 async fn leader(cluster: &Cluster) -> Option<usize> {

@@ -85,11 +85,11 @@ fn besiege(cluster: &Cluster) -> JoinSet<Infallible> {
 }
 
 #[tokio::test]
-async fn a_server_that_loses_its_feeder_finds_another_though_handshakes_are_slow() {
+async fn a_server_that_loses_its_relay_finds_another_though_handshakes_are_slow() {
     let cluster = Cluster::start(SERVERS).await;
     limit_files(&cluster).await;
     let _strangers = besiege(&cluster);
-    // Each node has its turn, so each server loses its feeder at least once.
+    // Each node has its turn, so each server loses its relay at least once.
     for (index, node) in cluster.nodes().iter().enumerate() {
         node.restart().unwrap();
         cluster.wait_for_node(index).await.unwrap();
