@@ -36,6 +36,11 @@ pub trait Machine: Send + 'static {
         true
     }
 
+    /// About how many bytes the state takes. While that grows fast, fewer snapshots are taken.
+    fn size(&self) -> u64 {
+        0
+    }
+
     /// Sets aside, cheaply, what the next [`snapshot`](Self::snapshot) leaves to its attachments.
     /// No entry is applied in between.
     fn attachments(&mut self) -> WriteAttachments {

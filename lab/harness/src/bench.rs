@@ -68,6 +68,7 @@ enum Part {
     Models(models::Args),
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
+    Rejoin(scale::rejoin::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -119,6 +120,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Models(args)) => print_rows(format, |show| models::run(args, show))?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,
+        Some(Part::Rejoin(args)) => print_rows(format, |show| scale::rejoin::run(args, show))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,

@@ -26,6 +26,9 @@ struct Times {
     in_all: Duration,
     since_snapshot: Duration,
     last_snapshot: Duration,
+    /// The machine's size now, and as of the last snapshot.
+    size: u64,
+    size_at_snapshot: u64,
 }
 
 impl ReplayCost {
@@ -57,9 +60,21 @@ impl ReplayCost {
         result
     }
 
+    pub(super) fn note_size(&self, size: u64) {
+        self.0.lock().size = size;
+    }
+
+    /// The bytes that a replay would add to the state.
+    pub(super) fn growth(&self) -> u64 {
+        let times = self.0.lock();
+        times.size.saturating_sub(times.size_at_snapshot)
+    }
+
     /// A snapshot covers all that has been applied.
     pub(super) fn clear(&self) {
-        self.0.lock().since_snapshot = Duration::ZERO;
+        let mut times = self.0.lock();
+        times.since_snapshot = Duration::ZERO;
+        times.size_at_snapshot = times.size;
     }
 }
 

@@ -5,6 +5,7 @@
 mod canary;
 mod phases;
 pub(super) mod power_cut;
+pub(super) mod rejoin;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;

@@ -226,3 +226,11 @@ async fn it_lists_every_holder_and_finds_a_small_stores_change() {
     assert_eq!(rows[3]["what"], "all holders by grants");
     assert_eq!(rows[3]["figures"][1]["value"], 12_000.0);
 }
+
+#[tokio::test]
+async fn it_reports_on_lasting_load_and_a_follower_that_rejoins() {
+    let lab = Lab::new().await;
+    let line = "bench rejoin --grants 2000 --rate 100 --length 1s --away 0s --json --scratch .";
+    let rows = lab.run(line).await.json();
+    assert_eq!(rows[8]["what"], "a restarted follower has caught up");
+}
