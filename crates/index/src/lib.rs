@@ -36,6 +36,7 @@ mod gate;
 #[cfg(test)]
 mod interleavings;
 mod layout;
+mod lookahead;
 pub mod machine;
 mod reader;
 mod region;

@@ -7,13 +7,14 @@ use inforce_api::{
     Access, AccessPage, Cursor, Grant, HoldersQuery, LeftOut, Name, PageSize, PermissionsQuery,
     RowKey, StoreName, TOO_LONG,
 };
-use inforce_index::Space;
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_model::Tuple;
+use inforce_index::{Space, View};
+use inforce_model::{Tuple, User};
 
 use super::long_lists::{ListId, Paging};
 use super::smallest::cut;
 use super::sorted::Sorter;
+use crate::reads::STRIDE;
 use crate::{Pin, Store};
 
 /// The most candidates that one page takes from a store. Those that are denied fill no row, so this
@@ -158,8 +159,8 @@ impl Pager<'_> {
         found.too_long.iter().for_each(|relation| self.leave_out(&store, Some(relation)));
         let mut keys = found.from(&start).map(|(key, _)| key).filter(|&key| key != start);
         let mut last = &start[..];
-        for key in keys.by_ref().take(MAX_CANDIDATES) {
-            let check = about.check(unpack(key).expect("only names are offered"));
+        for (key, row) in unpacked(self.pin.view(), keys.by_ref().take(MAX_CANDIDATES)) {
+            let check = about.check(row);
             let decision = self.decide(scope, &check);
             if decision != Ok(false) && self.room == 0 {
                 return cursor(last);
@@ -218,6 +219,22 @@ fn pack(RowKey { other, action, own }: &RowKey) -> Vec<u8> {
 fn unpack(key: &[u8]) -> Option<RowKey> {
     let mut names = str::from_utf8(key).ok()?.split('\0').map(|name| Name::new(name).ok());
     Some(RowKey { other: names.next()??, action: names.next()??, own: names.next()?? })
+}
+
+/// `keys` and their rows, with the records of their other ends fetched a stride at a time.
+fn unpacked<'k>(
+    view: View<'_>,
+    mut keys: impl Iterator<Item = &'k [u8]>,
+) -> impl Iterator<Item = (&'k [u8], RowKey)> {
+    let strides = std::iter::from_fn(move || {
+        let row = |key| (key, unpack(key).expect("only names are offered"));
+        let stride = Vec::from_iter(keys.by_ref().take(STRIDE).map(row));
+        let others = stride.iter().flat_map(|(_, row)| User::parse(&row.other));
+        let others = Vec::from_iter(others.map(|it| it.object.subject()));
+        view.prefetch_names(others.iter().map(|it| (Space::Subject, &**it)));
+        (!stride.is_empty()).then_some(stride)
+    });
+    strides.flatten()
 }
 
 impl End {

@@ -131,6 +131,8 @@ impl Contender {
         let Self { name, cluster, worker } = self;
         let cases = self.cases(args.checks);
         report.add(format!("{name}: check"), cluster.ask(worker, &cases)?.figures());
+        let together = cluster.ask_together(worker, &self.cases(args.checks))?;
+        report.add("  each, in calls of 100", together.figures());
         let Some(openfga) = &cluster.openfga else { return Ok(()) };
         let cases = &cases[..cases.len().div_ceil(OVER_HTTP_EVERY)];
         report.add("  an agent, over HTTP", runtime.block_on(cluster.ask_agent(cases))?.figures());

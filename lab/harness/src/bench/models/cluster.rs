@@ -135,6 +135,25 @@ impl Cluster {
         Ok(times)
     }
 
+    /// The same in calls of 100, with the time that each check has taken of its call.
+    pub(super) fn ask_together(&self, worker: &Cache, cases: &[Case]) -> Result<Times> {
+        let scope = self.store.map(Scope::new);
+        let mut times = Times::default();
+        for cases in cases.chunks(100) {
+            let questions =
+                Vec::from_iter(cases.iter().map(|Case { names: [s, a, r], .. }| Question {
+                    scope,
+                    ..Question::new(s, a, r)
+                }));
+            let mut allowed = vec![false; cases.len()];
+            let began = Instant::now();
+            worker.check_many(&questions, &mut allowed, Demand::default())?;
+            times.record(began.elapsed() / cases.len() as u32);
+            cases.iter().zip(allowed).try_for_each(|(case, allowed)| case.judge(Ok(allowed)))?;
+        }
+        Ok(times)
+    }
+
     /// Asks the first server's agent, as a program without our SDKs would.
     pub(super) async fn ask_agent(&self, cases: &[Case]) -> Result<Times> {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
