@@ -33,6 +33,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [History by eras](history-by-eras.md) | The log's running hash moves on only when the log's author changes. | stands |
 | [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | replaced |
 | [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
+| [The relay's runtime](relay-runtime.md) | A thread with its own epoll gives the turns, whichever thread has news sends it on, and each server gets one share of the bandwidth. | stands |
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | checked, and not built |
 
 ## Servers and nodes that fail

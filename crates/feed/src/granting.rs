@@ -73,8 +73,12 @@ impl Granting {
     /// The grantor of the node `name`, which has just started (N4). Run [`Self::keep_time`] beside it.
     pub fn new(name: NodeName, cluster: Arc<dyn Cluster>) -> Self {
         let grantor = Mutex::new(Grantor::new(clock::now(), name));
-        let (notices, surveys) = Default::default();
-        Self { grantor, cluster, notices, surveys }
+        Self {
+            grantor,
+            cluster,
+            notices: watch::Sender::default(),
+            surveys: watch::Sender::default(),
+        }
     }
 
     /// Looks at the grantor.

@@ -118,7 +118,8 @@ impl Download {
         let slice = SLICE.min(LONGEST_CYCLE / line.ids.len().div_ceil(lanes) as u32);
         let is_claimed = line.claimed_by == line.ids.front().copied();
         if line.moved_at.elapsed() >= if is_claimed { slice } else { 2 * SLICE } {
-            (line.moved_at, line.claimed_by) = (Instant::now(), None);
+            line.moved_at = Instant::now();
+            line.claimed_by = None;
             line.ids.rotate_left(lanes);
         }
         if line.ids.front() == Some(&self.id) && line.claimed_by.replace(self.id) != Some(self.id) {
@@ -151,7 +152,8 @@ pub(crate) mod tests {
     /// Begins downloads for one server.
     fn server(shares: &Shares, name: &str) -> impl Fn() -> Download + use<> {
         let allowance = Arc::new(Allowance::new(Instant::now().into_std(), 64));
-        let (shares, member) = (shares.clone(), Identity::Cache(name.parse().unwrap()));
+        let shares = shares.clone();
+        let member = Identity::Cache(name.parse().unwrap());
         move || shares.begin(member.clone(), allowance.clone())
     }
 
@@ -181,7 +183,8 @@ pub(crate) mod tests {
 
     /// How long a server takes to catch up, while another downloads on so many `links`.
     async fn catch_up_beside(links: usize) -> Duration {
-        let (shares, line) = (Shares::default(), Default::default());
+        let shares = Shares::default();
+        let line = Default::default();
         let began = Instant::now();
         let greedy = server(&shares, "greedy");
         tokio::select! {
@@ -200,8 +203,10 @@ pub(crate) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn none_of_a_servers_64_links_falls_quiet_while_they_share_one_lane() {
-        let (shares, line) = (Shares::default(), Default::default());
-        let (_other, web) = (server(&shares, "ward")(), server(&shares, "web"));
+        let shares = Shares::default();
+        let line = Default::default();
+        let _other = server(&shares, "ward")();
+        let web = server(&shares, "web");
         let links = Vec::from_iter((0..64).map(|_| web()));
         let quiet = join_all(links.into_iter().map(|it| carry(&line, it, 10 * MIB))).await;
         assert!(quiet.iter().all(|it| *it < 2 * LONGEST_CYCLE), "{quiet:?}");

@@ -62,7 +62,8 @@ impl Uplink {
     pub fn pass_notices_on(&mut self, mut send: impl FnMut(FromNode)) {
         let Some((_, origin)) = self.asker else { return };
         let notices = self.notices.borrow_and_update();
-        let (shown, survey) = (notices.history.shown_to(origin), notices.survey);
+        let shown = notices.history.shown_to(origin);
+        let survey = notices.survey;
         drop(notices);
         if self.shown.as_ref() != Some(&shown) {
             send(FromNode::Records(self.shown.insert(shown).clone()));

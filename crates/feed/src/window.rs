@@ -86,8 +86,14 @@ impl Stretch {
 impl Window {
     /// An empty window, whose first range will come right after `start`.
     pub fn new(start: Position, max_bytes: usize) -> Self {
-        let (stretches, newest) = Default::default();
-        Self { start, stretches, newest, bytes: 0, max_bytes, has_overflowed: false }
+        Self {
+            start,
+            stretches: VecDeque::new(),
+            newest: VecDeque::new(),
+            bytes: 0,
+            max_bytes,
+            has_overflowed: false,
+        }
     }
 
     /// The lowest position that a follower may have.
@@ -112,7 +118,8 @@ impl Window {
 
     /// Adds the next range, and drops the oldest to make room. The newest is kept whatever its size.
     pub fn push(&mut self, range: Range) {
-        let (after, upto) = (range.span.after, range.span.upto);
+        let after = range.span.after;
+        let upto = range.span.upto;
         assert!(after <= self.end() && self.end() < upto, "C1: a window has no gap");
         let stretch = Stretch { upto, since: Instant::now(), range };
         self.bytes += stretch.bytes();

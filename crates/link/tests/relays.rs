@@ -29,7 +29,8 @@ impl World {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let dialer = Dialer::new(self.member("web.cache.inforce"), Vec::new());
-        let (name, site) = (name.parse().unwrap(), site.parse().unwrap());
+        let name = name.parse().unwrap();
+        let site = site.parse().unwrap();
         let dialed = dialer.dial_relay(name, site, &address, Purpose::Lease);
         let accepted =
             async { Acceptor::new(credentials).accept(listener.accept().await.unwrap().0).await };

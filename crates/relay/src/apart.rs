@@ -118,7 +118,8 @@ fn runtime(name: &str) -> io::Result<Handle> {
 async fn accept(mut listener: Listener, relay: Arc<Relay>, region: Arc<Region>) -> Infallible {
     loop {
         let arrival = listener.next().await;
-        let (relay, region) = (relay.clone(), region.clone());
+        let relay = relay.clone();
+        let region = region.clone();
         tokio::spawn(async move {
             let peer = arrival.peer.clone();
             if let Err(error) = greet(&relay, &region, arrival).await {

@@ -37,8 +37,13 @@ pub(crate) struct OpenLink {
 
 impl Hub {
     pub(crate) fn new(upstream: Upstream, own_node: Option<&OwnNode>) -> Self {
-        let (uplinks, feeds) = Default::default();
-        Self { upstream, uplinks, feeds, own: own_node.map(OwnLinks::new), alarm: Moment::ZERO }
+        Self {
+            upstream,
+            uplinks: BTreeMap::new(),
+            feeds: BTreeMap::new(),
+            own: own_node.map(OwnLinks::new),
+            alarm: Moment::ZERO,
+        }
     }
 }
 

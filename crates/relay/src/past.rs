@@ -46,7 +46,10 @@ struct Kept {
 }
 
 /// What a follower is to be sent.
-#[expect(clippy::large_enum_variant, reason = "it is only returned, and is nearly always a stretch")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is only returned, and is nearly always a stretch"
+)]
 pub(crate) enum Next {
     Stretch(Stretch),
     /// Nothing, for now.
@@ -57,8 +60,12 @@ pub(crate) enum Next {
 
 impl Past {
     pub(crate) fn new(own_node: Option<&OwnNode>) -> Self {
-        let (kept, epoch, is_wanted) = Default::default();
-        Self { own_node: own_node.cloned(), kept, epoch, is_wanted }
+        Self {
+            own_node: own_node.cloned(),
+            kept: Mutex::default(),
+            epoch: AtomicU64::new(0),
+            is_wanted: Notify::new(),
+        }
     }
 
     pub(crate) fn epoch(&self) -> u64 {

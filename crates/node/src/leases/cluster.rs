@@ -23,8 +23,13 @@ pub(super) struct ToCluster {
 
 impl ToCluster {
     pub(super) fn new(name: NodeName, lock: File) -> Self {
-        let (tally, outbox, membership) = Default::default();
-        Self { name, _lock: lock, tally, outbox, membership }
+        Self {
+            name,
+            _lock: lock,
+            tally: Mutex::default(),
+            outbox: Outbox::default(),
+            membership: watch::Sender::default(),
+        }
     }
 }
 

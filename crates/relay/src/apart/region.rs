@@ -97,7 +97,8 @@ impl Region {
             };
             tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
             self.downloads.fetch_add(1, Relaxed);
-            let (region, relay) = (self.clone(), relay.clone());
+            let region = self.clone();
+            let relay = relay.clone();
             let following = spawn_blocking(move || region.follow(&relay, state));
             let error = following.await.expect("a panic stops the relay");
             tracing::warn!("loading the state again: {error}");

@@ -30,8 +30,13 @@ pub(crate) struct Mailbox {
 impl Mailbox {
     pub(crate) fn new() -> io::Result<Self> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let (is_rung, has_mail, is_asleep, mail) = Default::default();
-        Ok(Self { bell, is_rung, has_mail, is_asleep, mail })
+        Ok(Self {
+            bell,
+            is_rung: false.into(),
+            has_mail: false.into(),
+            is_asleep: false.into(),
+            mail: Mutex::default(),
+        })
     }
 
     pub(crate) fn post(&self, mail: Mail) {

@@ -29,7 +29,8 @@ impl Listed {
 
     pub(super) fn status(&self) -> CacheStatus {
         let Delay { name, applied, relay, site, lease_left_ms } = self.delay();
-        let (lease_ms, clock) = (self.view.lease.as_millis() as u64, self.view.clock);
+        let lease_ms = self.view.lease.as_millis() as u64;
+        let clock = self.view.clock;
         let state = self.state();
         CacheStatus { name, state, applied, relay, site, lease_ms, lease_left_ms, clock }
     }
