@@ -33,7 +33,7 @@ A lone write now takes these steps, and none waits for a timer:
 | a node's thread for uplinks | reads the last relay's report, and writes the vouch |
 | a node's thread for vouches | releases the write |
 
-**A wrong guess.** The relay in a node first took small ranges from every node, as a separate one does. That cost 0.18 cores at 500 writes a second, and made the nodes dearer than before the tree. It now asks the others only while its own node lags.
+**A wrong guess.** The relay in a node first took small ranges from every node, as a separate one does. On a very busy machine that cost 0.18 cores at 500 writes a second, and made the nodes dearer than before the tree. It now asks the others only while its own node lags.
 
 ## Bulk
 
