@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 
 use self::section::Section;
 use crate::edge::Key;
-use crate::{Expiry, Id, Relation, Space};
+use crate::{Expiry, Id, Lifetime, Relation, Space};
 
 /// A window ends with the record that brings it to this many changes.
 const WINDOW: usize = 2048;
@@ -33,8 +33,7 @@ pub(crate) struct Change {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Assignment {
-    Absent,
-    Until(Expiry),
+    Set(Lifetime),
     /// Every key that the set has so far ends, whatever the change's own key.
     EndSet,
 }
@@ -124,8 +123,8 @@ fn keep_the_latest(changes: &mut Vec<Change>) {
     for of_one_set in changes.chunk_by_mut(|a, b| (a.owner, a.part) == (b.owner, b.part)) {
         let end = of_one_set.iter().rposition(|it| it.assignment == Assignment::EndSet);
         for earlier in &mut of_one_set[..end.unwrap_or(0)] {
-            if let Assignment::Until(expiry) = &mut earlier.assignment {
-                *expiry = Expiry::ENDED;
+            if let Assignment::Set(lifetime) = &mut earlier.assignment {
+                *lifetime = lifetime.until(Expiry::ENDED);
             }
         }
     }

@@ -111,7 +111,7 @@ pub(crate) fn decide<'a>(
         if matches!(verdict, Verdict::Suspended(_)) {
             return Ok(());
         }
-        if record.set(Relation::Suspended)?.is_some() {
+        if state.seek(record, Relation::Suspended, Key::FIRST)?.is_some() {
             verdict = Verdict::Suspended(holder);
         } else if verdict == Verdict::NotGranted
             && let Some(key) = matching_grant(state, record, &mut roles, ancestors)?

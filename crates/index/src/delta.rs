@@ -1,24 +1,27 @@
 //! What a range of positions changed, and its form on the wire.
 //!
 //! An encoded delta is a list of sections, each a tag, a count and that many entries. Names come
-//! first, by space, then the sets that end, and then edges, by relation. Entries are sorted, and their numbers are varints
-//! of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
+//! first, by space, then the sets that end, then edges, by relation, and then those that are staged.
+//! Entries are sorted, and their numbers are varints of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
 //! mean the same as the deltas merged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::Assignment;
-use crate::{Edge, Expiry, Id, Relation, Space};
+use crate::{Edge, Expiry, Id, Lifetime, Relation, Space};
 
 /// Section tags below this are spaces; from here on they are relations.
 pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
+
+/// From here on they are relations again, of edges that have two deadlines and so two kinds.
+pub(crate) const FIRST_STAGED_TAG: u64 = 64;
 
 /// The low bits of an entry's last number give its kind. An expiry follows one of kind [`UNTIL`].
 pub(crate) const KIND_BITS: u32 = 2;
 pub(crate) const ABSENT: u32 = 0;
 pub(crate) const LASTING: u32 = 1;
 pub(crate) const UNTIL: u32 = 2;
-const END_SET: u32 = 3;
+pub(crate) const END_SET: u32 = 3;
 
 /// Assignments over ids, of which the last one wins.
 ///
@@ -31,12 +34,12 @@ pub struct Delta {
     names: BTreeMap<(Space, Id), Option<Box<str>>>,
     /// Their edges end before those of `edges` are assigned.
     ended_sets: BTreeSet<(Relation, Id)>,
-    edges: BTreeMap<Edge, Option<Expiry>>,
+    edges: BTreeMap<Edge, Lifetime>,
 }
 
 /// Quicker than setting the edges one by one. Here too the last assignment to an edge wins.
-impl FromIterator<(Edge, Option<Expiry>)> for Delta {
-    fn from_iter<I: IntoIterator<Item = (Edge, Option<Expiry>)>>(edges: I) -> Self {
+impl FromIterator<(Edge, Lifetime)> for Delta {
+    fn from_iter<I: IntoIterator<Item = (Edge, Lifetime)>>(edges: I) -> Self {
         Self { edges: edges.into_iter().collect(), ..Self::default() }
     }
 }
@@ -60,7 +63,12 @@ impl Delta {
 
     /// Says until when `edge` exists, if it does.
     pub fn assign(&mut self, edge: Edge, expiry: Option<Expiry>) {
-        self.edges.insert(edge, expiry);
+        self.set_lifetime(edge, Lifetime::plain(expiry));
+    }
+
+    /// The same, for each side of a commit.
+    pub fn set_lifetime(&mut self, edge: Edge, lifetime: Lifetime) {
+        self.edges.insert(edge, lifetime);
     }
 
     /// Ends every edge whose expiry is `time` or earlier. Those must all have been removed before
@@ -74,17 +82,17 @@ impl Delta {
         self.ended_sets.insert((relation, from));
         let onward = self.edges.range_mut(Edge::link(relation, from, Id(0))..);
         let of_set = onward.take_while(|(edge, _)| (edge.relation, edge.from) == (relation, from));
-        of_set.for_each(|(_, expiry)| *expiry = expiry.and(Some(Expiry::ENDED)));
+        of_set.for_each(|(_, lifetime)| *lifetime = lifetime.until(Expiry::ENDED));
     }
 
     /// Every edge that the delta speaks of, in order, and whether it is stored.
     pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
-        self.assignments().map(|(edge, expiry)| (edge, expiry.is_some()))
+        self.assignments().map(|(edge, lifetime)| (edge, lifetime != Lifetime::ABSENT))
     }
 
-    /// The same, with the expiry of each that is stored.
-    pub fn assignments(&self) -> impl Iterator<Item = (Edge, Option<Expiry>)> {
-        self.edges.iter().map(|(&edge, &expiry)| (edge, expiry))
+    /// The same, with the lifetime of each.
+    pub fn assignments(&self) -> impl Iterator<Item = (Edge, Lifetime)> {
+        self.edges.iter().map(|(&edge, &lifetime)| (edge, lifetime))
     }
 
     /// Every id that the delta names or frees, in order.
@@ -121,20 +129,21 @@ impl Delta {
             self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
         encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)).collect());
         let edges = self.assignments().chain(self.reverses());
-        let edges =
-            edges.map(|(edge, it)| (edge, it.map_or(Assignment::Absent, Assignment::Until)));
-        encode_sections(&mut out, edges.collect());
+        let edges = edges.map(|(edge, lifetime)| (edge, Assignment::Set(lifetime)));
+        let (staged, plain) = edges.partition(|&(_, assignment)| is_staged(assignment));
+        encode_sections(&mut out, plain);
+        encode_sections(&mut out, staged);
         out
     }
 
     /// An encoding says of the reverse of a [two-way](Relation::TWO_WAY) edge whatever it says of
     /// that edge.
-    fn reverses(&self) -> BTreeMap<Edge, Option<Expiry>> {
+    fn reverses(&self) -> BTreeMap<Edge, Lifetime> {
         let edges = Relation::TWO_WAY.into_iter().flat_map(|relation| {
             let onward = self.edges.range(Edge::link(relation, Id(0), Id(0))..);
             onward.take_while(move |(edge, _)| edge.relation == relation)
         });
-        edges.filter_map(|(edge, &expiry)| Some((edge.reversed()?, expiry))).collect()
+        edges.filter_map(|(edge, &lifetime)| Some((edge.reversed()?, lifetime))).collect()
     }
 }
 
@@ -163,25 +172,43 @@ fn encode_sections(out: &mut Vec<u8>, edges: Vec<(Edge, Assignment)>) {
 
 fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, Assignment)]) {
     let relation: Relation = section[0].0.relation;
-    put(out, FIRST_RELATION_TAG + relation as u64);
+    let first_tag = if is_staged(section[0].1) { FIRST_STAGED_TAG } else { FIRST_RELATION_TAG };
+    put(out, first_tag + relation as u64);
     put(out, section.len() as u64);
     let mut previous = Edge::link(relation, Id(0), Id(0));
     for &(edge, assignment) in section {
         let base = if edge.from == previous.from { previous.to.0 } else { 0 };
         put(out, u64::from(edge.from.0 - previous.from.0));
         put(out, u64::from(edge.to.0 - base));
-        let action = |kind| u64::from(edge.action.0) << KIND_BITS | u64::from(kind);
+        let action = |bits: u32, kinds: u32| u64::from(edge.action.0) << bits | u64::from(kinds);
         match assignment {
-            Assignment::Absent => put(out, action(ABSENT)),
-            Assignment::Until(Expiry::NEVER) => put(out, action(LASTING)),
-            Assignment::Until(expiry) => {
-                put(out, action(UNTIL));
-                put(out, expiry.unix_ms() >> u32::BITS);
-                put(out, u64::from(expiry.unix_ms() as u32));
+            Assignment::Set(Lifetime { before, after }) if before == after => {
+                put(out, action(KIND_BITS, kind(before)));
+                put_time(out, before);
             }
-            Assignment::EndSet => put(out, action(END_SET)),
+            Assignment::Set(Lifetime { before, after }) => {
+                put(out, action(2 * KIND_BITS, kind(after) << KIND_BITS | kind(before)));
+                put_time(out, before);
+                put_time(out, after);
+            }
+            Assignment::EndSet => put(out, action(KIND_BITS, END_SET)),
         }
         previous = edge;
+    }
+}
+
+fn is_staged(assignment: Assignment) -> bool {
+    matches!(assignment, Assignment::Set(lifetime) if lifetime.is_staged())
+}
+
+fn kind(deadline: Option<Expiry>) -> u32 {
+    deadline.map_or(ABSENT, |it| if it == Expiry::NEVER { LASTING } else { UNTIL })
+}
+
+fn put_time(out: &mut Vec<u8>, deadline: Option<Expiry>) {
+    if let Some(unix_ms) = deadline.and_then(Expiry::expiry) {
+        put(out, unix_ms >> u32::BITS);
+        put(out, u64::from(unix_ms as u32));
     }
 }
 

@@ -81,11 +81,13 @@ pub enum Relation {
     Traits,
     /// A subject's [`Edge::departure`], and the [`Edge::renewal`] of each tuple written since.
     Departures,
+    /// Holds only [`Edge::COMMITTED`].
+    Committed,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -108,6 +110,7 @@ impl Relation {
         Self::Departing,
         Self::Traits,
         Self::Departures,
+        Self::Committed,
     ];
 
     /// The relations whose reverses every region holds too. Checks walk roles both ways, and
@@ -120,7 +123,7 @@ impl Relation {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
             Self::Users | Self::Shares | Self::Tombstones | Self::Departures => Space::Subject,
-            Self::Departing | Self::Traits => Space::Action,
+            Self::Departing | Self::Traits | Self::Committed => Space::Action,
             Self::Roles | Self::Actions | Self::Plan | Self::Text | Self::Clock => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
@@ -151,7 +154,7 @@ impl Relation {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
             Self::Tombstones | Self::Departing | Self::Traits | Self::Departures => None,
-            Self::Clock => Some(Self::Clock),
+            Self::Clock | Self::Committed => Some(self),
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
             Self::Users => Some(Self::Objects),

@@ -17,6 +17,7 @@
 //! | `write` | allocation, and rewriting records |
 //! | `deadline` | how any number of edges end at one position, before they are removed |
 //! | `departures` | how all the tuples of one user do |
+//! | `lifetime` | how any number of edges are staged in pieces, and change at one position |
 //! | [`machine`] | whether the machine can be paused, and its host's clock |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
@@ -36,6 +37,8 @@ mod gate;
 #[cfg(test)]
 mod interleavings;
 mod layout;
+mod lens;
+mod lifetime;
 mod lookahead;
 pub mod machine;
 mod reader;
@@ -60,6 +63,8 @@ pub use expiry::Expiry;
 pub use footprint::Footprint;
 pub use gate::Gate;
 pub use inforce_protocol::Reason;
+pub use lens::{Concern, Lens, Observer, Read};
+pub use lifetime::Lifetime;
 pub use reader::Reader;
 #[cfg(target_os = "linux")]
 pub use region::custody::check_place;

@@ -18,8 +18,8 @@ use crate::region::word::after_reading;
 use crate::region::{Address, Region};
 use crate::walk::{Reached, Walk};
 use crate::{
-    Damaged, Edge, Expiry, Footprint, Id, Probe, Relation, Space, Verdict, WriteError, decide,
-    snapshot,
+    Concern, Damaged, Edge, Expiry, Footprint, Id, Lens, Lifetime, Probe, Read, Relation, Space,
+    Verdict, WriteError, decide, snapshot,
 };
 
 /// More than this would push the first out of the CPU's nearest cache again.
@@ -43,6 +43,7 @@ pub struct Pinned {
     pub(crate) forward: Option<Arc<Pinned>>,
     pub(crate) footprint: Footprint,
     pub(crate) tracker: Option<Arc<ExpiryTracker>>,
+    pub(crate) lens: Option<Arc<Lens>>,
 }
 
 impl Pinned {
@@ -65,7 +66,15 @@ impl Pinned {
             shortcuts: Some(&self.shortcuts),
             has_departures: self.has_departures,
             forward: self.forward.as_deref(),
+            lens: self.lens.as_deref(),
+            concern: Concern::All,
         }
+    }
+
+    /// The same state, through `lens` or through none.
+    #[must_use]
+    pub fn through(self, lens: Option<Arc<Lens>>) -> Self {
+        Self { lens, ..self }
     }
 
     /// The same state, but read as if every edge that expires by `time` had ended (C8).
@@ -115,15 +124,26 @@ impl Pinned {
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub(crate) state: State<'a>,
-    id_limits: IdLimits,
-    shortcuts: Option<&'a Shortcuts>,
+    pub(crate) id_limits: IdLimits,
+    pub(crate) shortcuts: Option<&'a Shortcuts>,
     pub(crate) has_departures: bool,
     pub(crate) forward: Option<&'a Pinned>,
+    pub(crate) lens: Option<&'a Lens>,
+    pub(crate) concern: Concern,
 }
 
 impl<'a> View<'a> {
     pub(crate) fn new(state: State<'a>, id_limits: IdLimits, has_departures: bool) -> Self {
-        Self { state, id_limits, shortcuts: None, has_departures, forward: None }
+        let concern = Concern::All;
+        Self {
+            state,
+            id_limits,
+            shortcuts: None,
+            has_departures,
+            forward: None,
+            lens: None,
+            concern,
+        }
     }
 
     /// The position of the state.
@@ -138,19 +158,20 @@ impl<'a> View<'a> {
 
     /// The id that has this name.
     pub fn id(self, space: Space, name: &str) -> Option<Id> {
-        intact(self.state.find(space, name.as_bytes())).map(|(id, _)| id)
+        self.shown(space, name, intact(self.state.find(space, name.as_bytes()))).map(|(id, _)| id)
     }
 
     /// The name that this id has.
     pub fn name(self, space: Space, id: Id) -> Option<String> {
         let name = self.stored(space, id)?.name;
-        (name.length > 0).then(|| intact(String::from_utf8(name.to_vec())))
+        (name.length > 0 && !self.hides(space, id))
+            .then(|| intact(String::from_utf8(name.to_vec())))
     }
 
     /// The same as bytes in `buffer`, so that reading millions of names allocates nothing.
     pub fn name_in(self, space: Space, id: Id, buffer: &mut Vec<u8>) -> Option<&[u8]> {
         self.stored(space, id)?.name.copy_to(buffer);
-        (!buffer.is_empty()).then_some(buffer)
+        (!buffer.is_empty() && !self.hides(space, id)).then_some(buffer)
     }
 
     /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
@@ -167,8 +188,11 @@ impl<'a> View<'a> {
         self,
         names: impl Iterator<Item = (Space, &'n str)>,
     ) -> ArrayVec<Option<Id>, MAX_PREFETCH> {
-        let find = |&(space, name, hash)| intact(self.state.find_hashed(space, name, hash));
-        self.prefetched(names).iter().map(|it| find(it).map(|(id, _)| id)).collect()
+        let id = |&(space, name, hash)| {
+            let (id, _) = intact(self.state.find_hashed(space, name, hash))?;
+            (!self.hides(space, id)).then_some(id)
+        };
+        self.prefetched(names).iter().map(id).collect()
     }
 
     fn prefetched<'n>(
@@ -198,11 +222,13 @@ impl<'a> View<'a> {
 
     /// Whether the edge exists.
     pub fn contains(self, edge: Edge) -> bool {
-        self.probe(edge) == Some(Probe::Counts(edge))
+        self.note(Read::Edge(edge));
+        self.probe_unobserved(edge) == Some(Probe::Counts(edge))
     }
 
     /// Whether `from` has no edge of these `relations`, not even one that has ended. It takes one read.
     pub fn stores_none(self, space: Space, from: Id, relations: &[Relation]) -> bool {
+        relations.iter().for_each(|&it| self.note(Read::Set(it, from, self.concern)));
         let lacks_all = |record: Record<'_>| {
             relations.iter().all(|&relation| intact(record.set(relation)).is_none())
         };
@@ -211,6 +237,11 @@ impl<'a> View<'a> {
 
     /// One read at `first`, unless its set has nothing from there on.
     pub fn probe(self, first: Edge) -> Option<Probe> {
+        self.note(Read::Set(first.relation, first.from, self.concern));
+        self.probe_unobserved(first)
+    }
+
+    fn probe_unobserved(self, first: Edge) -> Option<Probe> {
         intact(self.try_probe(self.stored(first.relation.space(), first.from)?, first))
     }
 
@@ -221,29 +252,45 @@ impl<'a> View<'a> {
 
     /// The time up to which edges have ended.
     pub fn clock(self) -> Expiry {
-        intact(self.state.clock())
+        intact(self.state.now()).clock
     }
 
-    /// Looks up the expiry of each edge that is stored, whether it has ended or not. One that
-    /// follows the last in its set takes a step, and not a search.
+    /// Whether the second deadlines count.
+    pub fn is_committed(self) -> bool {
+        intact(self.state.now()).is_committed
+    }
+
+    /// Looks up the expiry of each edge that is stored, whether it has ended or not.
     pub fn expiries(self) -> impl FnMut(Edge) -> Option<Expiry> + use<'a> {
-        let mut after_last = None;
+        let mut lifetime_of = self.lifetimes();
         move |edge| {
-            let expiry = |(found, expiry)| (found == edge).then_some(expiry);
-            after_last.as_mut().and_then(Iterator::next).and_then(expiry).or_else(|| {
-                let mut onward = self.stored_from(edge);
-                let found = onward.next().and_then(expiry);
-                after_last = found.map(|_| onward);
-                found
-            })
+            self.note(Read::Edge(edge));
+            let lifetime = lifetime_of(edge);
+            lifetime.side(lifetime.is_staged() && self.is_committed())
         }
     }
 
-    /// Like [`edges_from`](Self::edges_from), with expiries, and with the edges that have ended.
-    pub fn stored_from(self, first: Edge) -> impl Iterator<Item = (Edge, Expiry)> + use<'a> {
+    /// Looks up each edge's lifetime. One that follows the last in its set takes a step, and not a
+    /// search.
+    pub fn lifetimes(self) -> impl FnMut(Edge) -> Lifetime + use<'a> {
+        let mut after_last = None;
+        move |edge| {
+            let own = |(found, lifetime)| (found == edge).then_some(lifetime);
+            let found = after_last.as_mut().and_then(Iterator::next).and_then(own).or_else(|| {
+                let mut onward = self.lifetimes_from(edge);
+                let found = onward.next().and_then(own);
+                after_last = found.map(|_| onward);
+                found
+            });
+            found.unwrap_or(Lifetime::ABSENT)
+        }
+    }
+
+    /// Like [`edges_from`](Self::edges_from), with lifetimes, and with the edges that do not count.
+    pub fn lifetimes_from(self, first: Edge) -> impl Iterator<Item = (Edge, Lifetime)> + use<'a> {
         let mut keys = self.keys_from(first);
         std::iter::from_fn(move || intact(keys.as_mut()?.next_stored()))
-            .map(move |it| (Edge::with_key(first.relation, first.from, it.key), it.expiry))
+            .map(move |it| (Edge::with_key(first.relation, first.from, it.key), it.lifetime))
     }
 
     /// The edges of one relation that leave `from`, in order.
@@ -256,15 +303,30 @@ impl<'a> View<'a> {
         self.probes_from(first).filter_map(Probe::edge)
     }
 
-    /// The reads that those take.
+    /// The same, as far as they have the target of `first`.
+    pub fn run_from(self, first: Edge) -> impl Iterator<Item = Edge> + use<'a> {
+        self.note(Read::Run(first, self.concern));
+        self.scan(first).filter_map(Probe::edge).take_while(move |it| it.to == first.to)
+    }
+
+    /// The reads that [`edges_from`](Self::edges_from) takes.
     pub fn probes_from(self, first: Edge) -> impl Iterator<Item = Probe> + use<'a> {
+        self.note(Read::Set(first.relation, first.from, self.concern));
+        self.scan(first)
+    }
+
+    fn scan(self, first: Edge) -> impl Iterator<Item = Probe> + use<'a> {
+        let observer = self.observer();
         let edge = move |key| Edge::with_key(first.relation, first.from, key);
         let is_overridden = self.overrides(first.relation);
         let mut keys = self.keys_from(first);
         let mut next = first.key();
         std::iter::from_fn(move || {
+            if observer.is_some_and(|it| !it.allows_step()) {
+                return None;
+            }
             if is_overridden {
-                return self.probe(edge(next)).inspect(|probe| next = probe.next());
+                return self.probe_unobserved(edge(next)).inspect(|probe| next = probe.next());
             }
             intact(keys.as_mut()?.next()).map(|key| Probe::Counts(edge(key)))
         })

@@ -153,6 +153,7 @@ impl Writer {
             forward: None,
             footprint,
             tracker: None,
+            lens: None,
         }
     }
 

@@ -9,6 +9,7 @@ mod fresh;
 mod lookups;
 mod preview;
 mod removals;
+mod staging;
 mod stores;
 mod tombstones;
 
@@ -17,21 +18,22 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
-use inforce_index::{Delta, Edge, Expiry, Id, Pinned, Relation, Space, View};
+use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Pinned, Relation, Space, View};
 
 use self::fresh::FreshNames;
 use self::lookups::look_up;
 pub(crate) use self::preview::Preview;
+pub(crate) use self::staging::Draft;
 use crate::effects::{Ending, Implication};
-use crate::expiries::Expiries;
 use crate::fact::kind_of;
-use crate::names::{Names, mentioned_by};
+use crate::names::Names;
 use crate::reads::prefetched;
 use crate::request::Op;
 use crate::safeguards::{Kept, kept_locked_out};
+use crate::stage::Touch;
 use crate::stores::Stores;
 use crate::suspensions::{self, covered};
-use crate::{Effects, Fact, Threads};
+use crate::{Effects, Fact};
 
 /// Stands for the change of a step that no change asked for, and that no receipt tells of.
 const UNASKED: u32 = u32::MAX;
@@ -78,8 +80,29 @@ pub(crate) struct Batch<'a> {
     new_clock: Option<Expiry>,
     /// How many changes have been pushed.
     changes: u32,
-    is_preview: bool,
-    pub(crate) threads: Threads,
+    pub(crate) mode: Mode,
+}
+
+/// What a batch is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Mode {
+    /// One entry applies it.
+    Apply,
+    /// A receipt reads it.
+    Preview,
+    /// It is staged, and its commit may end this many sets.
+    Stage { ended_sets: usize },
+}
+
+/// What a batch has come to, for the ledger to publish.
+pub(crate) struct Finished {
+    pub(crate) differences: Vec<Difference>,
+    /// The names that it has taken ids for, each with one mention that is still to be released.
+    pub(crate) fresh: Vec<(Space, Id, Box<str>)>,
+    /// The sets that end and the clock, and what those touch.
+    pub(crate) delta: Delta,
+    pub(crate) touches: Vec<Touch>,
+    pub(crate) effects: Effects,
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +112,7 @@ pub(crate) struct Step {
     /// The index of the change that took this step, or [`UNASKED`].
     pub(crate) change: u32,
     /// Whether that change asks for just this.
-    is_spelled: bool,
+    pub(crate) is_spelled: bool,
 }
 
 /// Until when an edge is there, if it is.
@@ -99,10 +122,12 @@ const PRESENT: Presence = Some(Expiry::NEVER);
 
 /// An edge that the index must store or show otherwise than it does.
 #[derive(Clone, Copy)]
-struct Difference {
-    edge: Edge,
+pub(crate) struct Difference {
+    pub(crate) edge: Edge,
+    pub(crate) stored: Lifetime,
+    /// The side of that which counts.
     before: Option<Expiry>,
-    after: Option<Expiry>,
+    pub(crate) after: Option<Expiry>,
     /// Whether a reader saw it before.
     was_there: bool,
 }
@@ -138,8 +163,7 @@ impl<'a> Batch<'a> {
             steps_filed: 0,
             offboarded: Vec::new(),
             changes: 0,
-            is_preview: false,
-            threads: Threads::One,
+            mode: Mode::Apply,
         }
     }
 
@@ -149,6 +173,17 @@ impl<'a> Batch<'a> {
         &mut self,
         ops: &[Op<'a>],
         unix_ms: u64,
+        reverse: impl FnOnce() -> Pinned,
+    ) {
+        self.extend_with(ops, unix_ms, kept_locked_out(self.view, ops), reverse);
+    }
+
+    /// The same, given whom they keep locked out.
+    pub(crate) fn extend_with(
+        &mut self,
+        ops: &[Op<'a>],
+        unix_ms: u64,
+        kept: Vec<Kept<'_>>,
         reverse: impl FnOnce() -> Pinned,
     ) {
         if ops.iter().any(|op| matches!(op, Op::RevokeAll { .. })) {
@@ -161,12 +196,12 @@ impl<'a> Batch<'a> {
         // These come before the first of `ops`, any of which may undo them.
         self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
-        let mut kept = kept_locked_out(self.view, ops).into_iter().peekable();
+        let mut kept = kept.into_iter().peekable();
         self.steps.reserve(ops.len() * (1 + self.stores.bindings.len()));
         let mut turns = ops.iter().enumerate();
         // No change in a batch alters which stores and labels there are.
         let stores = self.stores.clone();
-        self.threads.pipe(look_up(self.view, &stores, ops), |lookups| {
+        for lookups in look_up(self.view, &stores, ops, self.mode == Mode::Preview) {
             for (lookup, (index, op)) in lookups.into_iter().zip(&mut turns) {
                 while let Some(Kept { name, .. }) = kept.next_if(|it| it.change == index) {
                     self.suspension(&name, PRESENT);
@@ -174,7 +209,7 @@ impl<'a> Batch<'a> {
                 let edge = lookup.map(|it| self.edge_of(it));
                 self.push(op, edge, unix_ms);
             }
-        });
+        }
     }
 
     pub(crate) fn add(&mut self, edge: Edge) {
@@ -190,46 +225,45 @@ impl<'a> Batch<'a> {
         self.step(edge, None);
     }
 
-    /// Settles the expiries and the ids, and returns what the index must apply and what that does.
-    pub(crate) fn finish(mut self, expiries: &mut Expiries) -> (Delta, Effects) {
+    /// What the index must apply, and what that does.
+    pub(crate) fn finish(mut self) -> Finished {
         let steps = self.last_steps();
-        let times = steps.iter().map(|it| (it.edge, it.outcome.and_then(Expiry::expiry)));
-        self.threads.join(|| expiries.assign(times), || self.settle(&steps)).1
+        self.finish_with(&steps)
     }
 
-    /// What the last `steps` come to.
-    fn settle(mut self, steps: &[Step]) -> (Delta, Effects) {
+    /// The same, given its [last steps](Self::last_steps).
+    pub(crate) fn finish_with(mut self, steps: &[Step]) -> Finished {
         let differences = self.differences(steps);
-        let mut changed = Vec::with_capacity(differences.len());
-        changed.extend(differences.iter().filter_map(Difference::change));
-        let mut effects = effects(self.changes, steps, &changed);
-        self.imply_tombstones(&changed, &mut effects);
-        self.imply_rewrites(&changed, &mut effects);
+        let mut effects = self.effects(steps, &differences);
         if let Some(facts) = self.restructured.take() {
             effects.effective.fill(true);
             effects.of_stores = facts;
         }
         self.dropped_labels.iter().for_each(|label| _ = self.stores.labels.remove(label));
-        let mut delta = self.end(&mut effects);
-        let edges = || delta.merge(differences.iter().map(|it| (it.edge, it.after)).collect());
-        let ((), names) = self.threads.join(edges, || self.settle_names(&differences));
-        delta.merge(names);
-        (delta, effects)
+        let sets = self.ended_sets.keys().map(|&(relation, owner)| Touch::Set(relation, owner));
+        let clock = self.new_clock.filter(|&it| it != Expiry::ENDED).map(|_| Touch::Clock);
+        let touches = sets.chain(clock).collect();
+        let delta = self.end(&mut effects);
+        let fresh = self.fresh.into_names().map(|(space, id, name)| (space, id, name.into()));
+        Finished { differences, fresh: fresh.collect(), delta, touches, effects }
     }
 
-    /// The names that come and go with these `differences`.
-    fn settle_names(self, differences: &[Difference]) -> Delta {
-        let mut delta = Delta::default();
-        // Only once every new mention is counted can a name be seen to have none left.
-        let added = differences.iter().filter(|it| it.before.is_none() && it.after.is_some());
-        added.for_each(|it| self.names.mention_all(it.edge));
-        let removed = differences.iter().filter(|it| it.before.is_some() && it.after.is_none());
-        let mentions = removed.flat_map(|it| mentioned_by(it.edge));
-        let unused = mentions.filter(|it| self.names.release(it.0, it.1));
-        delta.set_names(unused.map(|(space, id)| (space, id, None)));
-        let fresh = self.fresh.into_names().filter(|it| !self.names.release(it.0, it.1));
-        delta.set_names(fresh.map(|(space, id, name)| (space, id, Some(name.into()))));
-        delta
+    /// Gives back the ids that it has taken. Its stores must be dropped.
+    pub(crate) fn abandon(self) {
+        for (space, id, _) in self.fresh.iter() {
+            self.names.release(space, id);
+            self.names.free(space, id);
+        }
+    }
+
+    /// What a reader sees of the `differences` that the last `steps` make.
+    fn effects(&self, steps: &[Step], differences: &[Difference]) -> Effects {
+        let mut changed = Vec::with_capacity(differences.len());
+        changed.extend(differences.iter().filter_map(Difference::change));
+        let mut effects = effects(self.changes, steps, &changed);
+        self.imply_tombstones(&changed, &mut effects);
+        self.imply_rewrites(&changed, &mut effects);
+        effects
     }
 
     /// `edge` is the one that `op` spells out. A tuple has none if its store lacks its label.
@@ -274,7 +308,7 @@ impl<'a> Batch<'a> {
         self.changes += 1;
     }
 
-    fn last_steps(&mut self) -> Vec<Step> {
+    pub(crate) fn last_steps(&mut self) -> Vec<Step> {
         let mut steps = std::mem::take(&mut self.steps);
         steps.splice(..0, self.spared.drain(..).map(Step::unasked));
         keep_the_last(&mut steps);
@@ -294,11 +328,12 @@ impl<'a> Batch<'a> {
         let owner = |step: &&Step| (step.edge.relation.space(), step.edge.from);
         let mut differences = Vec::with_capacity(steps.len());
         let steps = prefetched(self.view, steps.iter(), owner);
-        let mut stored = self.view.expiries();
+        let mut lifetime_of = self.view.lifetimes();
         let all = steps.map(|&Step { edge, outcome, .. }| {
-            let before = stored(edge);
+            let stored = lifetime_of(edge);
+            let before = stored.side(stored.is_staged() && self.view.is_committed());
             let was_there = self.was_there(edge, before);
-            Difference { edge, before, after: outcome, was_there }
+            Difference { edge, stored, before, after: outcome, was_there }
         });
         let ends = |edge: Edge| self.ended_sets.contains_key(&(edge.relation, edge.from));
         let differs = |it: &Difference| it.before != it.after || it.change().is_some();
@@ -416,8 +451,13 @@ impl<'a> Batch<'a> {
         self.view.id(space, name).unwrap_or_else(|| self.fresh_id(space, name.to_owned().into()))
     }
 
-    /// The id of a name that the state does not have.
+    /// The id of a name that the state does not have, unless a stage has brought it.
     fn fresh_id(&mut self, space: Space, name: Cow<'a, str>) -> Id {
+        if self.mode != Mode::Preview
+            && let Some(id) = self.view.hidden_id(space, &name)
+        {
+            return id;
+        }
         self.fresh.id_or_take(space, name, || self.names.take(space))
     }
 }
@@ -429,6 +469,11 @@ impl Step {
 }
 
 impl Difference {
+    /// Dropping an edge that has ended touches nothing.
+    pub(crate) fn touch(&self) -> Option<Touch> {
+        (self.was_there || self.after.is_some()).then_some(Touch::Edge(self.edge, !self.was_there))
+    }
+
     /// The edge and whether it is there afterwards, if a reader sees it come or go.
     fn change(&self) -> Option<(Edge, bool)> {
         (self.was_there != self.after.is_some()).then_some((self.edge, !self.was_there))

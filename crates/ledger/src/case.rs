@@ -1,7 +1,6 @@
 //! Names without regard to letter case, which is how an identity provider compares them.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::thread;
 
@@ -14,6 +13,7 @@ use unicase::UniCase;
 
 use crate::Ledger;
 use crate::reads::{checked_name, name_of, prefetched};
+use crate::sorted_map::SortedMap;
 
 /// The one spelling that stands for `text` in any case, with its accents composed or not: Unicode's
 /// canonical caseless match. For nearly every name that is its lower case.
@@ -51,10 +51,12 @@ pub fn fold_subject(name: &str) -> Cow<'_, str> {
 /// snapshot.
 #[derive(Default)]
 pub(crate) struct CaseIndex {
-    entries: BTreeSet<Entry>,
+    entries: SortedMap<Entry, ()>,
     /// A hash of each name that is deactivated, and of some that were. It spares a large write a cache
     /// miss for each name with a capital.
     leavers: HashSet<u32>,
+    /// A fork goes without those.
+    is_fork: bool,
     hasher: RandomState,
 }
 
@@ -86,35 +88,42 @@ impl CaseIndex {
                 Vec::from_iter((0..BUILDING_THREADS).map(|nth| scope.spawn(move || part(nth))));
             parts.into_iter().map(|it| it.join().expect("folding names cannot fail")).unzip()
         });
-        index.entries = entries.into_iter().flatten().collect();
+        let mut entries = Vec::from_iter(entries.into_iter().flatten().map(|it| (it, Some(()))));
+        entries.sort();
+        index.entries.assign(&entries, |_, _, _| ());
         index.leavers = leavers.into_iter().flatten().collect();
         index
     }
 
-    /// Notes whom `delta`, which `view` has, has deactivated.
-    pub(crate) fn note_leavers(&mut self, view: View<'_>, delta: &Delta) {
+    pub(crate) fn fork(&self) -> Self {
+        let (entries, hasher) = (self.entries.clone(), self.hasher.clone());
+        Self { entries, leavers: HashSet::default(), is_fork: true, hasher }
+    }
+
+    /// Notes whom these `edges`, which `view` has or has staged, deactivate.
+    pub(crate) fn note_leavers(
+        &mut self,
+        view: View<'_>,
+        edges: impl Iterator<Item = (Edge, bool)>,
+    ) {
         let Some(deactivated) = view.id(Space::Subject, DEACTIVATED) else { return };
-        for (edge, is_added) in delta.edges() {
+        for (edge, is_added) in edges {
             if is_added && edge.relation == Relation::Groups && edge.to == deactivated {
                 self.leavers.insert(self.hash(&name_of(view, Space::Subject, edge.from)));
             }
         }
     }
 
-    /// The entries of the names that `delta` takes out of `view`.
-    pub(crate) fn freed_by(&self, view: View<'_>, delta: &Delta) -> Vec<Entry> {
+    /// Takes in the names that `delta` is about to give to `view`, and to take from it.
+    pub(crate) fn follow(&mut self, view: View<'_>, delta: &Delta) {
         let freed =
-            subjects(delta).take_while(|_| !self.entries.is_empty()).filter(|it| it.1.is_none());
-        self.entries_of(view, freed.map(|(id, _)| id), |_, _| ())
-    }
-
-    pub(crate) fn follow(&mut self, delta: &Delta, freed: &[Entry]) {
-        freed.iter().for_each(|entry| _ = self.entries.remove(entry));
-        let mut added =
-            Vec::from_iter(subjects(delta).filter_map(|(id, name)| self.entry(id, name?)));
-        // In order, so that each search finds its nodes in the CPU's cache.
-        added.sort_unstable();
-        self.entries.extend(added);
+            subjects(delta).take_while(|_| self.entries.len() > 0).filter(|it| it.1.is_none());
+        let freed = self.entries_of(view, freed.map(|(id, _)| id), |_, _| ());
+        let added =
+            subjects(delta).filter_map(|(id, name)| Some((self.entry(id, name?)?, Some(()))));
+        let mut changes = Vec::from_iter(freed.into_iter().map(|it| (it, None)).chain(added));
+        changes.sort_unstable();
+        self.entries.assign(&changes, |_, _, _| ());
     }
 
     fn entries_of(
@@ -149,7 +158,8 @@ fn subjects(delta: &Delta) -> impl Iterator<Item = (Id, Option<&str>)> {
 impl Ledger {
     /// Whether `name` has joined [`DEACTIVATED`] itself. It is quick to say no.
     pub fn is_deactivated(&self, name: &str) -> bool {
-        self.case_index.leavers.contains(&self.case_index.hash(name))
+        let CaseIndex { leavers, is_fork, .. } = &self.case_index;
+        (*is_fork || leavers.contains(&self.case_index.hash(name)))
             && self.is_member(name, DEACTIVATED)
     }
 
@@ -160,8 +170,10 @@ impl Ledger {
         let hash = self.case_index.hash(&folded);
         let plain =
             (folded != name && self.knows_subject(&folded)).then(|| Name::new(&*folded).ok());
-        let entries = self.case_index.entries.range((hash, Id(0))..=(hash, Id(u32::MAX)));
-        let names = entries.map(move |&(_, id)| checked_name(view, Space::Subject, id));
+        let entries = self.case_index.entries.onward((hash, Id(0))).map(|(entry, ())| entry);
+        let ids = entries.take_while(move |it| it.0 == hash).map(|(_, id)| id);
+        let ids = ids.filter(move |&id| !view.hides(Space::Subject, id));
+        let names = ids.map(move |id| checked_name(view, Space::Subject, id));
         names
             .filter(move |it| it.as_str() != name && fold_subject(it) == folded)
             .chain(plain.flatten())

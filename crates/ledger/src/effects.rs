@@ -1,6 +1,7 @@
 //! What one position really added and removed, by name, for the audit trail.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use foldhash::HashMap;
 use inforce_api::FactKind;
@@ -100,12 +101,31 @@ pub struct Effects {
     pub(crate) states: Option<[Pinned; 2]>,
     /// The facts about stores and models, which are no edges.
     pub(crate) of_stores: Vec<(Fact<String>, bool)>,
+    /// Those of a stage's steps, and how many those are. They take in `effective`.
+    pub(crate) later: Option<(Box<Later>, usize)>,
 }
 
+type Later = LazyLock<Effects, Box<dyn FnOnce() -> Effects + Send>>;
+
 impl Effects {
+    /// The same, with the effects of so many `steps` more, which whoever first asks works out.
+    pub(crate) fn with_later(
+        mut self,
+        steps: usize,
+        work: impl FnOnce() -> Self + Send + 'static,
+    ) -> Self {
+        let own = std::mem::take(&mut self.effective);
+        let work = move || {
+            let mut later = work();
+            later.effective.iter_mut().zip(own).for_each(|(it, own)| *it |= own);
+            later
+        };
+        Self { later: Some((Box::new(Later::new(Box::new(work))), steps)), ..self }
+    }
+
     /// For each change, whether it added or removed [the fact that it spells out](crate::Op::fact).
     pub fn effective(&self) -> &[bool] {
-        &self.effective
+        self.later.as_ref().map_or(&self.effective, |(later, _)| &later.effective)
     }
 
     /// The other facts that were added or removed, such as those that `revoke_all` took.
@@ -114,7 +134,8 @@ impl Effects {
         let mut names = vec![String::new()];
         let mut places = HashMap::default();
         let ended = self.endings.iter().flat_map(|it| it.implications(before.view(), after.view()));
-        let implied = self.implied.iter().copied().chain(ended);
+        let later = self.later.iter().flat_map(|(later, _)| &later.implied);
+        let implied = self.implied.iter().chain(later).copied().chain(ended);
         let facts = implied.map(|Implication { kind, edge, added }| {
             let view = if added { after } else { before }.view();
             let place = |(space, id)| {
@@ -143,7 +164,7 @@ impl Effects {
 
     /// Whether the position had no change, and added and removed no fact.
     pub fn is_empty(&self) -> bool {
-        self.effective.is_empty() && !self.implies_any()
+        self.effective.is_empty() && self.later.is_none() && !self.implies_any()
     }
 
     pub(crate) fn implies_any(&self) -> bool {
@@ -152,6 +173,10 @@ impl Effects {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.effective.len() + size_of_val(&self.implied[..]) + size_of_val(&self.endings[..])
+        let later = self.later.as_ref().map_or(0, |(_, steps)| steps * size_of::<Implication>());
+        self.effective.len()
+            + size_of_val(&self.implied[..])
+            + size_of_val(&self.endings[..])
+            + later
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::thread;
 
 use inforce_index::{Delta, Verdict, View, WriteError, Writer};
@@ -12,37 +13,45 @@ use crate::batch::Batch;
 use crate::case::CaseIndex;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
-use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable};
+use crate::fuel::{FUEL_PER_EDGE, Fuel};
+use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
+use crate::index::Index;
+use crate::name_set::NameSet;
 use crate::names::Names;
-use crate::parents::Parents;
 use crate::queries::LongLists;
 use crate::reads::edge_of;
 use crate::region::new_region;
-use crate::request::{Op, Precondition, Request, Triple};
+use crate::request::{Heading, Op, Precondition, Request, Triple};
 use crate::reverse::Reverse;
 use crate::search_cache::SearchCache;
-use crate::size::name_bytes_after;
+use crate::size::MOST;
 use crate::snapshot::OwnPart;
+use crate::stage::{Findings, Stage, Watches};
 use crate::stores::Stores;
-use crate::{Effects, Hazard, Objection, Pin, Snapshot, Threads};
+use crate::{Effects, Hazard, Objection, Pin, Snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
     position: Position,
-    pub(crate) index: Writer,
+    pub(crate) index: Index,
     pub(crate) reverse: Reverse,
-    pub(crate) parents: Parents,
     pub(crate) names: Names,
     /// The names' part of the [size](Self::size).
     pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
-    search_cache: SearchCache,
+    pub(crate) search_cache: SearchCache,
     long_lists: LongLists,
     pub(crate) case_index: CaseIndex,
     pub(crate) expiries: Expiries,
     clock: LogClock,
     pub(crate) idempotency: IdempotencyTable,
-    effects: Effects,
+    pub(crate) effects: Effects,
+    pub(crate) stage: Option<Stage>,
+    pub(crate) watches: Watches,
+    /// That of the entry which is being applied.
+    pub(crate) fuel: Option<Arc<Fuel>>,
+    /// [`MOST`], except in tests.
+    pub(crate) most: [(u32, u64); 2],
 }
 
 /// The outcome of a request.
@@ -89,9 +98,8 @@ impl Ledger {
     ) -> Result<Self, Error> {
         Ok(Self {
             position: Position::ZERO,
-            index: new_region()?,
+            index: Index::new(new_region()?),
             reverse: Reverse::new(new_region()?),
-            parents: Parents::default(),
             names: Names::default(),
             name_bytes: 0,
             stores: Stores::default(),
@@ -102,46 +110,89 @@ impl Ledger {
             clock: LogClock::default(),
             idempotency: IdempotencyTable::new(),
             effects: Effects::default(),
+            stage: None,
+            watches: Watches::default(),
+            fuel: None,
+            most: MOST,
         })
+    }
+
+    /// A ledger that stays at this position, and can be read on another thread. It copies next to
+    /// nothing, and must not be changed. Of the idempotency keys it has only `id` of `actor`.
+    pub fn fork(&self, actor: &str, id: &str) -> Self {
+        let mut idempotency = IdempotencyTable::new();
+        self.idempotency.find(Key::of(actor, id)).inspect(|&it| idempotency.remember(it));
+        Self {
+            position: self.position,
+            index: self.index.fork(),
+            reverse: self.reverse.fork(),
+            names: self.names.fork(),
+            name_bytes: self.name_bytes,
+            stores: self.stores.clone(),
+            search_cache: self.search_cache.clone(),
+            long_lists: LongLists::default(),
+            case_index: self.case_index.fork(),
+            expiries: self.expiries.clone(),
+            clock: self.clock,
+            idempotency,
+            effects: Effects::default(),
+            stage: self.stage.clone(),
+            watches: Watches::default(),
+            fuel: None,
+            most: self.most,
+        }
     }
 
     /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
     /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
-        let OwnPart { position, clock, name_bytes, expiries, attempts, mentions, mut stores } =
-            OwnPart::read(&mut from)?;
+        let OwnPart {
+            position,
+            clock,
+            name_bytes,
+            expiries,
+            attempts,
+            mentions,
+            mut stores,
+            stage,
+        } = OwnPart::read(&mut from)?;
         thread::scope(|scope| {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
             let mut index = new_region()?;
             index.load(&mut from, position)?;
             stores.recall_supplied(index.view());
             let loaded = index.pin();
-            let counting = scope.spawn(move || Parents::of(loaded.view()));
-            let loaded = index.pin();
             let folding = scope.spawn(move || CaseIndex::of(loaded.view()));
             let mut reverse = Reverse::load(from)?;
             reverse.forward = stores.remains.has_sets().then(|| index.pin());
-            let parents = counting.join().expect("counting children cannot fail");
-            let names = Names::of(mentions);
+            let names =
+                Names::of(mentions, stage.as_ref().map_or(&NameSet::default(), |it| &it.spare));
             let idempotency = indexing.join().expect("indexing the keys cannot fail");
             let mut search_cache = SearchCache::default();
             let effects = Effects::default();
             search_cache.follow(index.view(), &Delta::default());
+            let mut case_index = folding.join().expect("folding names cannot fail");
+            case_index.note_leavers(index.view(), stage.iter().flat_map(Stage::joins));
+            let mut index = Index::new(index);
+            index.hide(stage.as_ref().map(|it| &it.hidden));
             Ok(Self {
                 position,
                 index,
                 reverse,
-                parents,
                 names,
                 name_bytes,
                 stores,
                 search_cache,
+                case_index,
                 long_lists: LongLists::default(),
-                case_index: folding.join().expect("folding names cannot fail"),
                 expiries,
                 clock,
                 idempotency,
                 effects,
+                stage,
+                watches: Watches::default(),
+                fuel: None,
+                most: MOST,
             })
         })
     }
@@ -179,39 +230,56 @@ impl Ledger {
         unix_ms: u64,
         request: &Request<'_>,
     ) -> Result<(Outcome, Delta), Error> {
-        self.apply_on(Threads::One, position, unix_ms, request, || ())
+        let applied = self.apply_with(position, unix_ms, request, None, |_| ())?;
+        Ok(applied.expect("only `apply_with` is for a ledger that has been given fuel"))
     }
 
-    /// The same on so many `threads`. If the request applies, `meanwhile` runs while the index takes
-    /// it in.
-    pub fn apply_on(
+    /// The same, with the `findings` of its search if that has been done. If the request applies,
+    /// `before` sees the state just before it. If the fuel runs out, nothing happens.
+    pub fn apply_with(
         &mut self,
-        threads: Threads,
         position: Position,
         unix_ms: u64,
         request: &Request<'_>,
-        meanwhile: impl FnOnce() + Send,
-    ) -> Result<(Outcome, Delta), Error> {
+        findings: Option<&Findings>,
+        before: impl FnOnce(&Self),
+    ) -> Result<Option<(Outcome, Delta)>, Error> {
         self.pass(position);
         let created = request.created(position);
         // An id that this position gives may have been chosen earlier, as by an import.
         let clashes = created.as_ref().is_some_and(|id| self.is_taken(&request.changes[0], id));
         let clash = clashes.then_some(Objection { hazard: Hazard::IdTaken, change: 0 });
-        let outcome =
-            self.judge(request, clash.map_or(FirstOutcome::Applied, FirstOutcome::refused));
-        if outcome != Outcome::Applied {
-            return Ok((outcome, Delta::default()));
-        }
-        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
-        batch.threads = threads;
-        match &request.changes[..] {
-            [op] if op.stands_alone() => {
+        let outcome = clash.map_or(FirstOutcome::Applied, FirstOutcome::refused);
+        let attempt = match self.attempt(&request.heading(), outcome) {
+            Ok(attempt) if attempt.outcome == FirstOutcome::Applied => attempt,
+            other => return Ok(Some((self.conclude(other), Delta::default()))),
+        };
+        let mut stores = self.stores.clone();
+        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut stores);
+        let reverse = || self.reverse.pin();
+        match (&request.changes[..], findings) {
+            ([op], _) if op.stands_alone() => {
+                // The limits on a model bound this.
+                self.fuel.iter().for_each(|fuel| fuel.close());
                 batch.restructure(op, created.as_deref().unwrap_or_default(), unix_ms);
             }
-            changes => batch.extend(changes, unix_ms, || self.reverse.pin()),
+            (changes, Some(findings)) => {
+                batch.extend_with(changes, unix_ms, findings.kept(), reverse)
+            }
+            (changes, None) => batch.extend(changes, unix_ms, reverse),
         }
-        let finished = batch.finish(&mut self.expiries);
-        Ok((outcome, self.publish_on(threads, finished, meanwhile)?))
+        let steps = batch.last_steps();
+        if let Some(fuel) = &self.fuel {
+            if !fuel.spend(steps.len() * FUEL_PER_EDGE) {
+                batch.abandon();
+                return Ok(None);
+            }
+            fuel.close();
+        }
+        let finished = batch.finish_with(&steps);
+        before(self);
+        self.stores = stores;
+        Ok(Some((self.conclude(Ok(attempt)), self.publish(finished)?)))
     }
 
     /// Applies the changes of an [opening](Self::opening), which has no idempotency key here.
@@ -224,7 +292,7 @@ impl Ledger {
         self.pass(position);
         let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
         batch.extend(changes, unix_ms, || self.reverse.pin());
-        let finished = batch.finish(&mut self.expiries);
+        let finished = batch.finish();
         self.publish(finished)
     }
 
@@ -242,14 +310,35 @@ impl Ledger {
         request: &Request<'_>,
         objection: Objection,
     ) -> Outcome {
+        let outcome = self.refuse_heading(position, &request.heading(), objection);
+        if outcome.must_wait() && objection.hazard == Hazard::Copying {
+            self.start_copying(&request.changes);
+        }
+        outcome
+    }
+
+    /// The same for a request that changes no model.
+    pub fn refuse_heading(
+        &mut self,
+        position: Position,
+        heading: &Heading<'_>,
+        objection: Objection,
+    ) -> Outcome {
         self.pass(position);
-        if objection.hazard.is_passing() && self.idempotency.find(request.key()).is_none() {
-            if objection.hazard == Hazard::Copying {
-                self.start_copying(&request.changes);
-            }
+        if objection.hazard.is_passing() && self.idempotency.find(heading.key).is_none() {
             return Outcome::Refused(objection);
         }
-        self.judge(request, FirstOutcome::refused(objection))
+        self.judge(heading, FirstOutcome::refused(objection))
+    }
+
+    /// Whether the key of `request` is remembered.
+    pub fn has_key_of(&self, request: &Request<'_>) -> bool {
+        self.idempotency.find(request.key()).is_some()
+    }
+
+    /// The outcome that a request with this key has had, if that is still remembered.
+    pub fn recall(&self, heading: &Heading<'_>) -> Option<Outcome> {
+        self.idempotency.find(heading.key).map(|first| first.repeated(heading.fingerprint))
     }
 
     /// The outcome that the request would have at the next position. Nothing is remembered.
@@ -259,14 +348,9 @@ impl Ledger {
         }
         let objection = objection.filter(|it| it.hazard != Hazard::Copying);
         let outcome = objection.map_or(FirstOutcome::Applied, FirstOutcome::refused);
-        self.unless_precondition_fails(request, outcome).rejection().unwrap_or(Outcome::Applied)
-    }
-
-    /// Where this very request was applied, if its id is still remembered.
-    pub fn applied_at(&self, request: &Request<'_>) -> Option<Position> {
-        let first = self.idempotency.find(request.key())?;
-        (first.outcome == FirstOutcome::Applied && first.fingerprint == request.fingerprint())
-            .then_some(first.position)
+        self.unless_precondition_fails(&request.preconditions, outcome)
+            .rejection()
+            .unwrap_or(Outcome::Applied)
     }
 
     /// The Unix time, in milliseconds, of the first expiry that has not been applied.
@@ -279,7 +363,7 @@ impl Ledger {
         self.pass(position);
         let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
         batch.expire(&self.expiries, unix_ms);
-        let finished = batch.finish(&mut self.expiries);
+        let finished = batch.finish();
         self.publish(finished)
     }
 
@@ -310,8 +394,7 @@ impl Ledger {
         }
     }
 
-    /// The whole ledger. Taking it copies 4 bytes for each name, and waits for nothing: a snapshot
-    /// follows most large requests, while the reverse index is still catching up with them.
+    /// The whole ledger. Taking it copies next to nothing, and waits for nothing.
     pub fn snapshot(&self) -> Snapshot {
         let attempts = self.idempotency.attempts().clone();
         let mentions = self.names.mentions();
@@ -325,65 +408,49 @@ impl Ledger {
             expiries: self.expiries.by_grant().clone(),
             attempts,
             mentions,
+            stage: self.stage.clone(),
         }
     }
 
     /// Decides the request's outcome, and stores it under the idempotency key. The outcome is
     /// `outcome` if the key is new and the preconditions hold.
-    fn judge(&mut self, request: &Request<'_>, outcome: FirstOutcome) -> Outcome {
+    pub(crate) fn judge(&mut self, heading: &Heading<'_>, outcome: FirstOutcome) -> Outcome {
+        let attempt = self.attempt(heading, outcome);
+        self.conclude(attempt)
+    }
+
+    /// The first half of that. It fails with what a repeat is told.
+    fn attempt(
+        &mut self,
+        heading: &Heading<'_>,
+        outcome: FirstOutcome,
+    ) -> Result<Attempt, Outcome> {
         let log_seconds = self.clock.seconds();
         self.idempotency.forget_old(log_seconds);
-        let key = request.key();
-        let fingerprint = request.fingerprint();
-        if let Some(first) = self.idempotency.find(key) {
-            return first.repeated(fingerprint);
+        if let Some(outcome) = self.recall(heading) {
+            return Err(outcome);
         }
-        let position = self.position;
-        let outcome = self.unless_precondition_fails(request, outcome);
-        self.idempotency.remember(Attempt { key, fingerprint, position, log_seconds, outcome });
-        outcome.rejection().unwrap_or(Outcome::Applied)
+        let Heading { key, fingerprint, preconditions } = *heading;
+        let outcome = self.unless_precondition_fails(preconditions, outcome);
+        Ok(Attempt { key, fingerprint, position: self.position, log_seconds, outcome })
     }
 
-    fn unless_precondition_fails(&self, request: &Request<'_>, or: FirstOutcome) -> FirstOutcome {
-        let failed = first_failure(self.index.view(), &request.preconditions);
-        failed.map_or(or, FirstOutcome::PreconditionFailed)
-    }
-
-    pub(crate) fn publish(&mut self, finished: (Delta, Effects)) -> Result<Delta, Error> {
-        self.publish_on(Threads::One, finished, || ())
-    }
-
-    fn publish_on(
-        &mut self,
-        threads: Threads,
-        (delta, effects): (Delta, Effects),
-        meanwhile: impl FnOnce() + Send,
-    ) -> Result<Delta, Error> {
-        let before = effects.implies_any().then(|| self.index.pin());
-        if delta.is_empty() {
-            meanwhile();
-        } else {
-            let view = self.index.view();
-            let count = || name_bytes_after(self.name_bytes, view, &delta);
-            let (name_bytes, encoded) = threads.join(count, || delta.encode());
-            self.name_bytes = name_bytes;
-            let freed = self.case_index.freed_by(view, &delta);
-            let aside = || {
-                meanwhile();
-                self.case_index.follow(&delta, &freed);
-                self.parents.follow(delta.edges());
-                self.reverse.follow(&delta)
-            };
-            let (reverse, index) =
-                threads.join(aside, || self.index.apply(&encoded, self.position));
-            index.and(reverse)?;
-            self.search_cache.follow(self.index.view(), &delta);
-            self.case_index.note_leavers(self.index.view(), &delta);
+    fn conclude(&mut self, attempt: Result<Attempt, Outcome>) -> Outcome {
+        match attempt {
+            Ok(attempt) => {
+                self.idempotency.remember(attempt);
+                attempt.outcome.rejection().unwrap_or(Outcome::Applied)
+            }
+            Err(repeated) => repeated,
         }
-        self.reverse.forward = self.stores.remains.has_sets().then(|| self.index.pin());
-        let states = before.map(|before| [before, self.index.pin()]);
-        self.effects = Effects { states, ..effects };
-        Ok(delta)
+    }
+
+    fn unless_precondition_fails(
+        &self,
+        preconditions: &[Precondition<'_>],
+        or: FirstOutcome,
+    ) -> FirstOutcome {
+        first_failure(self.index.view(), preconditions).map_or(or, FirstOutcome::PreconditionFailed)
     }
 }
 

@@ -3,26 +3,31 @@
 //! A [`Ledger`] turns each request of the log into a [`Delta`](inforce_index::Delta) for the
 //! caches. It reads no clock and does no I/O, so the same log gives the same state, down to the ids
 //! of names, on every node. Whatever takes long (snapshots, exports, an administrator's queries)
-//! runs on a [`Pin`] while the ledger goes on.
+//! runs on a [`Pin`] while the ledger goes on. So does the planning of a large request, on a
+//! [fork](Ledger::fork).
 
 mod batch;
 mod case;
 mod clock;
 mod copy;
+mod counts;
 mod effects;
 mod emergency;
 mod expiries;
 mod fact;
+mod fuel;
 #[cfg(test)]
 mod golden;
 mod idempotency;
+mod index;
 mod ledger;
 mod limits;
+mod name_set;
 mod names;
 mod objection;
-mod parents;
 mod pin;
 mod problem;
+mod publish;
 mod queries;
 mod reads;
 mod receipt;
@@ -35,12 +40,12 @@ mod search_cache;
 mod size;
 mod snapshot;
 mod sorted_map;
+mod stage;
 mod stores;
 mod subjects;
 mod subtree;
 mod suspensions;
 mod sweep;
-mod threads;
 
 pub use case::{fold_case, fold_subject};
 pub use effects::{Effects, Implied};
@@ -54,9 +59,10 @@ pub use limits::usersets::{LineageError, may_move_many};
 pub use objection::{Hazard, Objection};
 pub use pin::{PendingPin, Pin};
 pub use receipt::Baseline;
-pub use request::{BadRequest, Op, Precondition, Request, Triple, TupleKey};
+pub use request::{BadRequest, Heading, Op, Precondition, Request, Triple, TupleKey};
 pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;
+pub use stage::{Ending, Findings, Piece, Plan, Watch};
 pub use stores::{
     ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS,
     MAX_LISTED, MAX_MODELS, MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds,
@@ -64,4 +70,3 @@ pub use stores::{
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};
-pub use threads::Threads;

@@ -7,8 +7,11 @@ use std::collections::BTreeMap;
 
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use crate::counts::Counts;
+use crate::name_set::NameSet;
+
 /// For each space, how many times edges mention each id.
-pub(crate) type Mentions = [Vec<u32>; Space::ALL.len()];
+pub(crate) type Mentions = [Counts; Space::ALL.len()];
 
 #[derive(Default)]
 pub(crate) struct Names([Ids; Space::ALL.len()]);
@@ -18,9 +21,11 @@ struct Ids {
     /// How many ids come before those in `mentions`. It is 0 for the ledger's own names.
     skipped: u32,
     /// How many times edges mention each id.
-    mentions: Vec<u32>,
+    mentions: Counts,
     /// The sum of `mentions`.
     total: u64,
+    /// How many ids are not free.
+    taken: u32,
     free: FreeIds,
 }
 
@@ -46,13 +51,33 @@ impl FreeIds {
 }
 
 impl Names {
-    pub(crate) fn of(mentions: Mentions) -> Self {
+    /// No id is free that has a mention, or that is `spare`.
+    pub(crate) fn of(mut mentions: Mentions, spare: &NameSet) -> Self {
+        for (space, id) in spare.iter() {
+            let mentions = &mut mentions[space as usize];
+            (mentions.len()..=id.0 as usize).for_each(|_| mentions.push(0));
+        }
+        let mut spaces = Space::ALL.into_iter();
         Self(mentions.map(|mentions| {
-            let unused = (0..).zip(&mentions).filter(|&(_, &count)| count == 0);
-            let mut free = FreeIds::default();
-            unused.for_each(|(id, _)| free.insert(Id(id)));
-            let total = mentions.iter().copied().map(u64::from).sum();
-            Ids { skipped: 0, mentions, total, free }
+            let space = spaces.next().expect("there is a list for each");
+            let mut ids = Ids::default();
+            for id in (0..mentions.len() as u32).map(Id) {
+                match mentions.get(id.0 as usize) {
+                    0 if !spare.contains(space, id) => ids.free.insert(id),
+                    count => (ids.total, ids.taken) = (ids.total + u64::from(count), ids.taken + 1),
+                }
+            }
+            Ids { mentions, ..ids }
+        }))
+    }
+
+    /// What a fork needs: the sums, and the mentions of labels.
+    pub(crate) fn fork(&self) -> Self {
+        Self(Space::ALL.map(|space| {
+            let Ids { ref mentions, total, taken, .. } = self.0[space as usize];
+            let mentions =
+                if space == Space::Action { mentions.clone() } else { Counts::default() };
+            Ids { mentions, total, taken, ..Ids::default() }
         }))
     }
 
@@ -62,32 +87,31 @@ impl Names {
         Self(Space::ALL.map(|space| Ids { skipped: view.id_limit(space), ..Ids::default() }))
     }
 
-    /// A copy, up to the last id in use, so that it is the same on every node.
+    /// A clone, which shares their memory.
     pub(crate) fn mentions(&self) -> Mentions {
-        self.0.each_ref().map(|Ids { mentions, .. }| {
-            let end = mentions.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
-            mentions[..end].to_vec()
-        })
+        self.0.each_ref().map(|ids| ids.mentions.clone())
     }
 
     /// Takes the lowest unused id. The taker holds one mention of it, and must release that.
     pub(crate) fn take(&mut self, space: Space) -> Id {
-        let Ids { skipped, mentions, total, free } = self.ids(space);
+        let Ids { skipped, mentions, total, taken, free } = self.ids(space);
         *total += 1;
+        *taken += 1;
         let id = free.take_lowest().unwrap_or_else(|| {
             mentions.push(0);
             Id(mentions.len() as u32 - 1)
         });
-        mentions[id.0 as usize] = 1;
+        *mentions.get_mut(id.0 as usize) = 1;
         Id(*skipped + id.0)
     }
 
-    pub(crate) fn mention_all(&mut self, edge: Edge) {
-        for (space, id) in mentioned_by(edge) {
-            let ids = self.ids(space);
-            ids.mentions[id.0 as usize] += 1;
-            ids.total += 1;
-        }
+    /// Adds one mention, and says whether it is the only one.
+    pub(crate) fn mention(&mut self, space: Space, id: Id) -> bool {
+        let Ids { mentions, total, .. } = self.ids(space);
+        *total += 1;
+        let count = mentions.get_mut(id.0 as usize);
+        *count += 1;
+        *count == 1
     }
 
     /// How many times edges mention any name.
@@ -96,19 +120,29 @@ impl Names {
     }
 
     pub(crate) fn mentions_of(&self, space: Space, id: Id) -> u32 {
-        self.0[space as usize].mentions[id.0 as usize]
+        self.0[space as usize].mentions.get(id.0 as usize)
     }
 
-    /// Drops one mention, and says whether it was the last, which frees the id.
+    /// How many ids the fullest space has given out.
+    pub(crate) fn most_taken(&self) -> u32 {
+        self.0.iter().map(|ids| ids.taken).fold(0, u32::max)
+    }
+
+    /// Drops one mention, and says whether it was the last.
     pub(crate) fn release(&mut self, space: Space, id: Id) -> bool {
-        let Ids { mentions, total, free, .. } = self.ids(space);
+        let Ids { mentions, total, .. } = self.ids(space);
         *total -= 1;
-        let count = &mut mentions[id.0 as usize];
+        let count = mentions.get_mut(id.0 as usize);
         *count -= 1;
-        if *count == 0 {
-            free.insert(id);
-        }
         *count == 0
+    }
+
+    /// Lets another name have an id that nothing mentions.
+    pub(crate) fn free(&mut self, space: Space, id: Id) {
+        assert_eq!(self.mentions_of(space, id), 0, "an id that is in use would be freed");
+        let ids = self.ids(space);
+        ids.taken -= 1;
+        ids.free.insert(id);
     }
 
     fn ids(&mut self, space: Space) -> &mut Ids {
@@ -134,7 +168,7 @@ pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Shares
         | Relation::Tombstones => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
-        Relation::Clock | Relation::Departing | Relation::Traits => &[],
+        Relation::Clock | Relation::Departing | Relation::Traits | Relation::Committed => &[],
         Relation::Text => &[Action, Action],
     };
     // The target of a text's edge is only a number.
@@ -152,8 +186,9 @@ mod tests {
         (0..5_000).for_each(|id| assert_eq!(names.take(Space::Subject), Id(id)));
         for id in [4_000, 64, 0, 127, 63, 128, 1] {
             assert!(names.release(Space::Subject, Id(id)));
+            names.free(Space::Subject, Id(id));
         }
-        for mut names in [Names::of(names.mentions()), names] {
+        for mut names in [Names::of(names.mentions(), &NameSet::default()), names] {
             let taken = [(); 9].map(|()| names.take(Space::Subject).0);
             assert_eq!(taken, [0, 1, 63, 64, 127, 128, 4_000, 5_000, 5_001]);
         }

@@ -133,7 +133,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::Copying, Some(Op::Join { .. })) => {
             (Unavailable, "memberships are being copied to a store; send it again, or in parts")
         }
-        (Hazard::Sweeping, _) => (Unavailable, "a large removal is being swept; send it again"),
+        (Hazard::Sweeping, _) => (Unavailable, "a large change is being swept; send it again"),
         (Hazard::LiftsBlock, _) => (
             ProblemKind::LiftsLockout,
             "unbinding removes the memberships from the store, and blocks may depend on them",

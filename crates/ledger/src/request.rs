@@ -32,6 +32,13 @@ pub struct Request<'a> {
     pub changes: Vec<Op<'a>>,
 }
 
+/// What the ledger needs of a request to judge its key and its preconditions.
+pub struct Heading<'a> {
+    pub(crate) key: Key,
+    pub(crate) fingerprint: u64,
+    pub(crate) preconditions: &'a [Precondition<'a>],
+}
+
 /// The three names of a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Triple<'a> {
@@ -186,6 +193,23 @@ impl<'a> Request<'a> {
     pub fn actor_of(encoded: &'a [u8]) -> Result<&'a str, BadRequest> {
         let (_id, actor): (&str, &str) = postcard::from_bytes(encoded)?;
         Ok(actor)
+    }
+
+    /// An encoded request without its changes, how many it has, and the bytes from the first on.
+    pub fn without_changes(encoded: &'a [u8]) -> Result<(Self, usize, &'a [u8]), BadRequest> {
+        let ((id, actor, reason, preconditions, changes), rest) =
+            postcard::take_from_bytes(encoded)?;
+        Ok((Self { id, actor, reason, preconditions, changes: Vec::new() }, changes, rest))
+    }
+
+    /// Its heading, given the [fingerprint](Self::fingerprint) that it has with all its changes.
+    pub fn heading_with(&self, fingerprint: u64) -> Heading<'_> {
+        Heading { key: self.key(), fingerprint, preconditions: &self.preconditions }
+    }
+
+    /// Its heading.
+    pub fn heading(&self) -> Heading<'_> {
+        self.heading_with(self.fingerprint())
     }
 
     /// What `actor` asked for over HTTP.

@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use inforce_index::{Delta, Edge, Expiry, Pinned, WriteError, Writer, read_snapshot};
+use inforce_index::{Delta, Edge, Lens, Lifetime, Pinned, WriteError, Writer, read_snapshot};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -24,17 +24,21 @@ pub(crate) struct Reverse {
     lagging: Mutex<Lagging>,
     /// The state, for as long as it stores edges that have ended and whose reverses have not.
     pub(crate) forward: Option<Pinned>,
+    /// What its pins are read through.
+    pub(crate) lens: Option<Arc<Lens>>,
 }
 
 #[derive(Default)]
 struct Lagging {
     /// Forward edges that the region has not been told of, oldest first.
-    backlog: Vec<(Edge, Option<Expiry>)>,
+    backlog: Vec<(Edge, Lifetime)>,
     /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
     /// Whether that thread is loading a snapshot. Meanwhile the backlog grows past its limit.
     loading: bool,
+    /// All that a fork has.
+    forked: Option<LaterPin>,
 }
 
 /// A pin of the reverse index, which a thread may still be bringing up to date.
@@ -63,7 +67,12 @@ impl Reverse {
     }
 
     fn of(lagging: Lagging) -> Self {
-        Self { lagging: Mutex::new(lagging), forward: None }
+        Self { lagging: Mutex::new(lagging), forward: None, lens: None }
+    }
+
+    /// Waits for nothing, until it is pinned.
+    pub(crate) fn fork(&self) -> Self {
+        Self::of(Lagging { forked: Some(self.pin_later()), ..Lagging::default() })
     }
 
     /// Only copies and verifies the bytes. The thread loads them while the log is replayed.
@@ -90,10 +99,15 @@ impl Reverse {
     /// The reverse of every edge followed so far. Its ids are named by the forward index.
     pub(crate) fn pin(&self) -> Pinned {
         let mut this = self.lagging.lock();
+        if let Some(forked) = &mut this.forked {
+            let pinned = forked.wait();
+            *forked = LaterPin::Ready(pinned.clone());
+            return pinned.through(self.lens.clone());
+        }
         let backlog = std::mem::take(&mut this.backlog);
         let writer = this.take_writer().and_then(|writer| apply(writer, backlog));
         let writer = this.writer.insert(writer.expect("the node is out of memory"));
-        writer.pin().confirmed_by(self.forward.clone())
+        writer.pin().confirmed_by(self.forward.clone()).through(self.lens.clone())
     }
 
     /// The same pin, from a thread if the log would otherwise wait for a long backlog.
@@ -146,8 +160,8 @@ fn spawn<T: Send + 'static>(
 }
 
 /// The region counts its own batches, since one may span many positions of the log.
-fn apply(mut writer: Writer, backlog: Vec<(Edge, Option<Expiry>)>) -> Result<Writer, WriteError> {
-    let reversed = |(edge, expiry): (Edge, _)| Some((edge.reversed()?, expiry));
+fn apply(mut writer: Writer, backlog: Vec<(Edge, Lifetime)>) -> Result<Writer, WriteError> {
+    let reversed = |(edge, lifetime): (Edge, _)| Some((edge.reversed()?, lifetime));
     let delta = Delta::from_iter(backlog.into_iter().filter_map(reversed));
     writer.apply(&delta.encode(), writer.position().next())?;
     Ok(writer)

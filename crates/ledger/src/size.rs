@@ -4,7 +4,7 @@
 //! depends only on the names and edges that there are, and so the log can judge by it.
 
 use inforce_api::DEACTIVATED;
-use inforce_index::{Delta, Edge, Relation, Space, View};
+use inforce_index::{Delta, Edge, Id, Relation, Space, View};
 
 use crate::reads::edge_of;
 use crate::{Ledger, Op, TupleKey, also_covered};
@@ -23,6 +23,12 @@ const NODE_BYTES_PER_EXPIRY: u64 = 192;
 
 /// No change that a scope allows makes edges that mention more names than this, but for a context.
 const MOST_MENTIONS: u64 = 16;
+
+/// The names of one space, and the [size](Ledger::size), from which the state takes only what
+/// protects, and from which it takes only what removes. A region holds 34 GB, and needs room for
+/// what it has replaced. Each step leaves more room than one request can take.
+pub(crate) const MOST: [(u32, u64); 2] =
+    [(Id::LIMIT - (2 << 24), 16_000_000_000), (Id::LIMIT - (1 << 24), 17_000_000_000)];
 
 /// The most that deactivating the user `name` adds to the [size](Ledger::size).
 pub fn deactivation_bytes(name: &str) -> u64 {
@@ -80,9 +86,28 @@ impl Ledger {
     /// About how many bytes a cache needs for this state. It is the same on every node.
     pub fn size(&self) -> u64 {
         let expiries = self.expiries.by_grant().len() as u64;
-        self.name_bytes
-            + self.names.mention_count() * BYTES_PER_MENTION
+        let hidden_bytes = self.stage.as_ref().map_or(0, |it| it.hidden_bytes);
+        let committed = self.stage.as_ref().filter(|_| self.is_sweeping_commit());
+        let pending = committed.map_or(0, |it| it.pending_mentions);
+        self.name_bytes - hidden_bytes
+            + self.names.mention_count().saturating_add_signed(pending) * BYTES_PER_MENTION
             + expiries * BYTES_PER_EXPIRY
+    }
+
+    /// The most [growth](Self::growth) that the index has ids and room for, whatever the ceiling.
+    pub fn room(&self) -> Growth {
+        let hidden = self.stage.as_ref().map_or(0, |it| it.hidden.len() as u32);
+        let (names, bytes) = (self.names.most_taken().saturating_sub(hidden), self.size());
+        match self.most.map(|most| names < most.0 && bytes < most.1) {
+            [true, _] => Growth::Ordinary,
+            [_, true] => Growth::Protective,
+            _ => Growth::None,
+        }
+    }
+
+    /// Lowers the names and the bytes at which the [room](Self::room) shrinks, for a test.
+    pub fn limit_room(&mut self, most: [(u32, u64); 2]) {
+        self.most = most;
     }
 
     /// About how many bytes a node needs for the expiries, beyond what a cache does.
@@ -183,14 +208,18 @@ fn is_in_role(view: View<'_>, action: &str, role: &str) -> bool {
     ids.is_some_and(|(action, role)| view.contains(Edge::link(Relation::Roles, action, role)))
 }
 
+pub(crate) fn bytes_of_name(length: usize) -> u64 {
+    BYTES_PER_NAME + length as u64
+}
+
 /// What the names take once `delta` is applied to `view`, in which they take `bytes`.
 pub(crate) fn name_bytes_after(mut bytes: u64, view: View<'_>, delta: &Delta) -> u64 {
     let mut buffer = Vec::new();
     for (space, id, name) in delta.names() {
         if let Some(name) = name {
-            bytes += BYTES_PER_NAME + name.len() as u64;
+            bytes += bytes_of_name(name.len());
         } else if let Some(freed) = view.name_in(space, id, &mut buffer) {
-            bytes -= BYTES_PER_NAME + freed.len() as u64;
+            bytes -= bytes_of_name(freed.len());
         }
     }
     bytes

@@ -14,12 +14,16 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::clock::LogClock;
 use crate::expiries::{EXPIRING, Expiries, ExpiryByGrant};
 use crate::idempotency::Attempts;
+use crate::name_set::NameSet;
 use crate::names::Mentions;
 use crate::pin::io_error;
 use crate::reverse::LaterPin;
+use crate::stage::{Stage, Staged, StoredEdge};
 use crate::stores::Stores;
 
-const TAG: &[u8; 8] = b"ledger\0\x06";
+const TAG: &[u8; 8] = b"ledger\0\x07";
+/// That of release 0.1, which had no stages.
+const STAGELESS_TAG: &[u8; 8] = b"ledger\0\x06";
 const ITEMS_PER_FRAME: usize = 4_096;
 const MAX_FRAME_BYTES: usize = 64 * ITEMS_PER_FRAME;
 
@@ -34,6 +38,7 @@ pub struct Snapshot {
     pub(crate) expiries: ExpiryByGrant,
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
+    pub(crate) stage: Option<Stage>,
 }
 
 impl Snapshot {
@@ -49,6 +54,7 @@ impl Snapshot {
             expiries,
             attempts,
             mentions,
+            stage,
         } = self;
         to.write_all(TAG)?;
         write_frame(&mut to, &(position, clock, name_bytes))?;
@@ -60,7 +66,8 @@ impl Snapshot {
         let stores = postcard::to_stdvec(&stores).map_err(io::Error::other)?;
         write_list(&mut to, stores.into_iter())?;
         write_list(&mut to, attempts.iter())?;
-        mentions.iter().try_for_each(|counts| write_list(&mut to, counts.iter()))?;
+        mentions.iter().try_for_each(|counts| write_list(&mut to, counts.in_use()))?;
+        write_stage(&mut to, stage.as_ref())?;
         // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
         index.write_snapshot(&mut to).map_err(io_error)?;
         reverse.wait().write_snapshot(to).map_err(io_error)
@@ -76,11 +83,13 @@ pub(crate) struct OwnPart {
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
     pub(crate) stores: Stores,
+    pub(crate) stage: Option<Stage>,
 }
 
 impl OwnPart {
     pub(crate) fn read(from: &mut impl Read) -> io::Result<Self> {
-        if read_array(from)? != *TAG {
+        let tag = read_array(from)?;
+        if ![TAG, STAGELESS_TAG].contains(&&tag) {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock, name_bytes) = read_frame(from)?;
@@ -100,8 +109,31 @@ impl OwnPart {
         for counts in &mut mentions {
             read_list(from, |count| counts.push(count))?;
         }
-        Ok(Self { position, clock, name_bytes, expiries, attempts, mentions, stores })
+        let mut stage = if tag == *TAG { read_stage(from)? } else { None };
+        stage.iter_mut().for_each(|stage| stage.restore(&expiries));
+        Ok(Self { position, clock, name_bytes, expiries, attempts, mentions, stores, stage })
     }
+}
+
+fn write_stage(to: &mut impl Write, stage: Option<&Stage>) -> io::Result<()> {
+    write_frame(to, &stage.map(|it| (it.phase, it.hidden_bytes, it.pending_mentions)))?;
+    let Some(Stage { steps, hidden, spare, .. }) = stage else { return Ok(()) };
+    write_list(to, steps.iter().map(|(edge, staged)| (StoredEdge::from(edge), staged)))?;
+    [hidden, spare].into_iter().try_for_each(|names| write_list(to, names.words()))
+}
+
+fn read_stage(from: &mut impl Read) -> io::Result<Option<Stage>> {
+    let Some((phase, hidden_bytes, pending_mentions)) = read_frame(from)? else { return Ok(None) };
+    let mut stage = Stage { phase, hidden_bytes, pending_mentions, ..Stage::default() };
+    let mut steps = Vec::new();
+    read_list(from, |(edge, staged): (StoredEdge, Staged)| {
+        steps.push((edge.into(), Some(staged)))
+    })?;
+    stage.steps.assign(&steps, |_, _, _| ());
+    for names in [&mut stage.hidden, &mut stage.spare] {
+        read_list(from, |(place, word)| NameSet::insert_word(names, place, word))?;
+    }
+    Ok(Some(stage))
 }
 
 fn read_stores(from: &mut impl Read) -> io::Result<Stores> {

@@ -34,6 +34,11 @@ impl<K: Ord + Copy, V: PartialEq + Copy> SortedMap<K, V> {
         self.runs.values().flat_map(|run| run.iter().copied())
     }
 
+    pub(crate) fn get(&self, key: K) -> Option<V> {
+        let (_, run) = self.runs.get_next(&key)?;
+        run.binary_search_by_key(&key, |it| it.0).ok().map(|place| run[place].1)
+    }
+
     /// The entries from the key `first` on.
     pub(crate) fn onward(&self, first: K) -> impl Iterator<Item = (K, V)> {
         let entries = self.runs.range(first..).flat_map(|(_, run)| run.iter().copied());

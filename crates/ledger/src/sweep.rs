@@ -2,6 +2,7 @@
 //!
 //! It reclaims the edges that have ended, removes a deleted store's tuples, copies to their objects those
 //! that a new model starts to follow, fills and empties bound relations, and erases retired models.
+//! Before all that, it clears away a [stage](crate::stage) that is over.
 
 use inforce_index::{Delta, Id, View};
 use inforce_model::Plan;
@@ -17,7 +18,9 @@ const ERASED: usize = 10_000;
 impl Ledger {
     /// Whether [`sweep`](Self::sweep) has work to do.
     pub fn needs_sweep(&self) -> bool {
-        self.stores.remains.are_left(self.index.view()) || self.needs_sweep_of_stores()
+        self.sweeps_for_stage() > 0
+            || self.stores.remains.are_left(self.index.view())
+            || self.needs_sweep_of_stores()
     }
 
     /// Whether it has any besides reclaiming what has ended.
@@ -31,6 +34,9 @@ impl Ledger {
     /// Does the next piece of that work. Only that for a binding changes an answer.
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
+        if self.sweeps_for_stage() > 0 {
+            return self.sweep_stage();
+        }
         let view = self.index.view();
         let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
         // A pass does not see a tuple that has ended, and so must not finish while one is stored.
@@ -42,7 +48,7 @@ impl Ledger {
         } else if !batch.sweep_binding(view) {
             batch.erase_retired();
         }
-        let finished = batch.finish(&mut self.expiries);
+        let finished = batch.finish();
         self.publish(finished)
     }
 

@@ -152,6 +152,12 @@ impl State {
         })
     }
 
+    /// The providers whom that spares, and whether each is unidentified.
+    pub(super) fn providers(&self) -> Vec<(Name, bool)> {
+        let providers = self.provisioners().filter(|it| self.is_provider(it));
+        providers.map(|it| (it.clone(), self.directory.identify(it).is_none())).collect()
+    }
+
     /// The holders of `provision`.
     fn provisioners(&self) -> impl Iterator<Item = &Name> {
         self.administrators.all().filter(|(_, rights)| rights.provision).map(|(name, _)| name)

@@ -12,6 +12,7 @@ use inforce_scim::{Operation, Provisioned};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Allowance;
+use super::command::Edition;
 use super::old_leavers::OldLeavers;
 use super::{AppliedRights, State};
 
@@ -51,7 +52,7 @@ impl Ceiling {
 
 /// What the state took before an entry.
 #[derive(Clone, Copy)]
-pub(super) struct Usage {
+pub(crate) struct Usage {
     size: StateSize,
     footprint: u64,
 }
@@ -156,6 +157,7 @@ impl State {
     /// Whether there is room for what a provider's `operation` has come to.
     pub(super) fn admit_provisioned(
         &self,
+        edition: Edition,
         operation: &Operation,
         Provisioned { directory, changes, .. }: &Provisioned,
     ) -> Result<(), Refusal> {
@@ -167,7 +169,8 @@ impl State {
                     .to_owned(),
             ));
         }
-        if !size.is_full() {
+        let has_room = edition == Edition::First || self.ledger.room() == Growth::Ordinary;
+        if !size.is_full() && has_room {
             return Ok(());
         }
         // Its deactivation could not be refused, and would add the name to the state for good.
@@ -175,9 +178,37 @@ impl State {
             *operation;
         let new_name = directory.subject(id).filter(|&it| Some(it) != self.directory.subject(id));
         if new_name.is_some_and(|name| !self.ledger.knows_subject(name)) {
-            return Err(full());
+            return Err(if has_room { full() } else { at_index_limit() });
         }
-        self.admit_growth(&Vec::from_iter(changes.iter().map(Op::from)))
+        let changes = Vec::from_iter(changes.iter().map(Op::from));
+        if !has_room && self.ledger.growth(&changes) == Growth::Ordinary {
+            return Err(at_index_limit());
+        }
+        self.admit_growth(&changes)
+    }
+
+    /// Whether the index has ids and room for `changes`. No ceiling and no token overrides this,
+    /// since the entry that passed either limit would stop every node.
+    pub(super) fn admit_to_index(&self, changes: &[Op<'_>]) -> Result<(), Refusal> {
+        let room = self.ledger.room();
+        let fits = room == Growth::Ordinary || self.ledger.growth(changes) <= room;
+        fits.then_some(()).ok_or_else(at_index_limit)
+    }
+
+    /// The answers on which the room depends for a write of `sender` that can add `at_most` bytes.
+    pub(super) fn room_for(&self, sender: &str, at_most: u64) -> [bool; 7] {
+        let (size, account, now_ms) = (self.size(), self.accounts.of(sender), self.latest.unix_ms);
+        let is_scoped = self.administrators.rights(sender).is_some_and(|it| !it.change);
+        [
+            self.ledger.room() == Growth::Ordinary,
+            self.ledger.room() == Growth::None,
+            size.is_full(),
+            size.of_expiries().is_full(),
+            is_scoped && self.ceiling.scoped_room(size.expiry_bytes) == 0,
+            is_scoped
+                && at_most <= account.stored.left(now_ms, self.ceiling.share(size.taken_bytes())),
+            at_most <= account.reserve.left(now_ms, RESERVE),
+        ]
     }
 
     /// Whether there is room for `changes` from somebody without a scope.
@@ -227,6 +258,14 @@ fn too_many_expiries() -> Refusal {
     Refusal::NoRoom(
         "the nodes have no room for more expiries: remove some, or ask an operator to raise the \
          ceiling"
+            .to_owned(),
+    )
+}
+
+fn at_index_limit() -> Refusal {
+    Refusal::NoRoom(
+        "the state has as many names or bytes as a cluster can hold, whatever its ceiling: remove \
+         something"
             .to_owned(),
     )
 }

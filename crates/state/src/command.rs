@@ -4,13 +4,21 @@ use bytes::Bytes;
 use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{KEPT_SECONDS, Request};
-use inforce_log::Cost;
 use inforce_protocol::{Origin, Position, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
 
 use crate::FoundingKind;
+pub use crate::first_edition::Cost;
+use crate::stage::{Search, StageCommand};
+
+/// The most fuel that an entry gets: 2,000 changes, or a few milliseconds of searching. A change
+/// costs 10, each edge that it comes to 5, and each edge that is read 1.
+pub const MAX_FUEL: u32 = 50_000;
+
+/// A longer entry goes to a [job](crate::stage::Job) at once.
+pub const MAX_UNSTAGED_BYTES: usize = 128 << 10;
 
 /// The rules by which an entry is judged, which every entry names first. A node that replays its log
 /// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
@@ -60,12 +68,20 @@ pub enum Command {
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
     Sweep(InForceStamp),
     /// The command that follows this, unless that would cost more. Then nothing is applied, and the
-    /// reply is empty. Only the state at an entry's own position tells what it costs.
+    /// reply is empty. Only release 0.1 wrote it.
     Within(Cost),
     /// Records that this history has replaced those others (H1). Only release 0.1 wrote it.
     Replace(Vec<Origin>),
     /// The first command after an `init`, with the histories that it replaces (H1, H4).
     Found(FoundingKind, Vec<Origin>),
+    /// The command that follows this, unless that needs more than this fuel. Then nothing is applied,
+    /// and the reply is empty.
+    Fueled(u32),
+    /// The command that follows this, whose search the leader has done. If that may be out of date,
+    /// nothing is applied, and the reply is empty.
+    Searched(Box<Search>),
+    /// A part of a request that is too large for one entry.
+    Stage(StageCommand),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -134,7 +150,10 @@ impl Command {
             | Self::Sweep(_)
             | Self::Replace(_)
             | Self::Found(..)
-            | Self::Within(_) => None,
+            | Self::Within(_)
+            | Self::Fueled(_)
+            | Self::Searched(_)
+            | Self::Stage(_) => None,
         }
     }
 
@@ -172,8 +191,14 @@ pub fn write_sent(
     command.encode_with(&Write::new(actor, request))
 }
 
+/// The entry that has `command` applied only if this `fuel` is enough.
+pub fn fueled(fuel: u32, command: &[u8]) -> Bytes {
+    [&Command::Fueled(fuel.min(MAX_FUEL)).encode(), command].concat().into()
+}
+
 /// The entry that has `command` applied only if it costs no more than `cost`.
-pub fn within(cost: Cost, command: &[u8]) -> Bytes {
+pub fn within(cost: inforce_log::Cost, command: &[u8]) -> Bytes {
+    let cost = [Cost::Usual, Cost::Brief, Cost::Search, Cost::OpenEnded][cost as usize];
     [&Command::Within(cost).encode(), command].concat().into()
 }
 

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_ledger::{Baseline, Objection, Op, Outcome, Request};
+use inforce_ledger::{Baseline, Heading, Ledger, Op, Outcome};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use super::command::{Command, Edition, FirstSent, Write};
+use super::stage::{Search, Verdict};
 use super::{At, Consequences, State};
 
 impl State {
@@ -21,6 +22,7 @@ impl State {
         &mut self,
         at: At,
         command: &Bytes,
+        search: Option<&Search>,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
@@ -30,7 +32,13 @@ impl State {
         let before = self.usage();
         let news_before = consequences.news.len();
         let rest = command.slice_ref(rest);
-        let reply = self.carry_out(at, decoded, rest, consequences)?;
+        let may_change = matches!(decoded, Command::Expire(..) | Command::Sweep(_));
+        let is_request =
+            matches!(decoded, Command::Write { .. } | Command::Act(..) | Command::Provision(_));
+        let reply = self.carry_out(at, decoded, rest, search, consequences)?;
+        if may_change || (is_request && !reply.is_empty()) {
+            self.last_change = at.position;
+        }
         if let Some(sender) = sender {
             let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
             self.charge(&sender, command.len().max(recorded), before, at.unix_ms);
@@ -38,11 +46,41 @@ impl State {
         Ok(reply)
     }
 
+    /// Carries out `command` if this `fuel` is enough. Otherwise the reply is empty.
+    fn execute_fueled(
+        &mut self,
+        fuel: u32,
+        at: At,
+        command: &Bytes,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        self.ledger.give_fuel(fuel);
+        // An act cannot be taken back halfway. Only its sender's groups can make it costly.
+        if let Ok((Command::Act(act, ..), _)) = Command::decode(command) {
+            self.directory.locks_out(&act.actor.name, |it| self.ledger.locks_out(it));
+            let is_out_of_fuel = self.ledger.is_out_of_fuel();
+            consequences.work += self.ledger.take_fuel();
+            if is_out_of_fuel {
+                self.charge(&act.actor.name, command.len(), self.usage(), at.unix_ms);
+                return Ok(Bytes::new());
+            }
+        } else if !matches!(
+            Command::decode(command),
+            Ok((Command::Write { .. } | Command::Provision(_), _))
+        ) {
+            self.ledger.take_fuel();
+        }
+        let reply = self.execute(at, command, None, consequences);
+        consequences.work += self.ledger.take_fuel();
+        reply
+    }
+
     fn carry_out(
         &mut self,
         at @ At { position, unix_ms, .. }: At,
         decoded: Command,
         rest: Bytes,
+        search: Option<&Search>,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         // Before the command, which may end the very token.
@@ -50,7 +88,8 @@ impl State {
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force, first_sent } => {
                 let timely = self.admit_age(first_sent);
-                let outcome = self.write(at, credential, timely, &rest, consequences)?;
+                let outcome = self.write(at, credential, timely, &rest, search, consequences)?;
+                let Some(outcome) = outcome else { return Ok(Bytes::new()) };
                 let kind = EventKind::Write(rest, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
@@ -60,6 +99,9 @@ impl State {
                     Err(refusal) => (Err(refusal), EventKind::Act(act)),
                 };
                 (done.map(outcome_of), kind, in_force)
+            }
+            Command::Sweep(_) if self.sweeps_for_stage() > 0 => {
+                return self.sweep_stage(at, consequences).map(|()| Bytes::new());
             }
             Command::Sweep(in_force) if at.edition != Edition::First && self.has_old_leavers() => {
                 return self.sweep_old_leavers(at, in_force, consequences).map(|()| Bytes::new());
@@ -79,9 +121,15 @@ impl State {
             Command::Provision(provision) => {
                 let operation =
                     Operation::decode(&rest).map_err(|error| unreadable(position, error))?;
-                return self.provision(at, &provision, &operation, consequences);
+                return self.provision(at, &provision, &operation, search, consequences);
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
+            Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),
+            Command::Searched(search) if self.is_unchanged_since(search.as_of) => {
+                return self.execute(at, &rest, Some(&search), consequences);
+            }
+            Command::Searched(_) => return Ok(Bytes::new()),
+            Command::Stage(command) => return self.execute_stage(at, command, rest, consequences),
             Command::Settle(change) => {
                 self.rosters.settle(change);
                 return Ok(Bytes::new());
@@ -111,7 +159,7 @@ impl State {
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
-    fn admit_age(&self, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
+    pub(crate) fn admit_age(&self, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
         first_sent.map_or(Ok(()), |it| it.admit(self.ledger.log_seconds()))
     }
 
@@ -170,24 +218,38 @@ impl State {
         Ok((done, EventKind::Act(act)))
     }
 
+    /// There is no outcome if the fuel runs out.
     fn write(
         &mut self,
         at @ At { position, unix_ms, .. }: At,
         credential: Credential,
         timely: Result<(), Refusal>,
         encoded: &Bytes,
-        Consequences { delta, receipts, threads, .. }: &mut Consequences,
-    ) -> io::Result<Result<Outcome, Refusal>> {
+        search: Option<&Search>,
+        Consequences { delta, receipts, .. }: &mut Consequences,
+    ) -> io::Result<Option<Result<Outcome, Refusal>>> {
         let write =
             &postcard::from_bytes::<Write>(encoded).map_err(|it| unreadable(position, it))?;
         let request = &write.request;
-        match timely.and_then(|()| self.screen(at.edition, unix_ms, credential, write)) {
+        if !self.ledger.pay_for(request.changes.len() + request.preconditions.len()) {
+            return Ok(None);
+        }
+        let verdict = timely.and_then(|()| match search {
+            Some(search) => (self.admit_again(credential, request.actor, unix_ms))
+                .and(search.verdict.clone())
+                .map(|objection| {
+                    objection.or_else(|| self.repeats.objection(request, &self.ledger))
+                }),
+            None => self.screen(at.edition, unix_ms, credential, write),
+        });
+        match verdict {
+            _ if self.ledger.is_out_of_fuel() => return Ok(None),
             Err(refusal) => {
                 self.ledger.pass(position);
-                return Ok(self.unless_applied(request, refusal));
+                return Ok(Some(self.unless_applied(&request.heading(), refusal)));
             }
             Ok(Some(objection)) => {
-                return Ok(Ok(self.ledger.refuse(position, request, objection)));
+                return Ok(Some(Ok(self.ledger.refuse(position, request, objection))));
             }
             Ok(None) => {}
         }
@@ -197,24 +259,21 @@ impl State {
             _ => at.witnessed_ms(),
         };
         // A repeat, or a request whose precondition fails, has no receipt of its own to pay for.
-        if let Some(receipts) = receipts
-            && self.ledger.dry_run(request, None) == Outcome::Applied
-        {
-            let baseline = || self.baseline(&request.changes);
-            receipts.begin(position, unix_ms, encoded, &request.changes, &baseline);
-        }
-        let meanwhile = || self.directory.note_groups(&request.changes);
-        let applied = self.ledger.apply_on(*threads, position, unix_ms, request, meanwhile);
-        let (outcome, effect) = applied.map_err(io::Error::other)?;
+        let begin_receipt = |ledger: &Ledger| {
+            let is_person =
+                |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
+            let changes = &request.changes;
+            let baseline = || ledger.baseline(changes).with_people(changes, is_person);
+            receipts.iter().for_each(|it| it.begin(position, unix_ms, encoded, changes, &baseline));
+        };
+        let findings = search.map(|it| &it.findings);
+        let applied = self.ledger.apply_with(position, unix_ms, request, findings, begin_receipt);
+        let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {
-            if credential == Credential::Root {
-                self.directory.forget_vacated(&request.changes);
-            }
-            self.directory.follow(&request.changes, &self.ledger);
-            self.repeats.note(request, &self.ledger);
+            self.follow(credential == Credential::Root, request, &request.changes);
         }
         delta.merge(effect);
-        Ok(Ok(outcome))
+        Ok(Some(Ok(outcome)))
     }
 
     /// The outcome that a write would have at the next position.
@@ -226,24 +285,27 @@ impl State {
     ) -> Result<Outcome, Refusal> {
         match self.screen(Edition::CURRENT, unix_ms, credential, write) {
             Ok(objection) => Ok(self.ledger.dry_run(&write.request, objection)),
-            Err(refusal) => self.unless_applied(&write.request, refusal),
+            Err(refusal) => self.unless_applied(&write.request.heading(), refusal),
         }
     }
 
     /// Judges the sender's rights, the room, and then the safeguards.
-    fn screen(
+    pub(crate) fn screen(
         &self,
         edition: Edition,
         now_ms: u64,
         credential: Credential,
         Write { request, refuse }: &Write<'_>,
-    ) -> Result<Option<Objection>, Refusal> {
+    ) -> Verdict {
         let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms, locked_out };
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_write(credential, request)?;
         self.spare_providers(request)?;
         self.admit_size(request, now_ms)?;
+        if edition != Edition::First {
+            self.admit_to_index(&request.changes)?;
+        }
         let is_no_group = |name: &str| self.directory.is_no_group(name, &self.ledger);
         let objection =
             self.ledger.objection(&request.changes, refuse, is_no_group, |it| self.is_person(it));
@@ -265,8 +327,15 @@ impl State {
     }
 
     /// The right may have been lost since an attempt that applied, even by that attempt.
-    fn unless_applied(&self, request: &Request<'_>, refusal: Refusal) -> Result<Outcome, Refusal> {
-        self.ledger.applied_at(request).map(|first| Outcome::Repeated { first }).ok_or(refusal)
+    pub(crate) fn unless_applied(
+        &self,
+        heading: &Heading<'_>,
+        refusal: Refusal,
+    ) -> Result<Outcome, Refusal> {
+        self.ledger
+            .recall(heading)
+            .filter(|it| matches!(it, Outcome::Repeated { .. }))
+            .ok_or(refusal)
     }
 }
 
@@ -285,7 +354,7 @@ fn outcome_of(done: Done) -> Outcome {
 
 /// How the trail records an outcome. It has a repeated request that applied already, and will have
 /// a model that was only told to wait.
-fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
+pub(crate) fn audited(outcome: &Result<Outcome, Refusal>) -> Option<AuditOutcome> {
     match outcome {
         Ok(Outcome::Applied) => Some(AuditOutcome::Applied),
         Ok(Outcome::Repeated { .. }) => None,

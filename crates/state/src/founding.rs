@@ -40,6 +40,7 @@ impl State {
         self.rosters = Rosters::default();
         self.rosters.change(self.head.history.position(), roster.clone());
         self.mode.refounded = true;
+        self.abort_stage();
         if self.founding_kind == FoundingKind::First {
             self.founding_kind = FoundingKind::Ordinary;
         }

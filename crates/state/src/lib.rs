@@ -9,9 +9,9 @@ mod break_glass;
 mod capacity;
 mod certificates;
 pub mod command;
-mod cost;
 pub mod enrolments;
 mod execute;
+mod first_edition;
 mod founding;
 pub mod mode;
 mod old_leavers;
@@ -19,6 +19,7 @@ pub mod provision;
 mod repeats;
 mod skip;
 pub mod snapshot;
+pub mod stage;
 #[cfg(test)]
 mod trust_tests;
 
@@ -26,10 +27,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use inforce_audit::TrailInput;
 use inforce_index::Delta;
-use inforce_ledger::{Baseline, Ledger, Op, Pin, Threads};
+use inforce_ledger::{Baseline, Ledger, Op, Pin};
 use inforce_log::{Body, Committed};
 use inforce_protocol::{
     Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
@@ -49,6 +50,7 @@ use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
+use self::stage::{Fork, Staging};
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {
@@ -79,6 +81,13 @@ pub struct State {
     ceiling: Ceiling,
     old_leavers: OldLeavers,
     repeats: Repeats,
+    staging: Option<Staging>,
+    /// The parts of its entry, joined as they come.
+    staged_entry: BytesMut,
+    /// The last position that can have spoilt a plan.
+    last_change: Position,
+    /// The last entry that a leader has stamped since this state was made. Only forks go by it.
+    latest: At,
 }
 
 /// Where an entry is in the log, and when the leader appended it.
@@ -111,8 +120,8 @@ pub struct Consequences {
     pub news: Vec<TrailInput>,
     /// Is told of each write before the write applies, so that its receipt is ready in time.
     pub receipts: Option<Arc<dyn ReceiptSink>>,
-    /// How many threads apply a write. The state does not depend on that.
-    pub threads: Threads,
+    /// The fuel that the entries have spent.
+    pub work: u64,
 }
 
 /// Works out receipts, which are no part of the replicated state.
@@ -126,6 +135,10 @@ pub trait ReceiptSink: Send + Sync {
         changes: &[Op<'_>],
         baseline: &dyn Fn() -> Baseline,
     );
+
+    /// The same for a request that has just been committed. `before` is the state just before it,
+    /// which must be read on another thread.
+    fn begin_staged(&self, _position: Position, _unix_ms: u64, _request: &Bytes, _before: Fork) {}
 }
 
 impl Consequences {
@@ -141,8 +154,12 @@ impl Consequences {
 impl State {
     /// The state before the first entry.
     pub fn empty() -> Result<Self, inforce_ledger::Error> {
-        Ok(Self {
-            ledger: Ledger::new()?,
+        Ledger::new().map(Self::with)
+    }
+
+    fn with(ledger: Ledger) -> Self {
+        Self {
+            ledger,
             head: Head::default(),
             rosters: Rosters::default(),
             administrators: Arc::default(),
@@ -157,7 +174,16 @@ impl State {
             ceiling: Ceiling::default(),
             old_leavers: OldLeavers::default(),
             repeats: Repeats::default(),
-        })
+            staging: None,
+            staged_entry: BytesMut::new(),
+            last_change: Position::ZERO,
+            latest: At {
+                position: Position::ZERO,
+                unix_ms: 0,
+                lead_ms: 0,
+                edition: Edition::CURRENT,
+            },
+        }
     }
 
     /// A cheap copy of what rights depend on.
@@ -204,7 +230,11 @@ impl State {
         let Committed { position, term, ref body } = *entry;
         let mut reply = Bytes::new();
         match body {
-            Body::Blank => self.head.history.append(Author::Consensus { term, content: &[] }),
+            Body::Blank => {
+                self.head.history.append(Author::Consensus { term, content: &[] });
+                // Only the last leader had its plan.
+                self.abort_stage();
+            }
             Body::Members { nodes, voters } => {
                 let content = postcard::to_stdvec(&(nodes, voters)).map_err(io::Error::other)?;
                 self.head.history.append(Author::Consensus { term, content: &content });
@@ -229,7 +259,8 @@ impl State {
                     let edition = Edition::of(command).map_err(|it| unreadable(position, it))?;
                     let at =
                         At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms, edition };
-                    reply = self.execute(at, command, consequences)?;
+                    self.latest = At { edition: Edition::CURRENT, ..at };
+                    reply = self.execute(at, command, None, consequences)?;
                 }
             }
         }

@@ -32,7 +32,7 @@ impl Default for OldLeavers {
 impl State {
     /// Whether an entry of the sweep has something to do.
     pub fn needs_sweep(&self) -> bool {
-        self.has_old_leavers() || self.ledger.needs_sweep()
+        self.sweeps_for_stage() > 0 || self.has_old_leavers() || self.ledger.needs_sweep()
     }
 
     pub(super) fn has_old_leavers(&self) -> bool {

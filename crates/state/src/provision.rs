@@ -12,6 +12,7 @@ use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource, Staff};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Edition, Provision};
+use super::stage::Search;
 use super::{At, Consequences, State};
 
 /// What became of an operation, if its actor had the right.
@@ -22,19 +23,19 @@ pub type Answer = Result<Result<Progress, Error>, Refusal>;
 pub enum Progress {
     /// What to reply with.
     Done(Option<Resource>),
-    /// It has taken some members out of a huge group. The same command must be logged again.
+    /// It has taken some members out of a huge group, or the directory has had to catch up with a
+    /// large request first. The same command must be logged again.
     Partial,
 }
 
 impl State {
-    /// Carries out an operation, and returns its [`Answer`].
-    pub(crate) fn provision(
-        &mut self,
+    /// What an operation comes to, and whether its actor may only remove. Nothing changes yet.
+    pub(crate) fn judge_provision(
+        &self,
         at @ At { position, unix_ms, .. }: At,
-        Provision { actor, id, in_force, arrived }: &Provision,
+        Provision { actor, arrived, .. }: &Provision,
         operation: &Operation,
-        Consequences { delta, news, .. }: &mut Consequences,
-    ) -> io::Result<Bytes> {
+    ) -> (Result<Result<Provisioned, Error>, Refusal>, bool) {
         let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms: unix_ms, locked_out };
         let admitted = self.administrators.admit(actor, Need::Provision, context);
@@ -49,7 +50,7 @@ impl State {
             let apply = |it: &_| {
                 self.with_staff(|staff| self.directory.apply(it, &self.ledger, staff, entry))
             };
-            self.within_ceiling(part.as_ref().unwrap_or(operation), apply)
+            self.within_ceiling(at.edition, part.as_ref().unwrap_or(operation), apply)
         };
         let judged = match admitted {
             Ok(rights) => {
@@ -61,6 +62,29 @@ impl State {
                 .and_then(|it| apply(&it, false)),
             Err(refusal) => Err(refusal),
         };
+        (judged, only_removes)
+    }
+
+    /// Carries out an operation, and returns its [`Answer`]. There is none if the fuel runs out, or
+    /// if the `search` was for other changes.
+    pub(crate) fn provision(
+        &mut self,
+        at @ At { position, unix_ms, .. }: At,
+        provision @ Provision { actor, id, in_force, .. }: &Provision,
+        operation: &Operation,
+        search: Option<&Search>,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        if self.is_directory_behind() && !operation.is_protective() {
+            consequences.work += self.ledger.take_fuel();
+            self.sweep_stage(at, consequences)?;
+            return encode(&Ok(Ok(Progress::Partial)));
+        }
+        let Consequences { delta, news, .. } = consequences;
+        let (judged, only_removes) = self.judge_provision(at, provision, operation);
+        if self.ledger.is_out_of_fuel() {
+            return Ok(Bytes::new());
+        }
         let reason = operation.reason();
         // Only the last part takes the command's own idempotency key.
         let is_partial = matches!(judged, Ok(Ok(Provisioned { is_partial: true, .. })));
@@ -75,11 +99,24 @@ impl State {
         let outcome = match &judged {
             Ok(Ok(Provisioned { directory, changes, .. })) => {
                 request.changes = changes.iter().map(Op::from).collect();
+                let is_stale = search.is_some_and(|it| it.fingerprint != request.fingerprint());
+                if is_stale || !self.ledger.pay_for(changes.len()) {
+                    return Ok(Bytes::new());
+                }
                 // A rename writes grants and blocks again, with their expiries.
-                let applied = self.ledger.apply(position, at.witnessed_ms(), &request);
-                let (outcome, effect) = applied.map_err(io::Error::other)?;
+                let (unix_ms, findings) = (at.witnessed_ms(), search.map(|it| &it.findings));
+                let applied = self.ledger.apply_with(position, unix_ms, &request, findings, |_| ());
+                let Some((outcome, effect)) = applied.map_err(io::Error::other)? else {
+                    return Ok(Bytes::new());
+                };
                 if outcome != Outcome::Applied {
                     return encode(&Err(Refusal::IdReused));
+                }
+                let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) =
+                    *operation;
+                let names = [&self.directory, directory].map(|it| it.subject(id));
+                if names[0] != names[1] {
+                    names.into_iter().flatten().for_each(|it| self.ledger.touch_in_directory(it));
                 }
                 self.replace_directory(directory.clone(), (!only_removes).then_some(&actor.name));
                 delta.merge(effect);
@@ -112,6 +149,7 @@ impl State {
     /// rest of its request.
     fn within_ceiling(
         &self,
+        edition: Edition,
         operation: &Operation,
         apply: impl Fn(&Operation) -> Result<Provisioned, Error>,
     ) -> Result<Result<Provisioned, Error>, Refusal> {
@@ -119,7 +157,7 @@ impl State {
         let is_deletion = matches!(operation, Operation::Delete(_));
         if let Ok(provisioned) = &whole
             && !is_deletion
-            && let Err(refusal) = self.admit_provisioned(operation, provisioned)
+            && let Err(refusal) = self.admit_provisioned(edition, operation, provisioned)
         {
             return operation.deactivation().map(|alone| apply(&alone)).ok_or(refusal);
         }

@@ -124,6 +124,11 @@ impl Repeats {
         Some(Objection { hazard: Hazard::UndoesLaterChange, change: change as u32 })
     }
 
+    /// Whether the changes of `sender` may have to be noted.
+    pub(crate) fn follows(&self, sender: &str) -> bool {
+        self.senders.contains_key(sender)
+    }
+
     /// Takes note of a request that `ledger` has just applied.
     pub(crate) fn note(&mut self, request: &Request<'_>, ledger: &Ledger) {
         let now = ledger.log_seconds();

@@ -8,7 +8,8 @@ use inforce_audit::Trail;
 use inforce_ledger::{KeyAges, Ledger};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
-    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Roster, Rosters, Version,
+    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
+    Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
@@ -20,6 +21,7 @@ use super::enrolments::Enrolments;
 use super::mode::Mode;
 use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
+use super::stage::Staging;
 use super::{FoundingKind, State};
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
@@ -48,6 +50,8 @@ pub struct Additions {
     old_leavers: OldLeavers,
     repeats: SavedRepeats,
     sealed_keys: Option<KeyAges>,
+    staging: Option<Staging>,
+    last_change: Position,
 }
 
 impl State {
@@ -78,6 +82,8 @@ impl State {
             old_leavers: self.old_leavers,
             repeats: self.repeats.save(),
             sealed_keys: self.ledger.sealed_key_ages(),
+            staging: self.staging.clone(),
+            last_change: self.last_change,
         };
         Box::new(move |out| {
             ledger.write(&mut *out)?;
@@ -107,7 +113,6 @@ impl State {
         };
 
         let mut state = Self {
-            ledger,
             head: Head { history: snapshot.history, ..Head::default() },
             rosters: snapshot.rosters,
             administrators: snapshot.administrators,
@@ -122,6 +127,10 @@ impl State {
             ceiling: snapshot.ceiling,
             old_leavers: additions.old_leavers,
             repeats: Repeats::restore(additions.repeats),
+            staged_entry: additions.staging.as_ref().map(Staging::joined).unwrap_or_default(),
+            staging: additions.staging,
+            last_change: additions.last_change,
+            ..Self::with(ledger)
         };
         state.adopt(additions.sealed_keys, attachments)?;
         state.set_membership(snapshot.nodes, snapshot.roster);

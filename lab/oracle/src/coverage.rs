@@ -75,12 +75,27 @@ pub(crate) enum Seen {
     GlassRefusedForBlock,
 }
 
+/// The same, of what only a history with stages can meet.
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case", prefix = "staged: ")]
+pub(crate) enum SeenStaged {
+    JudgedBetweenPieces,
+    JudgedBeforeStageWasSwept,
+    WrittenBetweenPieces,
+    RestartBetweenPieces,
+    ElectionBetweenPieces,
+    Committed,
+    Refused,
+    CommitCameTooLate,
+    OutOfFuel,
+}
+
 impl Coverage {
     pub(crate) fn note(&mut self, what: impl Into<&'static str>) {
         self.count(what, 1);
     }
 
-    pub(crate) fn note_if(&mut self, happened: bool, what: Seen) {
+    pub(crate) fn note_if(&mut self, happened: bool, what: impl Into<&'static str>) {
         self.count(what, happened.into());
     }
 
@@ -94,8 +109,18 @@ impl Coverage {
 
     /// The kinds of change and of statement that never occurred.
     pub fn missing(&self) -> Vec<&'static str> {
-        let kinds =
+        let mut kinds =
             [Step::VARIANTS, Change::VARIANTS, Provision::VARIANTS, Seen::VARIANTS].concat();
+        kinds.retain(|kind| !["step: stage", "step: commit"].contains(kind));
+        self.missing_of(kinds)
+    }
+
+    /// The same for what histories with stages are to meet.
+    pub fn missing_of_stages(&self) -> Vec<&'static str> {
+        self.missing_of(SeenStaged::VARIANTS.to_vec())
+    }
+
+    fn missing_of(&self, kinds: Vec<&'static str>) -> Vec<&'static str> {
         kinds.into_iter().filter(|kind| self.0.get(kind).is_none_or(|&times| times == 0)).collect()
     }
 }

@@ -76,7 +76,7 @@ impl Generator {
         Step::Write(Request { changes, is_guarded: self.chance(0.2) })
     }
 
-    fn change(&mut self, world: &World) -> Change {
+    pub(crate) fn change(&mut self, world: &World) -> Change {
         match self.random.random_range(0..20) {
             0..3 => self.directory_addition(),
             3..5 => {

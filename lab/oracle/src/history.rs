@@ -7,11 +7,18 @@ use anyhow::{Error, Result, anyhow};
 
 use crate::Coverage;
 use crate::generate::Generator;
+use crate::staging::Stager;
 use crate::step::Step;
 use crate::trial::{Removals, Trial};
 
 /// The first 8 only furnish the world.
 const STEPS: usize = 28;
+
+/// From this seed on, requests are staged and run out of fuel, as only large ones do on a node.
+pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
+
+/// A stage takes two steps of its own.
+const STEPS_WITH_STAGES: usize = 44;
 
 /// A step, and the seed of the questions that are asked after it.
 #[derive(Clone, Debug)]
@@ -30,15 +37,24 @@ pub struct Failure {
 
 pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
     let mut generator = Generator::new(seed);
-    let mut trial = Trial::new(removals(seed));
+    let mut stager = (seed >= FIRST_STAGED_SEED).then(|| Stager::new(seed));
+    let mut trial = trial(seed);
     let mut turns = Vec::new();
-    for nth in 0..STEPS {
-        turns.push(Turn { step: generator.step(nth, trial.world()), salt: generator.salt() });
+    for nth in 0..if stager.is_some() { STEPS_WITH_STAGES } else { STEPS } {
+        let step = match &mut stager {
+            Some(stager) => stager.step(&mut generator, trial.world()),
+            None => generator.step(nth, trial.world()),
+        };
+        turns.push(Turn { step, salt: generator.salt() });
         if let Err(error) = turns[nth].take(&mut trial) {
             return Err(Failure { seed, turns, error }.shrink());
         }
     }
     Ok(trial.coverage)
+}
+
+fn trial(seed: u64) -> Trial {
+    Trial::new(removals(seed), seed >= FIRST_STAGED_SEED)
 }
 
 fn removals(seed: u64) -> Removals {
@@ -65,7 +81,7 @@ impl Failure {
     }
 
     fn replay(&self, mut turns: Vec<Turn>) -> Option<Self> {
-        let mut trial = Trial::new(removals(self.seed));
+        let mut trial = trial(self.seed);
         let fails = |(nth, turn): (usize, &Turn)| Some((nth, turn.take(&mut trial).err()?));
         let (last, error) = turns.iter().enumerate().find_map(fails)?;
         turns.truncate(last + 1);
@@ -78,10 +94,12 @@ fn simplifications(turns: &[Turn]) -> impl Iterator<Item = Vec<Turn>> {
     let without_step =
         (0..turns.len()).rev().map(|nth| [&turns[..nth], &turns[nth + 1..]].concat());
     let without_change = turns.iter().enumerate().flat_map(move |(nth, turn)| {
-        let count = if let Step::Write(request) = &turn.step { request.changes.len() } else { 0 };
+        let count = match &turn.step {
+ Step::Write(request) | Step::Stage { request, .. } => request.changes.len(),
+ _ => 0 };
         (0..count).map(move |change| {
             let mut turns = turns.to_vec();
-            if let Step::Write(request) = &mut turns[nth].step {
+            if let Step::Write(request) | Step::Stage { request, .. } = &mut turns[nth].step {
                 request.changes.remove(change);
             }
             turns

@@ -10,6 +10,7 @@ mod history;
 mod model;
 mod names;
 mod product;
+mod staging;
 mod statements;
 mod step;
 mod trial;
@@ -20,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 pub use coverage::Coverage;
-pub use history::Failure;
+pub use history::{Failure, FIRST_STAGED_SEED};
 
 /// Runs the history of each seed, and stops at a failure.
 pub fn run(seeds: Range<u64>, threads: usize) -> Result<Coverage, Failure> {

@@ -1,5 +1,6 @@
 //! The product under test: a node's state machine, and a cache that is fed its deltas.
 
+mod jobs;
 mod node;
 mod wire;
 
@@ -18,6 +19,7 @@ use inforce_scim::{Id, Kind, Operation, Projection, Revision, View};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+pub(crate) use self::jobs::Staged;
 use self::node::Node;
 pub(crate) use self::wire::context;
 use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
@@ -79,6 +81,17 @@ impl Product {
         self.node.restart()?;
         self.cache = cache_of(&self.node.pin());
         Ok(())
+    }
+
+    /// Whether some edge has two deadlines, and whether the second ones count.
+    pub(crate) fn staged_edges(&self) -> Option<bool> {
+        let view = self.cache.view();
+        let sets = inforce_index::Relation::ALL.into_iter().flat_map(|relation| {
+            let owners = (0..view.id_limit(relation.space())).map(inforce_index::Id);
+            owners.map(move |owner| Edge::link(relation, owner, inforce_index::Id(0)))
+        });
+        let mut edges = sets.flat_map(|first| view.lifetimes_from(first));
+        edges.any(|(_, lifetime)| lifetime.is_staged()).then(|| view.is_committed())
     }
 
     /// The request as it would be sent now.

@@ -15,6 +15,11 @@ pub(crate) const WAIT_MINUTES: i64 = 10;
 pub(crate) enum Step {
     /// An administrator's request, first as a dry run.
     Write(Request),
+    /// A request's job begins. It goes on during the next steps, of which so many come `between` this
+    /// and its commit.
+    Stage { request: Request, between: u64 },
+    /// That job ends. It counts as its request's [`Step::Write`].
+    Commit,
     Provision(Provision),
     /// OpenFGA's Write, with `on_duplicate: ignore`.
     WriteUnlessThere(NewTuple),
@@ -132,11 +137,17 @@ impl Step {
             Self::BreakGlass(emergency) => emergency.person == entity,
             Self::OffboardAndBury(name, new) => name.entity == entity || new.tuple.mentions(entity),
             Self::Wait | Self::Restart | Self::Reimport(_) | Self::Namesake(_) => false,
+            Self::Stage { .. } | Self::Commit => false,
         }
     }
 }
 
 impl Change {
+    pub(crate) fn expires(&self) -> bool {
+        use Lifetime::Minutes;
+        matches!(self, Self::Grant(_, Minutes(_)) | Self::WriteTuple(NewTuple { lifetime: Minutes(_), .. }))
+    }
+
     pub(crate) fn mentions(&self) -> Mentions {
         let of = |subjects: &[Name], resources: &[Name]| Mentions {
             subjects: subjects.iter().map(|it| it.entity).collect(),
@@ -190,7 +201,8 @@ impl Display for Step {
             Self::WriteUnlessThere(new) => write!(f, "{kind} {new}"),
             Self::BreakGlass(emergency) => write!(f, "{emergency:?}"),
             Self::OffboardAndBury(name, new) => write!(f, "{kind} {name}, {new}"),
-            Self::Wait | Self::Restart => f.write_str(kind),
+            Self::Stage { request, .. } => write!(f, "{kind} {}", Self::Write(request.clone())),
+            Self::Wait | Self::Restart | Self::Commit => f.write_str(kind),
             Self::Reimport(store) | Self::Namesake(store) => write!(f, "{kind} {store}"),
         }
     }

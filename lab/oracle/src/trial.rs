@@ -9,11 +9,12 @@ use inforce_api::{Receipt, WriteRequest};
 use inforce_index::relate::Unanswerable;
 use inforce_protocol::Position;
 use inforce_rights::Actor;
+use inforce_standalone::MAX_FUEL;
 use serde_json::json;
 
-use crate::coverage::{Coverage, Seen};
+use crate::coverage::{Coverage, Seen, SeenStaged};
 use crate::names::{Name, StoreName};
-use crate::product::{Product, read};
+use crate::product::{Product, Staged, read};
 use crate::statements::{self, Scene};
 use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
 use crate::world::{Check, Context, Duty, Venue, World};
@@ -26,6 +27,12 @@ const STEP_MS: u64 = 1_000;
 
 /// How many sweeps may follow a step that leaves ended facts. Each reclaims one of them.
 const SWEEPS: [usize; 6] = [0, 0, 0, 1, 3, usize::MAX];
+
+/// In a history with stages, the fuel that a step's requests get.
+const FUELS: [u32; 7] = [0, 12, 17, 25, 60, MAX_FUEL, MAX_FUEL];
+
+/// How many entries of an open stage are logged before a step.
+const ADVANCES: [u64; 5] = [1, 3, 8, 25, u64::MAX];
 
 /// How the product treats a removal of a few facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +48,9 @@ pub(crate) struct Trial {
     /// The empty world, and then the one after each step.
     moments: Vec<Moment>,
     pub(crate) coverage: Coverage,
+    has_stages: bool,
+    /// The request that is being staged, and the time from which its lifetimes count.
+    staged: Option<(Request, Staged, u64)>,
 }
 
 /// The truth after one step.
@@ -56,7 +66,7 @@ pub(crate) struct Moment {
 }
 
 impl Trial {
-    pub(crate) fn new(removals: Removals) -> Self {
+    pub(crate) fn new(removals: Removals, has_stages: bool) -> Self {
         let first = Moment {
             world: World { now_ms: START_MS, ..World::default() },
             allowed: BTreeSet::new(),
@@ -66,10 +76,13 @@ impl Trial {
             position: Position::ZERO,
         };
         let mut product = Product::new(START_MS);
+        if has_stages {
+            product.node.add_follower();
+        }
         if removals == Removals::Large {
             product.node.limit_removals(NonZeroUsize::MIN);
         }
-        Self { product, moments: vec![first], coverage: Coverage::default() }
+        Self { product, moments: vec![first], coverage: Coverage::default(), has_stages, staged: None }
     }
 
     pub(crate) fn world(&self) -> &World {
@@ -80,6 +93,19 @@ impl Trial {
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
+        let committed = self.staged.take_if(|_| matches!(step, Step::Commit));
+        // Its sender has died, if its lifetimes would count from the past.
+        let committed = committed.filter(|(request, _, due_ms)| {
+            world.now_ms <= *due_ms || !request.changes.iter().any(Change::expires)
+        });
+        let written = committed.as_ref().map(|(request, _, due_ms)| {
+            world.pass(due_ms.saturating_sub(world.now_ms));
+            Step::Write(request.clone())
+        });
+        let step = written.as_ref().unwrap_or(step);
+        if self.has_stages {
+            self.disturb(step, salt);
+        }
         self.product.node.machine.now_ms = world.now_ms;
         let was_departing = self.product.is_departing();
         let mut next = world.clone();
@@ -87,9 +113,17 @@ impl Trial {
         let mut overdue = Vec::new();
         let is_applied = match *step {
             Step::Write(ref request) => {
-                receipt = self.write(request, &mut next)?;
+                receipt = match committed {
+                    Some((_, staged, _)) => self.commit(request, staged, &mut next)?,
+                    None => self.write(request, &mut next)?,
+                };
                 receipt.is_some()
             }
+            Step::Stage { ref request, between } => {
+                self.stage(request, world.now_ms + (between + 1) * STEP_MS, salt);
+                false
+            }
+            Step::Commit => false,
             Step::Provision(provision) => self.provision(provision, &mut next)?,
             Step::WriteUnlessThere(new) => self.write_unless_there(new, &mut next)?,
             Step::BreakGlass(emergency) => self.break_glass(emergency, &mut next)?,
@@ -107,6 +141,11 @@ impl Trial {
         let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
         let is_behind = self.product.settle(sweeps)?;
         self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
+        if let Some(is_committed) = self.has_stages.then(|| self.product.staged_edges()).flatten() {
+            self.coverage.note_if(self.staged.is_some() && !is_committed, SeenStaged::JudgedBetweenPieces);
+            self.coverage.note_if(is_committed, SeenStaged::JudgedBeforeStageWasSwept);
+        }
+        self.coverage.count(SeenStaged::OutOfFuel, std::mem::take(&mut self.product.node.jobs) as usize);
         let is_departing = self.product.is_departing();
         self.coverage.note_if(is_departing, Seen::JudgedDuringDeparture);
         let world = if is_applied { next } else { world };
@@ -128,6 +167,48 @@ impl Trial {
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
         statements::judge(scene, receipt.as_ref(), &overdue)
+    }
+
+    /// Chooses the step's fuel, and lets an open stage go on, or lose its leader.
+    fn disturb(&mut self, step: &Step, salt: u64) {
+        let node = &mut self.product.node;
+        let fuel = FUELS[(salt >> 8) as usize % FUELS.len()];
+        // A write that ran out of fuel might take the stage, so most have enough.
+        let is_plenty = self.staged.is_some() && matches!(step, Step::Write(_)) && (salt >> 16) % 4 > 0;
+        node.fuel = Some(if is_plenty { MAX_FUEL } else { fuel });
+        let Some((_, staged, _)) = &mut self.staged else { return };
+        node.advance(staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
+        let is_open = node.machine.ledger().has_open_stage();
+        self.coverage.note_if(is_open && matches!(step, Step::Write(_)), SeenStaged::WrittenBetweenPieces);
+        self.coverage.note_if(is_open && matches!(step, Step::Restart), SeenStaged::RestartBetweenPieces);
+        if is_open && (salt >> 32).is_multiple_of(16) {
+            node.elect();
+            self.coverage.note(SeenStaged::ElectionBetweenPieces);
+        }
+    }
+
+    fn stage(&mut self, request: &Request, due_ms: u64, salt: u64) {
+        let now_ms = std::mem::replace(&mut self.product.node.machine.now_ms, due_ms);
+        let write = self.product.encode(request);
+        let node = &mut self.product.node;
+        node.machine.now_ms = now_ms;
+        let mut staged = node.stage(WriteRequest { id: read(&format!("staged-{now_ms}").into()), ..write });
+        node.advance(&mut staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
+        self.staged = Some((request.clone(), staged, due_ms));
+    }
+
+    /// A staged request must do just what it would have done in one entry, in the place of its commit.
+    fn commit(&mut self, request: &Request, staged: Staged, world: &mut World) -> Result<Option<Receipt>> {
+        let duty = world.request(request);
+        let dry_run = WriteRequest { dry_run: true, ..staged.write.clone() };
+        let tried = self.product.node.write(&Actor::root(), &dry_run).map(|it| it.receipt);
+        let (written, misses) = self.product.node.finish(staged);
+        let was_too_early = tried.as_ref().is_err_and(|it| it.status == 503);
+        ensure!(tried == written || was_too_early, "the dry run gave {tried:?}, and the stage {written:?}");
+        self.coverage.count(SeenStaged::CommitCameTooLate, misses);
+        self.coverage.note(if written.is_ok() { SeenStaged::Committed } else { SeenStaged::Refused });
+        self.as_is_due(duty, &written)?;
+        Ok(written.ok())
     }
 
     fn write(&mut self, request: &Request, world: &mut World) -> Result<Option<Receipt>> {

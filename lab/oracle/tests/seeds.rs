@@ -4,8 +4,12 @@ use std::env;
 use std::ops::Range;
 use std::time::Instant;
 
+use inforce_oracle::FIRST_STAGED_SEED;
+
 /// Enough for the rarest statement to occur some dozens of times.
 const HISTORIES: u64 = 1_000;
+
+const STAGED_HISTORIES: u64 = 400;
 
 const THREADS: usize = 4;
 
@@ -22,6 +26,15 @@ fn every_tool_agrees_with_brute_force() {
     if histories >= HISTORIES {
         assert_eq!(coverage.missing(), [""; 0], "the run proves nothing about these");
     }
+}
+
+/// Other steps come between the pieces of a stage, and so do elections and restarts from snapshots.
+#[test]
+fn every_tool_agrees_with_brute_force_while_requests_are_staged() {
+    let seeds = FIRST_STAGED_SEED..FIRST_STAGED_SEED + STAGED_HISTORIES;
+    let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
+    println!("{coverage}");
+    assert_eq!(coverage.missing_of_stages(), [""; 0], "the run proves nothing about these");
 }
 
 /// In the first, a rename moves a typed name's membership. In the second, only one spelling of a

@@ -10,21 +10,22 @@ use bytes::Bytes;
 use inforce_api::WriteRequest;
 use inforce_audit::{InForceStamp, Trail, TrailInput};
 use inforce_index::Delta;
-use inforce_ledger::{Baseline, Ledger, Op, Outcome, Threads};
+use inforce_ledger::{Baseline, Ledger, Op, Outcome};
 use inforce_log::{Body, Committed, Stamp};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Administrators, Refusal};
 use inforce_scim::{Directory, Operation};
 use inforce_state::command::{self, Command, Write};
+pub use inforce_state::command::{MAX_FUEL, MAX_UNSTAGED_BYTES, fueled};
 pub use inforce_state::provision::{Answer, Progress};
+pub use inforce_state::stage::Job;
+use inforce_state::stage::{Fork, Next};
 use inforce_state::{Consequences, State};
 
 /// The state of a cluster of one. What would stop a node is a panic here.
 pub struct Standalone {
     /// The leader's clock, in milliseconds since 1970.
     pub now_ms: u64,
-    /// How many threads apply each write. A node takes two for a very long one.
-    pub threads: Threads,
     state: State,
 }
 
@@ -64,28 +65,70 @@ pub struct Applied {
     pub delta: Delta,
     /// For the audit trail.
     pub news: Vec<TrailInput>,
+    /// The fuel that it has spent.
+    pub work: u64,
+}
+
+/// An entry that a [`Job`] wants to be logged.
+pub struct Wanted {
+    /// The entry.
+    pub entry: Bytes,
+    /// Whether its reply, unless that is empty, is the job's.
+    pub is_last: bool,
 }
 
 impl Standalone {
     /// An empty state.
     pub fn new(now_ms: u64) -> Self {
         let state = State::empty().expect("there is memory for an empty state");
-        Self { now_ms, threads: Threads::One, state }
+        Self { now_ms, state }
     }
 
     /// Applies an [encoded](Entry::encode) entry at the next position.
     pub fn apply(&mut self, entry: &Bytes) -> Applied {
         let stamp = Stamp { run_id: 0, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
-        let body = Body::Proposed { stamp, command: Some(entry.clone()) };
+        self.apply_body(Body::Proposed { stamp, command: Some(entry.clone()) })
+    }
+
+    /// Applies the entry with which a new leader begins.
+    pub fn elect(&mut self) -> Applied {
+        self.apply_body(Body::Blank)
+    }
+
+    fn apply_body(&mut self, body: Body) -> Applied {
         let entry = Committed { position: self.ledger().position().next(), term: 1, body };
-        let mut consequences = Consequences { threads: self.threads, ..Consequences::default() };
+        let mut consequences = Consequences::default();
         let reply = self.state.apply(&entry, &mut consequences).expect("the entry applies");
-        Applied { reply, delta: consequences.delta, news: consequences.news }
+        let Consequences { delta, news, work, .. } = consequences;
+        Applied { reply, delta, news, work }
+    }
+
+    /// Does the work of `job` up to its next entry, if it has one. Apply that before the next call.
+    pub fn next_of(&self, job: &mut Job) -> Option<Wanted> {
+        loop {
+            match job.next(&self.state) {
+                Next::Stage | Next::Wait | Next::Drain => {}
+                Next::Plan(planner) => job.planned(planner.run()),
+                Next::Propose(entry) => return Some(Wanted { entry, is_last: false }),
+                Next::Finish(entry) => return Some(Wanted { entry, is_last: true }),
+                Next::Done => return None,
+            }
+        }
+    }
+
+    /// The state at this position, on which a node judges a dry run or works out a receipt.
+    pub fn fork(&self, actor: &Actor, write: &WriteRequest) -> Fork {
+        self.state.fork(&actor.name, &write.id)
+    }
+
+    /// Whether an [`Entry::Sweep`] has something to do.
+    pub fn needs_sweep(&self) -> bool {
+        self.state.needs_sweep()
     }
 
     /// The outcome that a write would have at the next position.
     pub fn dry_run(&self, actor: &Actor, write: &WriteRequest) -> Result<Outcome, Refusal> {
-        self.state.dry_run(self.now_ms, actor.credential, &Write::new(actor, write))
+        self.fork(actor, write).dry_run(self.now_ms, actor.credential, &Write::new(actor, write))
     }
 
     /// What the receipt of `changes` needs of the state before them.

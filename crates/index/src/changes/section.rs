@@ -1,15 +1,19 @@
 //! Reading one section of an encoded delta, a stretch at a time.
 
 use super::{Assignment, Change, Part};
-use crate::delta::{ABSENT, FIRST_RELATION_TAG, KIND_BITS, LASTING, UNTIL};
+use crate::delta::{
+    ABSENT, END_SET, FIRST_RELATION_TAG, FIRST_STAGED_TAG, KIND_BITS, LASTING, UNTIL,
+};
 use crate::edge::Key;
-use crate::{Edge, Expiry, Id, MAX_NAME_BYTES, Relation, Space};
+use crate::{Edge, Expiry, Id, Lifetime, MAX_NAME_BYTES, Relation, Space};
 
 /// What is left of a run of changes to one part of one space's records, in ascending order.
 #[derive(Clone, Copy)]
 pub(super) struct Section<'a> {
     pub(super) space: Space,
     pub(super) part: Part,
+    /// Whether its edges have two deadlines.
+    is_staged: bool,
     unread: u32,
     input: Input<'a>,
     /// The entry before, from which the next is written as a difference.
@@ -24,12 +28,14 @@ impl<'a> Section<'a> {
     pub(super) fn open(encoded: &'a [u8]) -> Option<Self> {
         let mut input = Input(encoded);
         let tag = input.number()?;
-        let (space, part) = match u64::from(tag).checked_sub(FIRST_RELATION_TAG) {
+        let is_staged = u64::from(tag) >= FIRST_STAGED_TAG;
+        let first_tag = if is_staged { FIRST_STAGED_TAG } else { FIRST_RELATION_TAG };
+        let (space, part) = match u64::from(tag).checked_sub(first_tag) {
             None => (Space::ALL[tag as usize], Part::Name),
             Some(nth) => Relation::ALL.get(nth as usize).map(|&it| (it.space(), Part::Set(it)))?,
         };
         let unread = input.number()?;
-        Some(Self { space, part, unread, input, owner: Id(0), to: Id(0), least: 0 })
+        Some(Self { space, part, is_staged, unread, input, owner: Id(0), to: Id(0), least: 0 })
     }
 
     /// Whose record the next entry changes, if there is one.
@@ -76,7 +82,7 @@ impl<'a> Section<'a> {
         let whereabouts = Key((self.input.0.len() as u64) << u16::BITS | u64::from(length));
         self.input.0.split_off(..length as usize)?;
         let is_first = std::mem::replace(&mut self.least, 1) == 0;
-        let named = Assignment::Until(Expiry::NEVER);
+        let named = Assignment::Set(Lifetime::LASTING);
         (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, named))
     }
 
@@ -84,16 +90,18 @@ impl<'a> Section<'a> {
     fn read_edge(&mut self, relation: Relation) -> Option<(Key, Assignment)> {
         self.to = self.input.id_after(self.to)?;
         let flagged = self.input.number()?;
-        let action = Id(flagged >> KIND_BITS);
+        let action = Id(flagged >> (KIND_BITS << u32::from(self.is_staged)));
         let edge = Edge { relation, from: self.owner, to: self.to, action };
         let key = ((edge.to.0 | edge.action.0) < Id::LIMIT).then(|| edge.key())?;
         let ascends = std::mem::replace(&mut self.least, key.0 + 1) <= key.0;
         let assignment = match flagged % (1 << KIND_BITS) {
-            ABSENT => Assignment::Absent,
-            LASTING => Assignment::Until(Expiry::NEVER),
-            UNTIL => Assignment::Until(self.input.expiry()?),
             // Nothing may come before it in its section.
-            _ => (key == Key::FIRST).then_some(Assignment::EndSet)?,
+            END_SET => (key == Key::FIRST && !self.is_staged).then_some(Assignment::EndSet)?,
+            kind if self.is_staged => Assignment::Set(Lifetime {
+                before: self.input.deadline(kind)?,
+                after: self.input.deadline((flagged >> KIND_BITS) % (1 << KIND_BITS))?,
+            }),
+            kind => Assignment::Set(Lifetime::plain(self.input.deadline(kind)?)),
         };
         ascends.then_some((key, assignment))
     }
@@ -121,6 +129,16 @@ impl Input<'_> {
             }
         }
         None
+    }
+
+    #[inline(always)]
+    fn deadline(&mut self, kind: u32) -> Option<Option<Expiry>> {
+        match kind {
+            ABSENT => Some(None),
+            LASTING => Some(Some(Expiry::NEVER)),
+            UNTIL => self.expiry().map(Some),
+            _ => None,
+        }
     }
 
     fn expiry(&mut self) -> Option<Expiry> {

@@ -4,14 +4,14 @@
 //! three bytes a grant among a million resources. A branch has two words for each child: the
 //! child's first key, and its address.
 //!
-//! If any entry has an [`Expiry`], a word follows with a bit for each that has, and then a word for
-//! each of those expiries.
+//! If any entry has an [`Expiry`] or is staged, a word follows with a bit for each such, and then a
+//! word for the first deadline of each. If any is staged, another such list has the second deadlines.
 
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::Address;
 use crate::region::word::Word;
-use crate::{Expiry, Id, Relation};
+use crate::{Expiry, Id, Lifetime, Relation};
 
 /// Small enough that changing one key of a huge set copies little.
 const MAX_KEYS: usize = u64::BITS as usize;
@@ -32,14 +32,14 @@ pub(crate) const fn capacity(height: u8) -> usize {
 pub(crate) struct Entry {
     pub(crate) key: Key,
     pub(crate) child: Address,
-    pub(crate) expiry: Expiry,
+    pub(crate) lifetime: Lifetime,
 }
 
 impl Entry {
     /// The same, ending no later than `limit`.
     #[inline]
     pub(crate) fn until(self, limit: Expiry) -> Self {
-        Self { expiry: self.expiry.min(limit), ..self }
+        Self { lifetime: self.lifetime.until(limit), ..self }
     }
 }
 
@@ -55,7 +55,7 @@ enum Field {
     Count,
     ToBits,
     ActionBits,
-    /// How many entries have an expiry.
+    /// How many words of deadlines follow the first list's bits.
     Deadlines,
 }
 
@@ -110,11 +110,13 @@ impl Shape {
     }
 
     /// When the last key ends, of a leaf that has this `payload`.
-    pub(crate) fn last_expiry(self, payload: &[u64]) -> Expiry {
-        if self.get(Field::Deadlines) < self.get(Field::Count) {
-            return Expiry::NEVER;
+    pub(crate) fn last_lifetime(self, payload: &[u64]) -> Lifetime {
+        let word = |nth: usize| payload.get(self.key_words() + nth).copied();
+        let lifetimes = (0..self.get(Field::Count)).map(|nth| lifetime(nth, word));
+        match self.get(Field::Deadlines) {
+            0 => Lifetime::LASTING,
+            _ => lifetimes.fold(Lifetime::ABSENT, Lifetime::max),
         }
-        Expiry::at(payload[self.key_words() + 1..].iter().copied().fold(0, u64::max))
     }
 
     #[inline]
@@ -166,21 +168,23 @@ impl<'a> Node<'a> {
     #[inline(always)]
     pub(crate) fn entry(self, nth: usize) -> Entry {
         let child = if self.shape.height() > 0 { self.payload[2 * nth + 1].get() } else { 0 };
-        Entry { key: self.key(nth), child: child as Address, expiry: self.expiry(nth) }
+        Entry { key: self.key(nth), child: child as Address, lifetime: self.lifetime(nth) }
+    }
+
+    /// Whether entry `nth` has no deadline at all.
+    #[inline(always)]
+    pub(crate) fn is_lasting(self, nth: usize) -> bool {
+        self.shape.get(Field::Deadlines) == 0
+            || self.payload[self.shape.key_words()].get() >> nth & 1 == 0
     }
 
     #[inline(always)]
-    fn expiry(self, nth: usize) -> Expiry {
-        if self.shape.get(Field::Deadlines) == 0 {
-            return Expiry::NEVER;
+    fn lifetime(self, nth: usize) -> Lifetime {
+        if self.is_lasting(nth) {
+            return Lifetime::LASTING;
         }
         let words = &self.payload[self.shape.key_words()..];
-        let having = words[0].get();
-        if having >> nth & 1 == 0 {
-            return Expiry::NEVER;
-        }
-        let earlier = (having & ((1 << nth) - 1)).count_ones() as usize;
-        words.get(1 + earlier).map_or(Expiry::ENDED, |word| Expiry::at(word.get()))
+        lifetime(nth, |place| words.get(place).map(Word::get))
     }
 
     /// Appends every entry, ending no later than `limit`. Applying a burst spends its time here, so
@@ -193,13 +197,11 @@ impl<'a> Node<'a> {
         out.extend((0..self.len()).map(|nth| Entry {
             key: self.key(nth),
             child: 0,
-            expiry: limit,
+            lifetime: Lifetime::plain(Some(limit)),
         }));
-        let [having, expiries @ ..] = &self.payload[self.shape.key_words()..] else { return };
-        let having = having.get();
-        let ending = (0..).zip(&mut out[first..]).filter(|(nth, _)| having >> nth & 1 == 1);
-        for ((_, entry), word) in ending.zip(expiries) {
-            entry.expiry = limit.min(Expiry::at(word.get()));
+        let Some(having) = self.payload.get(self.shape.key_words()).map(Word::get) else { return };
+        for (nth, entry) in (0..).zip(&mut out[first..]).filter(|(nth, _)| having >> nth & 1 == 1) {
+            entry.lifetime = self.lifetime(nth).until(limit);
         }
     }
 
@@ -223,19 +225,39 @@ impl<'a> Node<'a> {
     }
 }
 
+/// The deadline of a side on which the edge is not stored. No expiry has this time.
+const UNSTORED: u64 = u64::MAX;
+
+/// The lifetime of entry `nth`, given each `word` that follows its node's keys.
+#[inline(never)]
+fn lifetime(nth: usize, word: impl Fn(usize) -> Option<u64>) -> Lifetime {
+    let deadline = |list: usize| {
+        let having = word(list).filter(|having| having >> nth & 1 == 1)?;
+        let earlier = (having & ((1 << nth) - 1)).count_ones() as usize;
+        let time = word(list + 1 + earlier).unwrap_or(0);
+        Some((time != UNSTORED).then_some(Expiry::at(time)))
+    };
+    let Some(before) = deadline(0) else { return Lifetime::LASTING };
+    let second_list = 1 + word(0).map_or(0, u64::count_ones) as usize;
+    Lifetime { before, after: deadline(second_list).unwrap_or(before) }
+}
+
 /// Appends a node of `entries`, which are sorted, and between one and its capacity.
 pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mut Vec<u64>) {
     let mut used = Key(0);
-    let mut expiries = 0;
+    let mut ending = 0;
+    let mut staged = 0;
     for entry in entries {
         used.0 |= entry.key.0;
-        expiries += u8::from(entry.expiry != Expiry::NEVER);
+        ending += u8::from(entry.lifetime != Lifetime::LASTING);
+        staged += u8::from(entry.lifetime.is_staged());
     }
     let bits = |id: Id| (u32::BITS - id.0.leading_zeros()) as u8;
     let to_bits = bits(used.to()).max(1);
     let action_bits = bits(used.action());
     let count = entries.len() as u8;
-    let bytes = [relation as u8, height, count, to_bits, action_bits, expiries, 0, 0];
+    let deadlines = ending + u8::from(staged > 0) + staged;
+    let bytes = [relation as u8, height, count, to_bits, action_bits, deadlines, 0, 0];
     let shape = Shape(u64::from_le_bytes(bytes));
     out.push(shape.to_word());
     if height > 0 {
@@ -243,10 +265,26 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
     } else {
         pack_keys(shape, entries, out);
     }
-    if expiries > 0 {
-        let ending = entries.iter().enumerate().filter(|(_, it)| it.expiry != Expiry::NEVER);
-        out.push(ending.clone().map(|(nth, _)| 1 << nth).sum());
-        out.extend(ending.map(|(_, entry)| entry.expiry.unix_ms()));
+    if ending > 0 {
+        list_deadlines(entries, |it| (it != Lifetime::LASTING).then_some(it.before), out);
+    }
+    if staged > 0 {
+        list_deadlines(entries, |it| it.is_staged().then_some(it.after), out);
+    }
+}
+
+fn list_deadlines(
+    entries: &[Entry],
+    listed: impl Fn(Lifetime) -> Option<Option<Expiry>>,
+    out: &mut Vec<u64>,
+) {
+    let having = out.len();
+    out.push(0);
+    for (nth, entry) in entries.iter().enumerate() {
+        if let Some(deadline) = listed(entry.lifetime) {
+            out[having] |= 1 << nth;
+            out.push(deadline.map_or(UNSTORED, Expiry::unix_ms));
+        }
     }
 }
 

@@ -5,11 +5,12 @@
 //!
 //! A key ends at the earliest [`Expiry`] on the path to it, and a branch's expiry for a child is
 //! exactly that of the last key under it to end. So a writer ends a whole set by rewriting its root,
-//! and a reader passes over any number of ended keys without visiting them.
+//! and a reader passes over any number of ended keys without visiting them. All this holds on each
+//! side of a [commit](crate::Lifetime).
 
 use super::block::{self, Kind};
 use super::node::{Entry, Node};
-use super::state::State;
+use super::state::{Now, State};
 use crate::Expiry;
 use crate::edge::Key;
 use crate::error::Damaged;
@@ -44,7 +45,7 @@ impl<'a> Leaf<'a> {
                 leaf.following = Some(branch.key(nth + 1));
             }
             let entry = branch.entry(nth);
-            leaf.limit = leaf.limit.min(entry.expiry);
+            leaf.limit = leaf.limit.min(entry.lifetime.latest());
             leaf.node = child(region, entry.child, branch.shape.height())?;
         }
         // Keys rise from leaf to leaf, so no scan can loop.
@@ -72,38 +73,45 @@ impl<'a> Keys<'a> {
     /// The next key that has not ended. Only one that has an expiry pays for a look at the clock.
     #[inline(always)]
     pub(crate) fn next(&mut self) -> Result<Option<Key>, Damaged> {
-        let Some(entry) = self.next_stored()? else { return Ok(None) };
-        if entry.expiry == Expiry::NEVER {
-            return Ok(Some(entry.key));
+        let Some(nth) = self.advance()? else { return Ok(None) };
+        if self.leaf.limit == Expiry::NEVER && self.leaf.node.is_lasting(nth) {
+            return Ok(Some(self.leaf.node.key(nth)));
         }
         // Lending the cursor itself would force it out of the registers, in every seek.
         let mut copy = self.clone();
-        let key = copy.pass_ended(entry);
+        let key = copy.pass_ended(nth);
         *self = copy;
         key
     }
 
-    /// The next key, whether it has ended or not.
+    /// The next key, whether it counts or not.
     #[inline(always)]
     pub(crate) fn next_stored(&mut self) -> Result<Option<Entry>, Damaged> {
+        Ok(self.advance()?.map(|nth| self.leaf.node.entry(nth).until(self.leaf.limit)))
+    }
+
+    /// Goes past the next key, and gives its place in the leaf.
+    #[inline(always)]
+    fn advance(&mut self) -> Result<Option<usize>, Damaged> {
         if self.nth == self.leaf.node.len() {
             let Some(first) = self.leaf.following else { return Ok(None) };
             self.leaf = Leaf::of(self.state.region, self.root, first)?;
             self.nth = 0;
         }
         self.nth += 1;
-        Ok(Some(self.leaf.node.entry(self.nth - 1).until(self.leaf.limit)))
+        Ok(Some(self.nth - 1))
     }
 
-    /// The key of `entry`, which was read last, or else the next that has not ended.
+    /// The key at `nth`, which was read last, or else the next that has not ended.
     #[inline(never)]
-    fn pass_ended(&mut self, entry: Entry) -> Result<Option<Key>, Damaged> {
-        let clock = self.state.clock()?;
-        if entry.expiry.is_after(clock) {
-            self.state.note_expiry(entry.expiry);
+    fn pass_ended(&mut self, nth: usize) -> Result<Option<Key>, Damaged> {
+        let entry = self.leaf.node.entry(nth).until(self.leaf.limit);
+        let now = self.state.now()?;
+        if let Some(expiry) = now.live(entry.lifetime) {
+            self.state.note_expiry(expiry);
             return Ok(Some(entry.key));
         }
-        let Some(key) = first_live(self.state.region, self.root, entry.key, clock)? else {
+        let Some(key) = first_live(self.state.region, self.root, entry.key, now)? else {
             self.leaf.following = None;
             self.nth = self.leaf.node.len();
             return Ok(None);
@@ -111,26 +119,21 @@ impl<'a> Keys<'a> {
         *self = Self::from(self.state, self.root, key)?;
         // Keys rise, so no scan can loop.
         let found = self.next_stored()?.filter(|it| it.key == key && key > entry.key);
-        self.state.note_expiry(found.ok_or(Damaged)?.expiry);
+        self.state.note_expiry(found.and_then(|it| now.live(it.lifetime)).ok_or(Damaged)?);
         Ok(Some(key))
     }
 }
 
-/// The first key under `node`, from `first` on, that has not ended by `clock`.
-fn first_live(
-    region: &Region,
-    node: Node,
-    first: Key,
-    clock: Expiry,
-) -> Result<Option<Key>, Damaged> {
+/// The first key under `node`, from `first` on, that counts `now`.
+fn first_live(region: &Region, node: Node, first: Key, now: Now) -> Result<Option<Key>, Damaged> {
     let start = node.partition_point(|key| key <= first).saturating_sub(1);
     let onward = (start..node.len()).map(|nth| node.entry(nth));
-    let mut live = onward.filter(|entry| entry.expiry.is_after(clock));
+    let mut live = onward.filter(|entry| now.live(entry.lifetime).is_some());
     if node.shape.height() == 0 {
         return Ok(live.map(|entry| entry.key).find(|&key| key >= first));
     }
     let search = |entry: Entry| {
-        first_live(region, child(region, entry.child, node.shape.height())?, first, clock)
+        first_live(region, child(region, entry.child, node.shape.height())?, first, now)
     };
     // The live keys of one child may all come before `first`, but not those of the next.
     match live.next().map(search).transpose()?.flatten() {

@@ -4,7 +4,7 @@ use super::{Terms, plan};
 use crate::layout::names::Hash;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::{Damaged, Edge, Id, Probe, Relation, Space};
+use crate::{Damaged, Edge, Id, Probe, Read, Relation, Space};
 
 /// Names, and the sorted edges that leave them, at one position.
 pub trait Source {
@@ -163,7 +163,7 @@ impl<'a> Source for crate::View<'a> {
     type Record = Stored<'a>;
 
     fn find(&self, space: Space, name: &str) -> Result<Found<Self>, Damaged> {
-        Source::find(&self.state, space, name)
+        Source::find(&self.state, space, name).map(|found| self.shown(space, name, found))
     }
 
     fn record(&self, space: Space, id: Id) -> Result<Stored<'a>, Damaged> {
@@ -171,6 +171,7 @@ impl<'a> Source for crate::View<'a> {
     }
 
     fn seek(&self, Stored(record): Stored<'a>, mut first: Edge) -> Result<Option<Edge>, Damaged> {
+        self.note(Read::Set(first.relation, first.from, self.concern));
         loop {
             match self.try_probe(record, first)? {
                 Some(Probe::AbsentUpTo(next)) => first = next,

@@ -58,9 +58,9 @@ fn add_reverses(store: &mut Store, region: &Region, position: Position) -> Resul
     let view = View::new(State::at(region, position)?, store.id_limits(), false);
     let edges = Relation::TWO_WAY.into_iter().flat_map(|relation| {
         let owners = (0..view.id_limit(relation.space())).map(Id);
-        owners.flat_map(move |id| view.stored_from(Edge::link(relation, id, Id(0))))
+        owners.flat_map(move |id| view.lifetimes_from(Edge::link(relation, id, Id(0))))
     });
-    let encoded = Delta::from_iter(edges.map(|(edge, expiry)| (edge, Some(expiry)))).encode();
+    let encoded = Delta::from_iter(edges).encode();
     store.apply(region, &mut Changes::decode(&encoded).ok_or_else(malformed)?, position)
 }
 
@@ -153,8 +153,8 @@ impl<R: Read> Loader<'_, R> {
             }
             let leaf = &self.body[start..];
             let child = self.batch.heap.put(self.batch.region, Kind::Node, leaf)?;
-            let expiry = shape.last_expiry(&leaf[1..]);
-            leaves.push(Entry { key: shape.first_key(leaf[1]), child, expiry });
+            let lifetime = shape.last_lifetime(&leaf[1..]);
+            leaves.push(Entry { key: shape.first_key(leaf[1]), child, lifetime });
             self.body.truncate(start);
             if !more {
                 let batch = &mut self.batch;

@@ -10,7 +10,7 @@ use crate::layout::block::{self, Kind};
 use crate::layout::node::{self, Entry, Node, capacity};
 use crate::layout::set;
 use crate::layout::tables::Extent;
-use crate::{Expiry, Relation, WriteError};
+use crate::{Expiry, Lifetime, Relation, WriteError};
 
 /// Fewer entries than this fraction of a node take in their neighbour instead of standing alone.
 const MIN_FILL_DIVISOR: usize = 4;
@@ -97,7 +97,7 @@ impl<'b> Tree<'_, 'b> {
                 self.levels.at(height).push(entry);
             } else {
                 let child = self.retire(entry, height)?;
-                self.pour(child, entry.expiry, own)?;
+                self.pour(child, entry.lifetime.latest(), own)?;
             }
         }
         self.cut(below)
@@ -115,8 +115,9 @@ impl<'b> Tree<'_, 'b> {
             self.levels.body.clear();
             node::encode(self.relation, height, entries, &mut self.levels.body);
             let child = self.batch.heap.put(self.batch.region, Kind::Node, &self.levels.body)?;
-            let expiry = entries.iter().map(|it| it.expiry).fold(Expiry::ENDED, Ord::max);
-            self.levels.at(height + 1).push(Entry { key: entries[0].key, child, expiry });
+            let lifetime =
+                entries.iter().map(|it| it.lifetime).fold(Lifetime::ABSENT, Lifetime::max);
+            self.levels.at(height + 1).push(Entry { key: entries[0].key, child, lifetime });
         }
         loose.clear();
         *self.levels.at(height) = loose;
@@ -135,7 +136,7 @@ impl<'b> Tree<'_, 'b> {
             self.levels.at(height).clear();
             let child = self.retire(only, height)?;
             height -= 1;
-            child.append_entries(only.expiry, self.levels.at(height));
+            child.append_entries(only.lifetime.latest(), self.levels.at(height));
         }
         let loose = self.levels.at(height);
         if !loose.is_empty() {
@@ -160,10 +161,10 @@ fn edit(entries: &mut Vec<Entry>, mut place: usize, changes: &[Change]) {
         place += entries[place..].partition_point(|entry| entry.key < key);
         let is_there = entries.get(place).is_some_and(|entry| entry.key == key);
         match assignment {
-            Assignment::Until(expiry) if is_there => entries[place].expiry = expiry,
-            Assignment::Until(expiry) => entries.insert(place, Entry { key, child: 0, expiry }),
-            Assignment::Absent if is_there => _ = entries.remove(place),
-            Assignment::Absent | Assignment::EndSet => {}
+            Assignment::Set(Lifetime::ABSENT) if is_there => _ = entries.remove(place),
+            Assignment::Set(Lifetime::ABSENT) | Assignment::EndSet => {}
+            Assignment::Set(lifetime) if is_there => entries[place].lifetime = lifetime,
+            Assignment::Set(lifetime) => entries.insert(place, Entry { key, child: 0, lifetime }),
         }
     }
 }

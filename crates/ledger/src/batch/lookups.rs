@@ -1,5 +1,5 @@
 //! Looks up the names in each change's own edge. That only reads the state before the batch, so it
-//! can be done ahead of the change's turn, and on another thread.
+//! can be done for several changes at once, ahead of their turns.
 
 use std::borrow::Cow;
 
@@ -9,9 +9,6 @@ use super::Batch;
 use crate::Op;
 use crate::reads::STRIDE;
 use crate::stores::{Home, KnownLabels, Stores};
-
-/// Enough changes to repay handing them to another thread.
-const HANDED_OVER: usize = 32 * STRIDE;
 
 /// The edge that a change spells out, as far as the state has ids for it.
 pub(super) struct Lookup<'a> {
@@ -30,24 +27,23 @@ pub(super) fn look_up<'a>(
     view: View<'_>,
     stores: &Stores,
     ops: &[Op<'a>],
-) -> impl Iterator<Item = Vec<Option<Lookup<'a>>>> + Send {
+    is_preview: bool,
+) -> impl Iterator<Item = Vec<Option<Lookup<'a>>>> {
     let mut labels = KnownLabels::default();
-    ops.chunks(HANDED_OVER).map(move |ops| {
-        let mut lookups = Vec::with_capacity(ops.len());
-        for ops in ops.chunks(STRIDE) {
-            let first = lookups.len();
-            let mut home = |tuple| stores.home_among(view, tuple, &mut labels);
-            lookups.extend(ops.iter().map(|op| Lookup::of(op, op.tuple().and_then(&mut home))));
-            let lookups = &mut lookups[first..];
-            let others = ops.iter().zip(&*lookups).filter(|(_, lookup)| lookup.is_none());
-            view.prefetch_names(others.flat_map(|(op, _)| op.costly_names()));
-            find_ids(view, lookups);
-        }
+    ops.chunks(STRIDE).map(move |ops| {
+        let mut home = |tuple| stores.home_among(view, tuple, &mut labels);
+        let mut lookups =
+            Vec::from_iter(ops.iter().map(|op| Lookup::of(op, op.tuple().and_then(&mut home))));
+        let others = ops.iter().zip(&lookups).filter(|(_, lookup)| lookup.is_none());
+        view.prefetch_names(others.flat_map(|(op, _)| op.costly_names()));
+        find_ids(view, is_preview, &mut lookups);
         lookups
     })
 }
 
-fn find_ids(view: View<'_>, lookups: &mut [Option<Lookup<'_>>]) {
+fn find_ids(view: View<'_>, is_preview: bool, lookups: &mut [Option<Lookup<'_>>]) {
+    // A batch writes to a name that a stage has brought, although no reader sees that.
+    let view = if is_preview { view } else { view.through(None) };
     let ids = view.ids(lookups.iter().flatten().flat_map(|it| &it.ends).filter_map(End::name));
     let ends = lookups.iter_mut().flatten().flat_map(|it| &mut it.ends);
     for (end, id) in ends.filter(|end| end.name().is_some()).zip(ids) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use inforce_index::relate::Terms;
 use inforce_index::{Edge, Id, Pinned, Relation};
 
-use super::{Batch, FreshNames, PRESENT, Step, UNASKED};
+use super::{Batch, FreshNames, Mode, PRESENT, Step, UNASKED};
 use crate::Op;
 use crate::reads::prefetched;
 use crate::stores::Stores;
@@ -35,7 +35,7 @@ impl<'a> Batch<'a> {
         unix_ms: u64,
         reverse: impl FnOnce() -> Pinned,
     ) -> Preview<'a> {
-        self.is_preview = true;
+        self.mode = Mode::Preview;
         self.extend(ops, unix_ms, reverse);
         let asked = self.steps.iter().filter(|step| step.change != UNASKED).copied().collect();
         let altered = self.altered(ops);

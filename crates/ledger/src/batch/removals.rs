@@ -9,7 +9,7 @@
 
 use inforce_index::{Delta, Edge, Expiry, Id, Pinned, Relation};
 
-use super::{Batch, Step};
+use super::{Batch, Mode, Step};
 use crate::Effects;
 use crate::effects::Ending;
 use crate::expiries::Expiries;
@@ -18,7 +18,7 @@ use crate::reads::{spend, tuples_of};
 impl Batch<'_> {
     /// Takes away the groups and the tuples that `subject` had before the batch, but for its `lock`.
     pub(super) fn take_holdings(&mut self, subject: Id, lock: Option<Edge>) {
-        let view = self.view;
+        let view = self.view.ignoring_removals();
         let groups = view.edges(Relation::Groups, subject).filter(|&it| Some(it) != lock);
         if let Some(groups) = self.few_holdings(groups) {
             groups.into_iter().for_each(|membership| self.remove(membership));
@@ -27,7 +27,9 @@ impl Batch<'_> {
             self.spared.extend(lock.filter(|&it| view.contains(it)));
         }
         let Some(reverse) = self.reverse_pin.clone() else { return };
-        if let Some(tuples) = self.few_holdings(tuples_of(subject, view, reverse.view())) {
+        if let Some(tuples) =
+            self.few_holdings(tuples_of(subject, view, reverse.view().ignoring_removals()))
+        {
             tuples.into_iter().for_each(|tuple| self.take_from_user(tuple));
         } else {
             self.ended_sets.insert((Relation::Departures, subject), self.changes);
@@ -58,7 +60,7 @@ impl Batch<'_> {
 
     /// Takes away the grants or the text that `owner` had before the batch. Later steps still count.
     pub(super) fn empty(&mut self, relation: Relation, owner: Id) {
-        if !self.remove_if_few(self.view.edges(relation, owner)) {
+        if !self.remove_if_few(self.view.ignoring_removals().edges(relation, owner)) {
             self.ended_sets.insert((relation, owner), self.changes);
         }
     }
@@ -103,17 +105,19 @@ impl Batch<'_> {
     /// A departure's sets come in the order of their relations, so its mark outlasts its tuples.
     fn reclaim_sets(&mut self, reverse: impl Fn() -> Pinned) {
         let mut reads_left = self.stores.remains.limit;
+        let is_committed = self.view.is_committed();
         while reads_left > 0
             && let Some(first) = self.stores.remains.pop()
         {
             let reverse = (first.relation == Relation::Shares).then(&reverse);
-            for (edge, expiry) in
-                reverse.as_ref().map_or(self.view, Pinned::view).stored_from(first)
+            for (edge, lifetime) in
+                reverse.as_ref().map_or(self.view, Pinned::view).lifetimes_from(first)
             {
                 if reads_left == 0 {
                     return self.stores.remains.resume_at(edge);
                 }
                 reads_left -= 1;
+                let Some(expiry) = lifetime.side(is_committed) else { continue };
                 if self.view.has_departed(edge) {
                     self.offboard(edge.at_home());
                 } else if expiry == Expiry::ENDED || edge.relation == Relation::Departures {
@@ -139,12 +143,19 @@ impl Batch<'_> {
 
     /// A receipt follows each group and tuple that is taken, so to a preview any number are few.
     fn few_holdings(&mut self, edges: impl Iterator<Item = Edge>) -> Option<Vec<Edge>> {
-        if self.is_preview { Some(edges.collect()) } else { self.few(edges) }
+        if self.mode == Mode::Preview { Some(edges.collect()) } else { self.few(edges) }
     }
 
     /// All of `edges`, unless they are too many. After the first that are, any are, so that a batch
-    /// reads only so many however often it asks.
+    /// reads only so many however often it asks. A stage has room for any number, and ends only the
+    /// first large sets.
     fn few(&mut self, edges: impl Iterator<Item = Edge>) -> Option<Vec<Edge>> {
+        if let Mode::Stage { ended_sets } = self.mode {
+            let most =
+                if self.ended_sets.len() < ended_sets { self.removals_left } else { usize::MAX };
+            let edges = Vec::from_iter(edges.take(most.saturating_add(1)));
+            return (edges.len() <= most).then_some(edges);
+        }
         let edges = Vec::from_iter(edges.take(self.removals_left + 1));
         spend(&mut self.removals_left, edges.len()).then_some(edges)
     }

@@ -35,7 +35,7 @@ impl Ledger {
 
     /// Holds each object to the limit, if `changes` add to the tuples that checks follow from it.
     fn check_followed(&self, changes: &[Op<'_>]) -> Result<(), Crowded> {
-        let view = self.index.view();
+        let view = self.index.view().ignoring_removals();
         let mut seen = HashSet::default();
         let mut gains = HashMap::<_, isize>::default();
         let id = |name: &str| view.id(Space::Subject, name);
@@ -56,11 +56,11 @@ impl Ledger {
         }
         let is_crowded = |((relation, object, label, _), gain): ((_, Option<Id>, _, _), isize)| {
             let held =
-                object.into_iter().flat_map(|it| view.edges_from(Edge::link(relation, it, label)));
-            let held = held.take_while(|it| it.to == label).take(MAX_FOLLOWED);
+                object.into_iter().flat_map(|it| view.run_from(Edge::link(relation, it, label)));
+            let held = held.take(MAX_FOLLOWED);
             gain > 0 && held.count() + gain as usize > MAX_FOLLOWED
         };
-        if gains.into_iter().any(is_crowded) { Err(Crowded::Tuples) } else { Ok(()) }
+        if any_of_all(gains, is_crowded) { Err(Crowded::Tuples) } else { Ok(()) }
     }
 
     /// Holds each subject and resource to the limit, if `changes` add to the actions between them.
@@ -68,7 +68,7 @@ impl Ledger {
         if !changes.iter().any(|change| matches!(change, Op::Grant { .. })) {
             return Ok(());
         }
-        let view = self.index.view();
+        let view = self.index.view().ignoring_removals();
         let mut seen = HashSet::default();
         let mut gains = HashMap::<_, isize>::default();
         // The last change to a grant wins.
@@ -85,13 +85,17 @@ impl Ledger {
         let held = |subject, resource| {
             let ids = view.id(Space::Subject, subject).zip(view.id(Space::Resource, resource));
             ids.map_or(0, |(subject, resource)| {
-                let grants = view.edges_from(Edge::grant(subject, Id(0), resource));
-                grants.take_while(|it| it.to == resource).take(MAX_ACTIONS_HELD).count()
+                view.run_from(Edge::grant(subject, Id(0), resource)).take(MAX_ACTIONS_HELD).count()
             })
         };
         let is_crowded = |((subject, resource), gain): (_, isize)| {
             gain > 0 && held(subject, resource) + gain as usize > MAX_ACTIONS_HELD
         };
-        if gains.into_iter().any(is_crowded) { Err(Crowded::Actions) } else { Ok(()) }
+        if any_of_all(gains, is_crowded) { Err(Crowded::Actions) } else { Ok(()) }
     }
+}
+
+/// Tries them all, so that the fuel which that takes does not depend on the order of a hash table.
+fn any_of_all<T>(items: impl IntoIterator<Item = T>, test: impl Fn(T) -> bool) -> bool {
+    items.into_iter().fold(false, |any, it| test(it) | any)
 }

@@ -34,7 +34,8 @@ impl Ledger {
         changes: &[Op<'_>],
         steps: usize,
     ) -> Result<(), LineageError> {
-        let mut after = Graph::after(self.index.view(), &self.stores, changes, steps);
+        let mut after =
+            Graph::after(self.index.view().ignoring_removals(), &self.stores, changes, steps);
         // Which limit is met first must not depend on the order of a hash table.
         let mut people = BTreeSet::new();
         let mut seen = BTreeSet::new();
@@ -52,7 +53,12 @@ impl Ledger {
             let inner = after.old(after.before, Relation::Usersets, group.object, is_its)?;
             let inner = inner.into_iter().map(|it| Group { object: it.action, ..group });
             moved.extend(inner.filter(|&it| seen.insert(it)));
-            let members = after.old(reverse.view(), Relation::Users, group.object, is_its)?;
+            let members = after.old(
+                reverse.view().ignoring_removals(),
+                Relation::Users,
+                group.object,
+                is_its,
+            )?;
             after.spend(members.len())?;
             let store = after.label(group.nesting).store.as_str();
             people.extend(members.into_iter().map(|it| (store, it.action)));

@@ -42,7 +42,7 @@ impl Ledger {
     }
 
     fn check_ancestry_within(&self, changes: &[Op<'_>], steps: usize) -> Result<(), AncestryError> {
-        let mut after = Hierarchy::after(self.index.view(), changes, steps);
+        let mut after = Hierarchy::after(self.index.view().ignoring_removals(), changes, steps);
         let mut moved: Vec<Id> = after.added.keys().copied().collect();
         if moved.is_empty() {
             return Ok(());
@@ -53,7 +53,9 @@ impl Ledger {
         let reverse = self.reverse.pin();
         while let Some(resource) = moved.pop() {
             after.check_links_above(resource)?;
-            for Edge { to: child, .. } in reverse.view().edges(Relation::Children, resource) {
+            for Edge { to: child, .. } in
+                reverse.view().ignoring_removals().edges(Relation::Children, resource)
+            {
                 spend(&mut after.steps_left)?;
                 if !after.removed.contains(&(child, resource)) && seen.insert(child) {
                     moved.push(child);

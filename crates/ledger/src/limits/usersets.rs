@@ -81,7 +81,8 @@ impl Ledger {
     }
 
     fn check_lineage_within(&self, changes: &[Op<'_>], steps: usize) -> Result<(), LineageError> {
-        let mut after = Graph::after(self.index.view(), &self.stores, changes, steps);
+        let mut after =
+            Graph::after(self.index.view().ignoring_removals(), &self.stores, changes, steps);
         // Which limit is met first must not depend on the order of a hash table.
         let mut seen = BTreeSet::from_iter(after.added.keys().copied());
         let mut moved = Vec::from_iter(seen.iter().copied());
@@ -91,9 +92,10 @@ impl Ledger {
         let reverse = self.reverse.pin();
         while let Some(node @ (store, object)) = moved.pop() {
             after.check_above(node)?;
-            for (view, relation) in
-                [(after.before, Relation::Objects), (reverse.view(), Relation::Shares)]
-            {
+            for (view, relation) in [
+                (after.before, Relation::Objects),
+                (reverse.view().ignoring_removals(), Relation::Shares),
+            ] {
                 let below = after.followed(view, relation, (store, object))?;
                 moved.extend(
                     below.into_iter().map(|it| (store, it.action)).filter(|&it| seen.insert(it)),

@@ -44,7 +44,8 @@ impl Pin {
 
     /// Blocks are sorted, so a text that millions of names hold costs no more than a rare one.
     fn among_all(&self, space: Space, query: &NamesQuery) -> Vec<Id> {
-        let view = self.view();
+        // Pins share their blocks, whatever names a stage hides from each.
+        let view = self.view().through(None);
         let wanted = fold(&query.contains);
         let mut buffer = Vec::new();
         let finder = Finder::new(&wanted);
@@ -64,7 +65,7 @@ impl Pin {
                     Space::Subject => self.is_mere_object(id, name),
                     Space::Action | Space::Resource => name[0] == plan::RESERVED as u8,
                 };
-                if !is_hidden {
+                if !is_hidden && !self.view().hides(space, id) {
                     first.insert(name, id);
                 }
             }

@@ -68,6 +68,10 @@ impl Ledger {
                 rewrites.judge(op)
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
+            // Until then the labels do not count a stage's tuples.
+            _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_commit() => {
+                Err(Hazard::Sweeping)
+            }
             Op::CreateStore { id: Some(id), .. } | Op::WriteModel { id: Some(id), .. }
                 if self.is_taken(op, id) =>
             {

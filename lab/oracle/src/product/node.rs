@@ -8,12 +8,14 @@ use bytes::Bytes;
 use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteRequest};
 use inforce_audit::{Reader, SegmentStore, Trail};
 use inforce_index::Delta;
-use inforce_ledger::{Outcome, Pin, Request, Threads};
+use inforce_ledger::{Outcome, Pin, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Operation, Resource};
 use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
 use serde::de::DeserializeOwned;
+
+use super::jobs::Follower;
 
 /// The state and the audit trail of a cluster of one.
 pub(crate) struct Node {
@@ -22,6 +24,11 @@ pub(crate) struct Node {
     segments: SegmentStore,
     /// What the caches have yet to be sent.
     delta: Delta,
+    /// What each request gets, if it is counted.
+    pub(crate) fuel: Option<u32>,
+    /// How many have run out of it.
+    pub(crate) jobs: u64,
+    follower: Option<Follower>,
 }
 
 /// A write that has applied, or that would.
@@ -39,7 +46,15 @@ impl Node {
             // A history is too short to fill a segment of the trail, so none is ever written.
             segments: SegmentStore::at(Path::new("/dev/null")),
             delta: Delta::default(),
+            fuel: None,
+            jobs: 0,
+            follower: None,
         }
+    }
+
+    /// Has a second state follow each entry. Call it before the first.
+    pub(crate) fn add_follower(&mut self) {
+        self.follower = Some(Follower(Standalone::new(self.machine.now_ms)));
     }
 
     /// `POST /v1/changes`, with or without `dry_run`.
@@ -82,7 +97,7 @@ impl Node {
     ) -> Result<Result<Option<Resource>, inforce_scim::Error>, Refusal> {
         let entry = Entry::Provision(&actor, operation, self.position()).encode();
         loop {
-            match decode::<Answer>(&self.append(&entry))? {
+            match decode::<Answer>(&self.submit(&entry))? {
                 Ok(Progress::Partial) => {}
                 Ok(Progress::Done(resource)) => return Ok(Ok(resource)),
                 Err(error) => return Ok(Err(error)),
@@ -93,6 +108,7 @@ impl Node {
     /// Makes small removals go [the way of large ones](inforce_ledger::Ledger::limit_removals).
     pub(crate) fn limit_removals(&mut self, limit: NonZeroUsize) {
         self.machine.ledger_mut().limit_removals(limit);
+        self.follower.iter_mut().for_each(|it| it.0.ledger_mut().limit_removals(limit));
     }
 
     /// Reclaims what has ended in at most so many `sweeps`, and says whether any is left.
@@ -141,14 +157,23 @@ impl Node {
     }
 
     fn commit<Reply: DeserializeOwned>(&mut self, entry: Entry<'_>) -> Reply {
-        decode(&self.append(&entry.encode()))
+        decode(&self.submit(&entry.encode()))
     }
 
-    fn append(&mut self, entry: &Bytes) -> Bytes {
-        // No write here is long enough for a node to take a second thread, so some are just given one.
-        let has_helper = self.position().0.is_multiple_of(4);
-        self.machine.threads = if has_helper { Threads::Two } else { Threads::One };
-        let Applied { reply, delta, news } = self.machine.apply(entry);
+    /// Has another leader begin.
+    pub(crate) fn elect(&mut self) {
+        let applied = self.machine.elect();
+        self.record(None, applied);
+    }
+
+    pub(super) fn append(&mut self, entry: &Bytes) -> Bytes {
+        let applied = self.machine.apply(entry);
+        self.record(Some(entry), applied)
+    }
+
+    fn record(&mut self, entry: Option<&Bytes>, applied: Applied) -> Bytes {
+        self.follower.iter_mut().for_each(|it| it.follow(entry, self.machine.now_ms, &applied));
+        let Applied { reply, delta, news, .. } = applied;
         self.delta.merge(delta);
         let recorded = self.trail.advance(news, self.position(), &self.segments);
         recorded.expect("the trail can be written");
@@ -156,6 +181,6 @@ impl Node {
     }
 }
 
-fn decode<Reply: DeserializeOwned>(reply: &[u8]) -> Reply {
+pub(super) fn decode<Reply: DeserializeOwned>(reply: &[u8]) -> Reply {
     postcard::from_bytes(reply).expect("the state machine has encoded it")
 }

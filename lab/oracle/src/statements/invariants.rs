@@ -38,6 +38,7 @@ impl Scene<'_> {
                 same_answers(self.before, self.after)
             }
             Step::Provision(_) | Step::WriteUnlessThere(_) | Step::OffboardAndBury(..) => Ok(()),
+            Step::Stage { .. } | Step::Commit => unreachable!("neither applies"),
         }
     }
 

@@ -21,7 +21,7 @@ const MAX_CASES: usize = 8;
 pub(in crate::receipt) type OtherCases = HashMap<String, Vec<Name>>;
 
 impl Ledger {
-    /// The index of cases cannot be pinned, so this holds the log, and a large request goes without.
+    /// This holds the log, and a large request goes without.
     pub(in crate::receipt) fn other_cases(&self, ops: &[Op<'_>]) -> Option<OtherCases> {
         let entry = |name: &str| {
             let subject = also_covered(name).unwrap_or(name.into());

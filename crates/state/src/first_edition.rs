@@ -1,18 +1,29 @@
-//! Holds a command to the cost at which it was let into the log.
-//!
-//! What a request costs depends on the state, which its sender may change while it waits. So one that
-//! was taken for cheap, and is not, applies nothing. Its node proposes it again as a costlier one.
+//! Replays the entries of release 0.1 that were held to a cost. It predicted what a request would
+//! cost, and one that was taken for cheaper applied nothing. So nothing here may ever change.
 
 use std::cell::Cell;
 use std::io;
 
 use bytes::Bytes;
-use inforce_log::Cost;
 use inforce_scim::Operation;
+use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Edition, Write};
 use super::execute::unreadable;
 use super::{At, Consequences, State};
+
+/// What applying a command was taken to cost. The order of the variants is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cost {
+    /// As much as its size says.
+    Usual,
+    /// A millisecond or two.
+    Brief,
+    /// A search of the state, of up to about 100 ms.
+    Search,
+    /// As much as the longest command.
+    OpenEnded,
+}
 
 /// The memberships above a sender that judging their rights may read: about 25 µs, and 1 ms.
 const USUAL_STEPS: usize = 500;
@@ -45,7 +56,7 @@ impl State {
             Cost::Search | Cost::OpenEnded => true,
         };
         if is_within {
-            return self.execute(at, command, consequences);
+            return self.execute(at, command, None, consequences);
         }
         if let Some(sender) = sender {
             self.charge(&sender, command.len(), self.usage(), at.unix_ms);

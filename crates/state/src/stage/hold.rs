@@ -1,0 +1,59 @@
+//! G6: which small entries wait, so that a job whose plan has been spoilt gets done.
+//!
+//! What only takes access away never waits. It can spoil a plan only once, as long as whatever would
+//! give the access back does wait.
+
+use std::collections::HashSet;
+
+use inforce_ledger::{Op, Request};
+use inforce_scim::Operation;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Fork;
+use crate::command::Command;
+
+/// Until so many plans have been spoilt, only what names one of the job's subjects waits.
+pub(super) const NARROW_SETBACKS: u32 = 2;
+
+pub(super) struct Hold {
+    /// It tells blocks from other tuples.
+    pub(super) fork: Fork,
+    /// The hashes of those whom the job's changes are about.
+    pub(super) subjects: HashSet<u64, foldhash::fast::RandomState>,
+}
+
+fn subject_of(change: &Op<'_>) -> Option<u64> {
+    let name = match *change {
+        Op::Grant { grant, .. } | Op::Revoke { grant } => grant.subject,
+        Op::RevokeAll { subject } | Op::Suspend { subject } | Op::Resume { subject } => subject,
+        Op::Join { subject, .. } | Op::Leave { subject, .. } => subject,
+        Op::SetParent { resource, .. } | Op::UnsetParent { resource, .. } => resource,
+        Op::DefineRole { role, .. } => role,
+        _ => change.tuple()?.user,
+    };
+    Some(xxh3_64(name.strip_prefix("user:").unwrap_or(name).as_bytes()))
+}
+
+impl Hold {
+    pub(super) fn subjects_of(changes: &[Op<'_>]) -> HashSet<u64, foldhash::fast::RandomState> {
+        changes.iter().filter_map(subject_of).collect()
+    }
+
+    pub(super) fn holds_back(&self, entry: &[u8], setbacks: u32) -> bool {
+        let is_wide = setbacks > NARROW_SETBACKS;
+        let is_near =
+            |change: &Op<'_>| subject_of(change).is_some_and(|it| self.subjects.contains(&it));
+        match Command::decode(entry) {
+            Ok((Command::Fueled(_), inner)) => self.holds_back(inner, setbacks),
+            Ok((Command::Write { .. }, rest)) => Request::decode(rest).is_ok_and(|request| {
+                let mut near = request.changes.iter().filter(|it| is_wide || is_near(it));
+                near.any(|it| !self.fork.ledger().only_takes(it))
+            }),
+            Ok((Command::Provision(_), rest)) => {
+                is_wide && Operation::decode(rest).is_ok_and(|it| !it.is_protective())
+            }
+            Ok((Command::Sweep(_), _)) => is_wide,
+            _ => false,
+        }
+    }
+}
