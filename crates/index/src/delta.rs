@@ -38,9 +38,12 @@ pub struct Delta {
 }
 
 /// Quicker than setting the edges one by one. Here too the last assignment to an edge wins.
-impl FromIterator<(Edge, Lifetime)> for Delta {
-    fn from_iter<I: IntoIterator<Item = (Edge, Lifetime)>>(edges: I) -> Self {
-        Self { edges: edges.into_iter().collect(), ..Self::default() }
+impl<L: Into<Lifetime>> FromIterator<(Edge, L)> for Delta {
+    fn from_iter<I: IntoIterator<Item = (Edge, L)>>(edges: I) -> Self {
+        Self {
+            edges: edges.into_iter().map(|(edge, it)| (edge, it.into())).collect(),
+            ..Self::default()
+        }
     }
 }
 

@@ -73,7 +73,12 @@ impl<'a> View<'a> {
 
     /// What a search for `name` has `found`, unless the lens hides that.
     #[inline]
-    pub(crate) fn shown<T>(self, space: Space, name: &str, found: Option<(Id, T)>) -> Option<(Id, T)> {
+    pub(crate) fn shown<T>(
+        self,
+        space: Space,
+        name: &str,
+        found: Option<(Id, T)>,
+    ) -> Option<(Id, T)> {
         self.note(Read::Name(space, name));
         if found.as_ref().is_some_and(|&(id, _)| self.hides(space, id)) {
             self.note(Read::HiddenName);

@@ -21,6 +21,12 @@ impl Edge {
     pub const COMMITTED: Self = Self::link(Relation::Committed, Id(0), Id(0));
 }
 
+impl From<Option<Expiry>> for Lifetime {
+    fn from(expiry: Option<Expiry>) -> Self {
+        Self::plain(expiry)
+    }
+}
+
 impl Lifetime {
     /// That of an edge that is not stored.
     pub const ABSENT: Self = Self::plain(None);

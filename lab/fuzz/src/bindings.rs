@@ -6,7 +6,7 @@ use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
 use inforce_ledger::MAX_BOUND_STORES;
 use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
-use inforce_standalone::Entry;
+use inforce_standalone::{Entry, Job, Wanted};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -85,12 +85,10 @@ fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value
     assert!(runner.write_patiently(what, &WriteRequest::new(changes.collect())), "{what}");
 }
 
-/// The promise is 1 s, but whether this misses it depends on the machine and the build. Where it does
-/// not, the second assertion shows the cause: all of a request's work is done at one position. The
-/// largest has 25 times the changes of the other, so speed decides nothing there.
+/// No entry of the largest request may take long beside one entry with a 25th of its changes, so the
+/// machine's speed decides nothing.
 #[test]
-#[should_panic(expected = "it held the log for too long")]
-fn known_issue_the_largest_request_holds_the_log_for_all_of_its_work() {
+fn the_largest_request_holds_the_log_no_longer_than_a_small_one() {
     let mut runner = Runner::new();
     (0..MAX_BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
     let firm = "-of-the-contracting-firm.example.org".repeat(2);
@@ -104,14 +102,27 @@ fn known_issue_the_largest_request_holds_the_log_for_all_of_its_work() {
         let mut request = WriteRequest::new(joins.collect());
         request.refuse = [Safeguard::UnknownSubject, Safeguard::LiftsLockout].into();
         let entry = Entry::Write(&Actor::root(), &request).encode();
-        let began = thread_time();
-        let applied = runner.node.apply(&entry);
-        let held = thread_time() - began;
-        assert!(!applied.delta.is_empty(), "the request was refused");
+        let mut job = (changes == MAX_CHANGES).then(|| Job::new(entry.clone(), 0));
+        let mut whole = job.is_none().then_some(Wanted { entry, is_last: true });
+        let mut held = Duration::ZERO;
+        while let Some(wanted) = whole.take().or_else(|| runner.node.next_of(job.as_mut()?)) {
+            let began = thread_time();
+            let applied = runner.node.apply(&wanted.entry);
+            held = held.max(thread_time() - began);
+            assert!(
+                job.is_none() || applied.delta.len() <= 4_200,
+                "a piece is too large for a cache"
+            );
+            if wanted.is_last {
+                assert!(!applied.delta.is_empty(), "the request was refused");
+                job.iter_mut().for_each(Job::finished);
+            }
+        }
         held
     };
     let small = (1..=3).map(|series| hold(series, MAX_CHANGES / 25)).min().unwrap();
     let largest = hold(0, MAX_CHANGES);
+    println!("{largest:?} for the longest piece, and {small:?} for the smaller request");
     assert!(largest <= Duration::from_secs(1), "it held the log for too long: {largest:?}");
     assert!(largest <= 4 * small, "it held the log for too long: {largest:?} to {small:?}");
 }

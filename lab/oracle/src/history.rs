@@ -95,8 +95,9 @@ fn simplifications(turns: &[Turn]) -> impl Iterator<Item = Vec<Turn>> {
         (0..turns.len()).rev().map(|nth| [&turns[..nth], &turns[nth + 1..]].concat());
     let without_change = turns.iter().enumerate().flat_map(move |(nth, turn)| {
         let count = match &turn.step {
- Step::Write(request) | Step::Stage { request, .. } => request.changes.len(),
- _ => 0 };
+            Step::Write(request) | Step::Stage { request, .. } => request.changes.len(),
+            _ => 0,
+        };
         (0..count).map(move |change| {
             let mut turns = turns.to_vec();
             if let Step::Write(request) | Step::Stage { request, .. } = &mut turns[nth].step {

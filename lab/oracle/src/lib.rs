@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 pub use coverage::Coverage;
-pub use history::{Failure, FIRST_STAGED_SEED};
+pub use history::{FIRST_STAGED_SEED, Failure};
 
 /// Runs the history of each seed, and stops at a failure.
 pub fn run(seeds: Range<u64>, threads: usize) -> Result<Coverage, Failure> {

@@ -52,7 +52,10 @@ impl Stager {
 fn can_be_staged(Request { changes, .. }: &Request) -> bool {
     use Change::{BindGroups, CreateStore, DeleteStore, RetireModel, WriteModel};
     let stands_alone = |it: &Change| {
-        matches!(it, CreateStore(_) | DeleteStore(_) | WriteModel(..) | RetireModel(_) | BindGroups { .. })
+        matches!(
+            it,
+            CreateStore(_) | DeleteStore(_) | WriteModel(..) | RetireModel(_) | BindGroups { .. }
+        )
     };
     !changes.is_empty() && !changes.iter().any(stands_alone)
 }
@@ -62,18 +65,27 @@ fn clash_with(change: &Change) -> Option<Change> {
     Some(match *change {
         Change::Grant(grant, Lifetime::Permanent) => Change::RevokeAll(grant.subject),
         Change::Grant(grant, _) => Change::Revoke(grant),
-        Change::Revoke(grant) if grant.subject.entity != Entity::Stranger => Change::Grant(grant, Lifetime::Permanent),
+        Change::Revoke(grant) if grant.subject.entity != Entity::Stranger => {
+            Change::Grant(grant, Lifetime::Permanent)
+        }
         Change::Join(link) => Change::Leave(link),
         Change::Leave(link) => Change::Join(link),
         Change::SetParent(link) => Change::UnsetParent(link),
         Change::UnsetParent(link) => Change::SetParent(link),
         Change::Suspend(name) | Change::RevokeAll(name) => Change::Resume(name),
         Change::Resume(name) => Change::Suspend(name),
-        Change::WriteTuple(new) if new.condition.is_none() => Change::RevokeAll(new.tuple.user.subject()?),
+        Change::WriteTuple(new) if new.condition.is_none() => {
+            Change::RevokeAll(new.tuple.user.subject()?)
+        }
         Change::WriteTuple(new) => Change::DeleteTuple(new.store, new.tuple),
         // The stranger stands for everybody who has no tuple.
         Change::DeleteTuple(store, tuple) if !tuple.mentions(Entity::Stranger) => {
-            Change::WriteTuple(NewTuple { store, tuple, condition: None, lifetime: Lifetime::Permanent })
+            Change::WriteTuple(NewTuple {
+                store,
+                tuple,
+                condition: None,
+                lifetime: Lifetime::Permanent,
+            })
         }
         _ => return None,
     })

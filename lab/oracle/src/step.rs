@@ -17,7 +17,10 @@ pub(crate) enum Step {
     Write(Request),
     /// A request's job begins. It goes on during the next steps, of which so many come `between` this
     /// and its commit.
-    Stage { request: Request, between: u64 },
+    Stage {
+        request: Request,
+        between: u64,
+    },
     /// That job ends. It counts as its request's [`Step::Write`].
     Commit,
     Provision(Provision),
@@ -145,7 +148,10 @@ impl Step {
 impl Change {
     pub(crate) fn expires(&self) -> bool {
         use Lifetime::Minutes;
-        matches!(self, Self::Grant(_, Minutes(_)) | Self::WriteTuple(NewTuple { lifetime: Minutes(_), .. }))
+        matches!(
+            self,
+            Self::Grant(_, Minutes(_)) | Self::WriteTuple(NewTuple { lifetime: Minutes(_), .. })
+        )
     }
 
     pub(crate) fn mentions(&self) -> Mentions {

@@ -82,7 +82,13 @@ impl Trial {
         if removals == Removals::Large {
             product.node.limit_removals(NonZeroUsize::MIN);
         }
-        Self { product, moments: vec![first], coverage: Coverage::default(), has_stages, staged: None }
+        Self {
+            product,
+            moments: vec![first],
+            coverage: Coverage::default(),
+            has_stages,
+            staged: None,
+        }
     }
 
     pub(crate) fn world(&self) -> &World {
@@ -142,10 +148,12 @@ impl Trial {
         let is_behind = self.product.settle(sweeps)?;
         self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
         if let Some(is_committed) = self.has_stages.then(|| self.product.staged_edges()).flatten() {
-            self.coverage.note_if(self.staged.is_some() && !is_committed, SeenStaged::JudgedBetweenPieces);
+            self.coverage
+                .note_if(self.staged.is_some() && !is_committed, SeenStaged::JudgedBetweenPieces);
             self.coverage.note_if(is_committed, SeenStaged::JudgedBeforeStageWasSwept);
         }
-        self.coverage.count(SeenStaged::OutOfFuel, std::mem::take(&mut self.product.node.jobs) as usize);
+        self.coverage
+            .count(SeenStaged::OutOfFuel, std::mem::take(&mut self.product.node.jobs) as usize);
         let is_departing = self.product.is_departing();
         self.coverage.note_if(is_departing, Seen::JudgedDuringDeparture);
         let world = if is_applied { next } else { world };
@@ -174,13 +182,16 @@ impl Trial {
         let node = &mut self.product.node;
         let fuel = FUELS[(salt >> 8) as usize % FUELS.len()];
         // A write that ran out of fuel might take the stage, so most have enough.
-        let is_plenty = self.staged.is_some() && matches!(step, Step::Write(_)) && (salt >> 16) % 4 > 0;
+        let is_plenty =
+            self.staged.is_some() && matches!(step, Step::Write(_)) && (salt >> 16) % 4 > 0;
         node.fuel = Some(if is_plenty { MAX_FUEL } else { fuel });
         let Some((_, staged, _)) = &mut self.staged else { return };
         node.advance(staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
         let is_open = node.machine.ledger().has_open_stage();
-        self.coverage.note_if(is_open && matches!(step, Step::Write(_)), SeenStaged::WrittenBetweenPieces);
-        self.coverage.note_if(is_open && matches!(step, Step::Restart), SeenStaged::RestartBetweenPieces);
+        self.coverage
+            .note_if(is_open && matches!(step, Step::Write(_)), SeenStaged::WrittenBetweenPieces);
+        self.coverage
+            .note_if(is_open && matches!(step, Step::Restart), SeenStaged::RestartBetweenPieces);
         if is_open && (salt >> 32).is_multiple_of(16) {
             node.elect();
             self.coverage.note(SeenStaged::ElectionBetweenPieces);
@@ -192,21 +203,34 @@ impl Trial {
         let write = self.product.encode(request);
         let node = &mut self.product.node;
         node.machine.now_ms = now_ms;
-        let mut staged = node.stage(WriteRequest { id: read(&format!("staged-{now_ms}").into()), ..write });
+        let mut staged =
+            node.stage(WriteRequest { id: read(&format!("staged-{now_ms}").into()), ..write });
         node.advance(&mut staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
         self.staged = Some((request.clone(), staged, due_ms));
     }
 
     /// A staged request must do just what it would have done in one entry, in the place of its commit.
-    fn commit(&mut self, request: &Request, staged: Staged, world: &mut World) -> Result<Option<Receipt>> {
+    fn commit(
+        &mut self,
+        request: &Request,
+        staged: Staged,
+        world: &mut World,
+    ) -> Result<Option<Receipt>> {
         let duty = world.request(request);
         let dry_run = WriteRequest { dry_run: true, ..staged.write.clone() };
         let tried = self.product.node.write(&Actor::root(), &dry_run).map(|it| it.receipt);
         let (written, misses) = self.product.node.finish(staged);
         let was_too_early = tried.as_ref().is_err_and(|it| it.status == 503);
-        ensure!(tried == written || was_too_early, "the dry run gave {tried:?}, and the stage {written:?}");
+        ensure!(
+            tried == written || was_too_early,
+            "the dry run gave {tried:?}, and the stage {written:?}"
+        );
         self.coverage.count(SeenStaged::CommitCameTooLate, misses);
-        self.coverage.note(if written.is_ok() { SeenStaged::Committed } else { SeenStaged::Refused });
+        self.coverage.note(if written.is_ok() {
+            SeenStaged::Committed
+        } else {
+            SeenStaged::Refused
+        });
         self.as_is_due(duty, &written)?;
         Ok(written.ok())
     }

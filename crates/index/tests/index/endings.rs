@@ -62,7 +62,12 @@ impl History {
         let clock = Expiry::at(self.clock);
         assert_eq!(view.clock(), clock);
         let firsts = (0..OWNERS).map(|owner| Edge::link(Relation::Grants, Id(owner), Id(0)));
-        assert!(firsts.flat_map(|it| view.lifetimes_from(it)).map(|(edge, it)| (edge, it.after.unwrap())).eq(self.stored.clone()));
+        assert!(
+            firsts
+                .flat_map(|it| view.lifetimes_from(it))
+                .map(|(edge, it)| (edge, it.after.unwrap()))
+                .eq(self.stored.clone())
+        );
         let starts = Vec::from_iter((0..20).map(|_| self.any_grant()));
         let live = self.stored.iter().filter(|(_, deadline)| **deadline > clock).map(|it| *it.0);
         assert!(view.all_edges(Relation::Grants).eq(live.clone()));

@@ -178,21 +178,6 @@ mod tests {
         ledger
     }
 
-    /// How long that takes depends on the machine, so this counts the groups that were read.
-    #[test]
-    #[should_panic(expected = "the search grows with the subject's groups")]
-    fn known_issue_an_offboarding_reads_every_group_of_its_subject() {
-        let [few, many] = [10_000, 100_000].map(|count: u32| {
-            let groups = Vec::from_iter((0..count).map(|n| n.to_string()));
-            let joins = groups.iter().map(|group| Op::Join { subject: "ana", group });
-            let ledger = ledger_after(joins.chain([Op::Suspend { subject: "firm" }]).collect());
-            let draft = Draft::of(ledger.index.view(), &[Op::RevokeAll { subject: "ana" }]);
-            assert!(draft.kept.is_empty(), "nobody had locked her out");
-            draft.locks.open.0.values().map(|word| word.count_ones()).sum::<u32>()
-        });
-        assert!(many <= 2 * few, "the search grows with the subject's groups: {few} and {many}");
-    }
-
     #[test]
     fn a_group_that_had_nothing_above_it_is_judged_by_the_changes_before_the_offboarding() {
         let join = |subject, group| Op::Join { subject, group };

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use inforce_api::{MAX_CHANGES, WriteRequest};
-use inforce_ledger::{Ledger, Op, Outcome, Request, Threads, Triple};
+use inforce_ledger::{Ledger, Op, Outcome, Request, Triple};
 use inforce_protocol::Position;
 use rand::prelude::*;
 
@@ -97,10 +97,4 @@ fn of_many_changes_to_the_same_grants_the_last_decides_when_each_expires() {
         ledgers[1].snapshot().write(&mut snapshot).unwrap();
         ledgers[1] = Ledger::restore(&snapshot[..]).unwrap();
     }
-}
-
-fn snapshot_of(ledger: &Ledger) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    ledger.pin().write_cache_snapshot(&mut bytes).unwrap();
-    bytes
 }

@@ -33,7 +33,7 @@ impl Node {
         let position = self.state.ledger.position().next();
         let entry = entry.to_vec().into();
         let at = At { position, unix_ms: self.now_ms, lead_ms: 0, edition: Edition::CURRENT };
-        let reply = self.state.execute(at, &entry, &mut Consequences::default());
+        let reply = self.state.execute(at, &entry, None, &mut Consequences::default());
         if self.state.ledger.position() < position {
             self.state.ledger.pass(position);
         }

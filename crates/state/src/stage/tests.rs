@@ -1,1 +1,216 @@
-//! Tests of stages.
+//! A leader without a log, for the tests of stages. The oracle has the random ones.
+
+mod bounds;
+mod rules;
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use inforce_api::{Administration, RightsChange, WriteRequest};
+use inforce_audit::{EventKind, InForceStamp, Trail, TrailInput};
+use inforce_ledger::{Fact, Hazard, Objection, Outcome, Triple};
+use inforce_log::{Body, Committed, Founding, Stamp};
+use inforce_rights::{Act, Actor, Credential, Refusal};
+use inforce_scim::{Id, Kind, Operation, Revision};
+use serde_json::{Value, json};
+
+use super::{Job, Next};
+use crate::command::{self, Command, MAX_FUEL};
+use crate::provision::{Answer, Progress};
+use crate::{Consequences, State};
+
+type Reply = Result<Outcome, Refusal>;
+
+const APPLIED: Reply = Ok(Outcome::Applied);
+
+/// Which changes were effective, and what else was added or removed.
+type Audited = (Vec<bool>, Vec<(Fact<String>, bool)>);
+
+struct Leader {
+    state: State,
+    now_ms: u64,
+    /// The most assignments that one entry has had for the caches, and the fuel that the last spent.
+    longest_delta: usize,
+    work: u64,
+    audited: Vec<Audited>,
+}
+
+impl Leader {
+    fn new() -> Self {
+        let state = State::empty().unwrap();
+        Self { state, now_ms: 1_800_000_000_000, longest_delta: 0, work: 0, audited: Vec::new() }
+    }
+
+    fn log(&mut self, entry: &Bytes) -> Bytes {
+        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
+        self.log_body(Body::Proposed { stamp, command: Some(entry.clone()) })
+    }
+
+    fn log_body(&mut self, body: Body) -> Bytes {
+        let entry = Committed { position: self.state.ledger.position().next(), term: 1, body };
+        let mut consequences = Consequences::default();
+        let reply = self.state.apply(&entry, &mut consequences).unwrap();
+        self.longest_delta = self.longest_delta.max(consequences.delta.len());
+        self.work = consequences.work;
+        for news in consequences.news {
+            if let TrailInput::Event(event) = news
+                && let EventKind::Write(_, effects) = event.kind
+            {
+                let implied = effects.implied();
+                let facts = implied.spelled_out(String::as_str).unwrap().into_iter();
+                let mut facts = Vec::from_iter(facts.map(|(fact, added)| (fact.owned(), added)));
+                facts.sort();
+                self.audited.push((effects.effective().to_vec(), facts));
+            }
+        }
+        reply
+    }
+
+    /// In one entry, however many they are.
+    fn given(&mut self, changes: impl IntoIterator<Item = Value>) {
+        assert_eq!(reply(&self.log(&write(changes))), APPLIED);
+    }
+
+    /// Logs the job's next entry. Gives the request's reply if that entry has decided it.
+    fn step(&mut self, job: &mut Job) -> Option<Bytes> {
+        let (entry, is_last) = self.next_of(job).expect("the job is not done");
+        let reply = self.log(&entry);
+        (is_last && !reply.is_empty()).then_some(reply).inspect(|_| job.finished())
+    }
+
+    fn next_of(&self, job: &mut Job) -> Option<(Bytes, bool)> {
+        loop {
+            match job.next(&self.state) {
+                Next::Stage | Next::Wait | Next::Drain => {}
+                Next::Plan(planner) => job.planned(planner.run()),
+                Next::Propose(entry) => return Some((entry, false)),
+                Next::Finish(entry) => return Some((entry, true)),
+                Next::Done => return None,
+            }
+        }
+    }
+
+    /// Logs all of the job but its last entry, which it gives too.
+    fn prepare(&mut self, job: &mut Job) -> Bytes {
+        loop {
+            match self.next_of(job).unwrap() {
+                (entry, true) => return entry,
+                (entry, false) => self.log(&entry),
+            };
+        }
+    }
+
+    /// Stages `entry`, and has `meanwhile` overtake its commit.
+    fn overtaken(&mut self, entry: Bytes, meanwhile: impl FnOnce(&mut Self)) -> Job {
+        let mut job = Job::with_stage(entry, self.state.ledger.position().0 << 8);
+        let commit = self.prepare(&mut job);
+        meanwhile(self);
+        assert!(self.log(&commit).is_empty(), "a commit applied although it had been overtaken");
+        job
+    }
+
+    fn finish(&mut self, job: &mut Job) -> Reply {
+        reply(&(0..10_000).find_map(|_| self.step(job)).expect("the job starves"))
+    }
+
+    fn run(&mut self, entry: Bytes) -> Reply {
+        let reply = self.finish(&mut Job::with_stage(entry, self.state.ledger.position().0 << 8));
+        self.sweep();
+        reply
+    }
+
+    fn sweep(&mut self) {
+        while self.state.needs_sweep() {
+            self.log(&Command::Sweep(InForceStamp::default()).encode());
+        }
+    }
+
+    fn restart(&mut self, founding: Option<Founding>) {
+        let mut snapshot = Vec::new();
+        self.state.snapshot(|| io::Result::Ok(Trail::default()))(&mut snapshot).unwrap();
+        self.state = State::restore(&snapshot[..], founding).unwrap().0;
+    }
+
+    fn appoint(&mut self, name: &str, rights: Value) -> Actor {
+        let appoint = json!({"appoint": {"name": name, "rights": rights, "directory": "outside"}});
+        let change: RightsChange = serde_json::from_value(appoint).unwrap();
+        let act = Act::new(Actor::root(), Administration::Rights(change), None);
+        let entry = Command::Act(act.into(), InForceStamp::default(), None).encode();
+        assert_eq!(reply(&self.log(&entry)), APPLIED);
+        let credential = Credential::Provider { expires_unix_ms: self.now_ms + 60_000 };
+        Actor { name: name.parse().unwrap(), credential }
+    }
+
+    fn provision(&self, operation: &Operation) -> Bytes {
+        let arrived = self.state.ledger.position();
+        command::provision(&Actor::root(), operation, arrived, InForceStamp::default())
+    }
+
+    fn allows(&self, subject: impl ToString) -> bool {
+        self.state.ledger.allows(Triple {
+            subject: &subject.to_string(),
+            action: "read",
+            resource: "ward",
+        })
+    }
+
+    /// Everything that a copy of the grants has, and the size of the state.
+    fn contents(&self) -> (Vec<String>, u64, Option<u64>) {
+        let pin = self.state.ledger.pin();
+        let mut changes = Vec::from_iter(pin.copy_of_grants().map(|it| json!(it).to_string()));
+        changes.sort();
+        (changes, self.state.ledger.footprint(), self.state.ledger.next_expiry())
+    }
+}
+
+fn reply(bytes: &[u8]) -> Reply {
+    postcard::from_bytes(bytes).unwrap()
+}
+
+fn refused(hazard: Hazard, change: u32) -> Reply {
+    Ok(Outcome::Refused(Objection { hazard, change }))
+}
+
+fn write(changes: impl IntoIterator<Item = Value>) -> Bytes {
+    write_as(&Actor::root(), json!({"changes": Vec::from_iter(changes)}))
+}
+
+fn write_as(actor: &Actor, mut request: Value) -> Bytes {
+    let fields = request.as_object_mut().unwrap();
+    fields.entry("id").or_insert_with(|| json!(inforce_api::RequestId::random()));
+    let request: WriteRequest = serde_json::from_value(request).unwrap();
+    command::write(actor, &request, InForceStamp::default())
+}
+
+fn on_ward(op: &str, subject: impl ToString) -> Value {
+    json!({"op": op, "subject": subject.to_string(), "action": "read", "resource": "ward"})
+}
+
+fn grants(subjects: Range<u32>) -> impl Iterator<Item = Value> {
+    subjects.map(|it| on_ward("grant", it))
+}
+
+fn of(op: &str, subject: impl ToString) -> Value {
+    json!({"op": op, "subject": subject.to_string()})
+}
+
+fn join(subject: impl ToString, group: impl ToString) -> Value {
+    json!({"op": "join", "subject": subject.to_string(), "group": group.to_string()})
+}
+
+fn hire(name: &str) -> (Id, Operation) {
+    let id = Id::random(Kind::User);
+    let user = json!({"userName": name, "active": true});
+    (
+        id,
+        Operation::Create(
+            id,
+            Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap(),
+        ),
+    )
+}
+
+fn is_done(answer: &[u8]) -> bool {
+    matches!(postcard::from_bytes::<Answer>(answer).unwrap(), Ok(Ok(Progress::Done(_))))
+}

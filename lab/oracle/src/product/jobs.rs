@@ -61,7 +61,10 @@ impl Node {
     pub(crate) fn advance(&mut self, staged: &mut Staged, entries: u64) {
         for _ in 0..if staged.late.is_none() { entries } else { 0 } {
             match self.machine.next_of(&mut staged.job).expect("it has not finished") {
-                Wanted { entry, is_last: true } => { staged.late = Some(entry); return; }
+                Wanted { entry, is_last: true } => {
+                    staged.late = Some(entry);
+                    return;
+                }
                 Wanted { entry, .. } => _ = self.append(&entry),
             }
         }

@@ -1,0 +1,312 @@
+//! Rules G1 to G6, and what else must be as it is for a request of one entry.
+
+use super::*;
+
+/// Some of everything. Each of `rich` and `busy` holds more than an entry removes one by one.
+fn furnished() -> Leader {
+    let mut leader = Leader::new();
+    let chart = |subject, n: u32| json!({"op": "grant", "subject": subject, "action": "read", "resource": n.to_string()});
+    leader.given(grants(0..3_000).chain((0..3_000).map(|n| chart("rich", n))));
+    leader.given((0..3_000).flat_map(|n| [join("busy", format!("team-{n}")), join(n, "staff")]));
+    leader.given([of("suspend", "team-7"), expiring(on_ward("grant", 2_999), 1)]);
+    leader.longest_delta = 0;
+    leader
+}
+
+fn expiring(mut grant: Value, year: u32) -> Value {
+    grant["expires_at"] = format!("204{year}-01-01T00:00:00Z").into();
+    grant
+}
+
+fn mixed() -> Bytes {
+    let changes = (0..1_000).map(|n| of("revoke_all", n));
+    let changes = changes.chain((1_000..2_000).map(|n| on_ward("revoke", n)));
+    let changes = changes.chain(grants(2_900..9_000).map(|it| expiring(it, 2)));
+    let last = [of("revoke_all", "rich"), of("revoke_all", "busy"), on_ward("grant", "rich")];
+    write(changes.chain(last).chain([on_ward("revoke", "nobody"), of("suspend", 8_000)]))
+}
+
+#[test]
+fn a_staged_request_changes_nothing_until_it_does_just_what_one_entry_would() {
+    let [mut whole, mut leader] = [(); 2].map(|()| furnished());
+    let (entry, before) = (mixed(), leader.contents());
+    assert_eq!(reply(&whole.log(&entry)), APPLIED);
+    let mut job = Job::new(entry, 0);
+    let mut entries = 0;
+    while leader.step(&mut job).is_none() {
+        assert!(leader.contents() == before, "entry {entries} was seen");
+        assert!(!leader.state.ledger.knows_subject("8999"));
+        entries += 1;
+        if entries == 12 {
+            leader.restart(None);
+        }
+    }
+    assert!(entries > 12);
+    assert!(leader.contents().0 == whole.contents().0 && leader.audited == whole.audited);
+    assert!(leader.state.ledger.locks_out("busy"), "an offboarding ended a lock-out");
+    assert!(leader.longest_delta <= 4_000, "an entry had {} assignments", leader.longest_delta);
+    leader.restart(None);
+    [&mut whole, &mut leader].into_iter().for_each(Leader::sweep);
+    assert!(leader.contents() == whole.contents());
+    assert!(leader.next_of(&mut job).is_none());
+}
+
+#[test]
+fn a_stage_that_loses_its_leader_or_a_piece_leaves_no_trace() {
+    type Loss = fn(&mut Leader, &mut Job);
+    let losses: [Loss; 4] = [
+        |leader, _| _ = leader.log_body(Body::Blank),
+        |leader, _| _ = leader.log(&crate::stage::abort()),
+        |leader, _| leader.restart(Some(Founding { id: 7, generation: 7, nodes: Vec::new() })),
+        |leader, job| _ = (leader.next_of(job), leader.step(job)),
+    ];
+    for lose in losses {
+        let mut leader = furnished();
+        let before = leader.contents();
+        let mut job = Job::new(mixed(), 0);
+        (0..13).for_each(|_| assert!(leader.step(&mut job).is_none()));
+        assert!(leader.state.has_open_stage() && leader.longest_delta > 0);
+        lose(&mut leader, &mut job);
+        assert!(!leader.state.has_open_stage() && leader.contents() == before);
+        leader.sweep();
+        assert!(leader.contents() == before);
+        assert_eq!(leader.finish(&mut job), APPLIED);
+        assert!(leader.allows(8_999));
+    }
+}
+
+#[test]
+fn a_piece_that_comes_twice_counts_once() {
+    let mut leader = Leader::new();
+    let mut job = Job::new(write(grants(0..9_000)), 0);
+    while let Some((entry, false)) = leader.next_of(&mut job) {
+        (0..2).for_each(|_| _ = leader.log(&entry));
+    }
+    assert!(leader.state.has_open_stage());
+}
+
+#[test]
+fn g1_a_staged_change_wins_over_a_write_before_its_commit() {
+    let mut leader = Leader::new();
+    leader.given([on_ward("grant", "ana"), of("suspend", "known"), join("bo", "staff")]);
+    let entry = write([on_ward("grant", "ana"), on_ward("revoke", "bo"), on_ward("revoke", "cy")]);
+    let mut job = leader.overtaken(entry, |leader| {
+        leader.given([on_ward("revoke", "ana"), on_ward("grant", "bo")]);
+        assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [false, true]);
+    });
+    // The plan had read neither.
+    assert_eq!(reply(&leader.step(&mut job).unwrap()), APPLIED);
+    assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [true, false]);
+    assert_eq!(leader.audited.last().unwrap().0, [true, true, false]);
+
+    let mut job =
+        leader.overtaken(write([on_ward("revoke", "cy")]), |it| it.given([on_ward("grant", "cy")]));
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert!(!leader.allows("cy"), "a name that the plan lacked kept its grant");
+}
+
+#[test]
+fn g2_only_what_a_write_has_spoilt_is_staged_again() {
+    let mut leader = furnished();
+    let entry = write((0..3_000).map(|n| of("revoke_all", n)));
+    let mut job = leader.overtaken(entry, |leader| {
+        leader.given([join(5, "porters"), on_ward("grant", "porters"), join(6, "team-7")]);
+    });
+    leader.longest_delta = 0;
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert!(!leader.allows(5) && leader.state.ledger.is_suspended("6"));
+    assert_eq!(leader.longest_delta, 3, "2 memberships and a suspension differ");
+}
+
+#[test]
+fn g2_a_step_that_a_new_plan_lacks_is_taken_back() {
+    let mut leader = furnished();
+    leader.given([join("ana", "team-7")]);
+    let mut job =
+        leader.overtaken(write([of("revoke_all", "ana")]), |it| it.given([of("resume", "team-7")]));
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert!(!leader.state.ledger.is_suspended("ana"));
+}
+
+#[test]
+fn g2_a_set_that_a_lock_out_has_ended_is_staged_again() {
+    let mut leader = furnished();
+    let mut job = leader
+        .overtaken(write([on_ward("grant", "rich")]), |it| it.given([of("revoke_all", "rich")]));
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    leader.sweep();
+    assert!(leader.allows("rich"));
+}
+
+#[test]
+fn g2_a_safeguard_judges_the_state_just_before_the_commit() {
+    let mut leader = Leader::new();
+    leader.given([join("ana", "agency")]);
+    let leave = json!({"op": "leave", "subject": "ana", "group": "agency"});
+    let mut job = leader.overtaken(write([leave]), |it| it.given([of("suspend", "agency")]));
+    assert_eq!(leader.finish(&mut job), refused(Hazard::LiftsLockout, 0));
+
+    let mut job = leader.overtaken(write([join("ana", "bo")]), |leader| {
+        assert!(is_done(&leader.log(&leader.provision(&hire("bo").1))));
+    });
+    assert_eq!(leader.finish(&mut job), refused(Hazard::NotAGroup, 0));
+    let mut job = leader.overtaken(write([join("ana", "cy")]), |leader| {
+        assert!(is_done(&leader.log(&leader.provision(&hire("cy").1))));
+    });
+    assert_eq!(leader.finish(&mut job), refused(Hazard::NotAGroup, 0));
+}
+
+#[test]
+fn g3_each_change_sees_those_before_it_however_many_pieces_lie_between() {
+    let mut leader = Leader::new();
+    let first = [on_ward("grant", "ana"), of("revoke_all", "bo")];
+    let last = [of("revoke_all", "ana"), on_ward("grant", "bo")];
+    assert_eq!(leader.run(write(first.into_iter().chain(grants(0..9_000)).chain(last))), APPLIED);
+    assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [false, true]);
+    assert!(!leader.state.ledger.knows_subject("ana"));
+}
+
+#[test]
+fn g4_preconditions_rights_and_keys_are_judged_at_the_commit() {
+    let mut leader = Leader::new();
+    let absent =
+        json!({"must": "not_exist", "subject": "bo", "action": "read", "resource": "ward"});
+    let request = json!({"preconditions": [absent], "changes": [on_ward("grant", "ana")]});
+    let mut job = leader
+        .overtaken(write_as(&Actor::root(), request), |it| it.given([on_ward("grant", "bo")]));
+    assert_eq!(leader.finish(&mut job), Ok(Outcome::PreconditionFailed { index: 0 }));
+
+    let maria = leader.appoint("maria", json!({"change": true}));
+    let entry = || write_as(&maria, json!({"changes": [on_ward("grant", "ana")]}));
+    let mut job = leader.overtaken(entry(), |it| it.given([of("suspend", "maria")]));
+    assert_eq!(leader.finish(&mut job), Err(Refusal::LockedOut("maria".into())));
+    leader.given([of("resume", "maria")]);
+    let mut job =
+        leader.overtaken(entry(), |it| _ = it.appoint("maria", json!({"change_under": ["attic"]})));
+    assert!(matches!(leader.finish(&mut job), Err(Refusal::OutOfScope(_))));
+    leader.appoint("maria", json!({"change": true}));
+    let commit = leader.prepare(&mut Job::with_stage(entry(), 0));
+    leader.now_ms += 60_000;
+    assert_eq!(reply(&leader.log(&commit)), Err(Refusal::BadToken));
+    assert!(!leader.allows("ana"));
+
+    let entry = write([on_ward("grant", "ana")]);
+    let first = std::cell::Cell::new(None);
+    let mut job = leader.overtaken(entry.clone(), |leader| {
+        leader.log(&entry);
+        first.set(Some(leader.state.ledger.position()));
+        leader.given([on_ward("revoke", "ana")]);
+    });
+    let repeated = Ok(Outcome::Repeated { first: first.get().unwrap() });
+    assert_eq!([leader.finish(&mut job), leader.run(entry)], [repeated.clone(), repeated]);
+    assert!(!leader.allows("ana"));
+}
+
+#[test]
+fn g5_a_write_after_the_commit_stands_and_the_next_stage_waits_for_the_sweep() {
+    let mut leader = Leader::new();
+    leader.given([on_ward("grant", "bo")]);
+    let entry = write([on_ward("grant", "ana"), on_ward("revoke", "bo"), on_ward("grant", "cy")]);
+    assert_eq!(leader.finish(&mut Job::with_stage(entry, 0)), APPLIED);
+    leader.given([on_ward("revoke", "ana"), on_ward("grant", "bo")]);
+    let open = crate::stage::StageCommand::Open { id: 9, bytes: 1, sender: None };
+    leader.log(&Command::Stage(open).encode());
+    assert!(!leader.state.has_open_stage());
+    let answers = |leader: &Leader| ["ana", "bo", "cy"].map(|it| leader.allows(it));
+    assert_eq!(answers(&leader), [false, true, true]);
+    leader.sweep();
+    assert_eq!(answers(&leader), [false, true, true]);
+}
+
+#[test]
+fn g6_a_writer_who_keeps_undoing_a_removal_waits_and_no_removal_does() {
+    // The first is about the request's own subject, and the second about a group above it.
+    for toggles in [
+        [on_ward("grant", "ana"), on_ward("revoke", "ana")],
+        [of("suspend", "staff"), of("resume", "staff")],
+    ] {
+        let mut leader = Leader::new();
+        leader.given([join("ana", "staff")]);
+        let mut job = Job::with_stage(write([of("revoke_all", "ana")]), 0);
+        let mut toggles = toggles.into_iter().cycle().peekable();
+        let mut has_waited = false;
+        let finished = (0..100).find_map(|_| {
+            let (entry, _) = leader.next_of(&mut job).unwrap();
+            let small = command::fueled(MAX_FUEL, &write(toggles.peek().cloned()));
+            if job.holds_back(&small) {
+                has_waited = true;
+            } else {
+                leader.given(toggles.next());
+            }
+            for removal in [of("suspend", "ana"), of("revoke_all", "ana"), on_ward("revoke", "ana")]
+            {
+                assert!(!job.holds_back(&write([removal])));
+            }
+            Some(leader.log(&entry)).filter(|it| !it.is_empty())
+        });
+        assert_eq!((reply(&finished.expect("it starves")), has_waited), (APPLIED, true));
+    }
+}
+
+#[test]
+fn a_name_that_only_a_stage_has_is_unknown_until_somebody_uses_it() {
+    let mut leader = Leader::new();
+    let lock_out = |name| {
+        write_as(
+            &Actor::root(),
+            json!({"refuse": ["unknown_subject"], "changes": [of("suspend", name)]}),
+        )
+    };
+    let mut job =
+        leader.overtaken(write([on_ward("grant", "ana"), on_ward("grant", "bo")]), |leader| {
+            assert_eq!(reply(&leader.log(&lock_out("ana"))), refused(Hazard::UnknownSubject, 0));
+            leader.given([join("bo", "staff")]);
+            assert_eq!(reply(&leader.log(&lock_out("bo"))), APPLIED);
+        });
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [true, false]);
+}
+
+#[test]
+fn a_scope_pays_for_a_staged_request_as_for_one_entry() {
+    let [whole, staged] = [false, true].map(|is_staged| {
+        let mut leader = Leader::new();
+        let maria = leader.appoint("maria", json!({"change_under": ["ward"]}));
+        [grants(0..9_000).collect::<Vec<_>>(), (0..6_000).map(|n| on_ward("revoke", n)).collect()]
+            .map(|changes| {
+                let entry = write_as(&maria, json!({"changes": changes}));
+                assert_eq!(
+                    if is_staged { leader.run(entry) } else { reply(&leader.log(&entry)) },
+                    APPLIED
+                );
+                let allowance = crate::accounts::Allowance::daily(1);
+                leader.state.accounts.of("maria").stored.at(leader.now_ms, allowance)
+            })
+    });
+    assert!(whole == staged && whole[0] > whole[1] && whole[1] > 0, "{whole:?} and {staged:?}");
+}
+
+#[test]
+fn a_provider_may_only_remove_until_the_directory_has_heard_of_a_staged_request() {
+    let mut leader = Leader::new();
+    let [(ana, hire_ana), (bo, hire_bo)] = ["ana", "bo"].map(hire);
+    for operation in [hire_ana, hire_bo] {
+        assert!(is_done(&leader.log(&leader.provision(&operation))));
+    }
+    let last = [join("ana", inforce_api::DEACTIVATED), join("porter", "night")];
+    let entry = write((0..9_000).map(|n| join(n, "staff")).chain(last));
+    assert_eq!(leader.finish(&mut Job::new(entry, 0)), APPLIED);
+    assert!(is_done(&leader.log(&leader.provision(&Operation::Delete(bo)))));
+    leader.restart(None);
+    let namesake = leader.provision(&hire("night").1);
+    let mut answer = || postcard::from_bytes::<Answer>(&leader.log(&namesake)).unwrap().unwrap();
+    assert!(matches!(answer(), Ok(Progress::Partial)));
+    let decided = std::iter::repeat_with(answer).find(|it| !matches!(it, Ok(Progress::Partial)));
+    assert!(decided.unwrap().is_err(), "a user took the name of a group");
+    let view = inforce_scim::View {
+        base: String::new(),
+        projection: Default::default(),
+        reserve: |_| Ok(()),
+    };
+    assert_eq!(view.get(&leader.state.directory, ana).unwrap()["active"], false);
+}
