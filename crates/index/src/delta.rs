@@ -131,10 +131,13 @@ impl Delta {
         let ends =
             self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
         encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)).collect());
-        let edges = self.assignments().chain(self.reverses());
-        let edges = edges.map(|(edge, lifetime)| (edge, Assignment::Set(lifetime)));
-        let (staged, plain) = edges.partition(|&(_, assignment)| is_staged(assignment));
-        encode_sections(&mut out, plain);
+        let reverses = self.reverses();
+        let mut edges = Vec::with_capacity(self.edges.len() + reverses.len());
+        edges.extend(
+            self.assignments().chain(reverses).map(|(edge, it)| (edge, Assignment::Set(it))),
+        );
+        let staged = edges.extract_if(.., |&mut (_, assignment)| is_staged(assignment)).collect();
+        encode_sections(&mut out, edges);
         encode_sections(&mut out, staged);
         out
     }

@@ -244,8 +244,9 @@ impl<'a> Batch<'a> {
         let clock = self.new_clock.filter(|&it| it != Expiry::ENDED).map(|_| Touch::Clock);
         let touches = sets.chain(clock).collect();
         let delta = self.end(&mut effects);
-        let fresh = self.fresh.into_names().map(|(space, id, name)| (space, id, name.into()));
-        Finished { differences, fresh: fresh.collect(), delta, touches, effects }
+        let mut fresh = Vec::with_capacity(self.fresh.iter().count());
+        fresh.extend(self.fresh.into_names().map(|(space, id, name)| (space, id, name.into())));
+        Finished { differences, fresh, delta, touches, effects }
     }
 
     /// Gives back the ids that it has taken. Its stores must be dropped.

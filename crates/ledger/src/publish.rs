@@ -27,17 +27,22 @@ impl Ledger {
         self.expiries.assign(times.clone());
         let mut open = self.stage.as_mut().filter(|it| it.is_open());
         open.iter_mut().for_each(|stage| stage.follow_expiries(times.clone()));
-        let rewrites = Vec::from_iter(differences.iter().map(|it| {
+        // In place, which spares a copy.
+        let rewrites = Vec::from_iter(differences.into_iter().map(|it| {
             // G1: until the commit a staged value stays. G5: afterwards a write replaces both.
             let staged = open.as_ref().and_then(|stage| stage.outcome_of(it.edge));
             let new = Lifetime { before: it.after, after: staged.unwrap_or(it.after) };
             Rewrite { edge: it.edge, old: it.stored, new }
         }));
         delta.merge(self.settle(&rewrites));
-        let (used, unused): (Vec<_>, Vec<_>) =
-            fresh.into_iter().partition(|it| !self.names.release(it.0, it.1));
-        unused.into_iter().for_each(|(space, id, _)| self.names.free(space, id));
-        delta.set_names(used.into_iter().map(|(space, id, name)| (space, id, Some(name))));
+        // A name that ends up in no edge gives its id back.
+        delta.set_names(fresh.into_iter().filter_map(|(space, id, name)| {
+            let is_unused = self.names.release(space, id);
+            if is_unused {
+                self.names.free(space, id);
+            }
+            (!is_unused).then_some((space, id, Some(name)))
+        }));
         self.write(&delta)?;
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };

@@ -77,7 +77,7 @@ pub enum Command {
     /// The command that follows this, unless that needs more than this fuel. Then nothing is applied,
     /// and the reply is empty.
     Fueled(u32),
-    /// The command that follows this, whose search the leader has done. If that may be out of date,
+    /// The write that follows this, whose search the leader has done. If that may be out of date,
     /// nothing is applied, and the reply is empty.
     Searched(Box<Search>),
     /// A part of a request that is too large for one entry.

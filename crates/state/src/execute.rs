@@ -121,7 +121,7 @@ impl State {
             Command::Provision(provision) => {
                 let operation =
                     Operation::decode(&rest).map_err(|error| unreadable(position, error))?;
-                return self.provision(at, &provision, &operation, search, consequences);
+                return self.provision(at, &provision, &operation, consequences);
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
             Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),

@@ -12,7 +12,6 @@ use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource, Staff};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Edition, Provision};
-use super::stage::Search;
 use super::{At, Consequences, State};
 
 /// What became of an operation, if its actor had the right.
@@ -30,7 +29,7 @@ pub enum Progress {
 
 impl State {
     /// What an operation comes to, and whether its actor may only remove. Nothing changes yet.
-    pub(crate) fn judge_provision(
+    fn judge_provision(
         &self,
         at @ At { position, unix_ms, .. }: At,
         Provision { actor, arrived, .. }: &Provision,
@@ -65,14 +64,12 @@ impl State {
         (judged, only_removes)
     }
 
-    /// Carries out an operation, and returns its [`Answer`]. There is none if the fuel runs out, or
-    /// if the `search` was for other changes.
+    /// Carries out an operation, and returns its [`Answer`]. There is none if the fuel runs out.
     pub(crate) fn provision(
         &mut self,
         at @ At { position, unix_ms, .. }: At,
         provision @ Provision { actor, id, in_force, .. }: &Provision,
         operation: &Operation,
-        search: Option<&Search>,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         if self.is_directory_behind() && !operation.is_protective() {
@@ -99,13 +96,12 @@ impl State {
         let outcome = match &judged {
             Ok(Ok(Provisioned { directory, changes, .. })) => {
                 request.changes = changes.iter().map(Op::from).collect();
-                let is_stale = search.is_some_and(|it| it.fingerprint != request.fingerprint());
-                if is_stale || !self.ledger.pay_for(changes.len()) {
+                if !self.ledger.pay_for(changes.len()) {
                     return Ok(Bytes::new());
                 }
                 // A rename writes grants and blocks again, with their expiries.
-                let (unix_ms, findings) = (at.witnessed_ms(), search.map(|it| &it.findings));
-                let applied = self.ledger.apply_with(position, unix_ms, &request, findings, |_| ());
+                let applied =
+                    self.ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ());
                 let Some((outcome, effect)) = applied.map_err(io::Error::other)? else {
                     return Ok(Bytes::new());
                 };

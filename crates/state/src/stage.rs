@@ -40,12 +40,10 @@ use crate::{At, Consequences, State};
 /// What judging a write has come to, apart from its key and its preconditions.
 pub(crate) type Verdict = Result<Option<Objection>, Refusal>;
 
-/// The result of the search for the command that follows it.
+/// The result of the search for the write that follows it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Search {
     pub(crate) as_of: Position,
-    /// That of the changes which were searched for. A provider's depend on the state.
-    pub(crate) fingerprint: u64,
     pub(crate) verdict: Verdict,
     pub(crate) findings: Findings,
 }

@@ -45,16 +45,12 @@ impl Findings {
 }
 
 impl Ledger {
-    /// Does the search that applying `changes` needs.
-    pub fn findings(&self, changes: &[Op<'_>]) -> Findings {
-        let kept = kept_locked_out(self.index.view(), changes).into_iter();
-        Findings(kept.map(|it| (it.change as u32, it.name.into_owned())).collect())
-    }
-
-    /// The same, and whether one entry could then apply them.
+    /// Does the search that applying `changes` needs. It also says whether one entry could then
+    /// apply them.
     pub fn search(&self, changes: &[Op<'_>], unix_ms: u64) -> (Findings, bool) {
         let view = self.index.view();
-        let findings = self.findings(changes);
+        let kept = kept_locked_out(view, changes).into_iter();
+        let findings = Findings(kept.map(|it| (it.change as u32, it.name.into_owned())).collect());
         let (mut names, mut stores) = (Names::beyond(view), self.stores.clone());
         let mut batch = Batch::new(view, &mut names, &mut stores);
         batch.extend_with(changes, unix_ms, findings.kept(), || self.reverse.pin());

@@ -3,8 +3,7 @@
 //! What only takes access away never waits. It can spoil a plan only once, as long as whatever would
 //! give the access back does wait.
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use inforce_ledger::{Op, Request};
 use inforce_scim::Operation;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,9 +16,9 @@ pub(super) const NARROW_SETBACKS: u32 = 2;
 
 pub(super) struct Hold {
     /// It tells blocks from other tuples.
-    pub(super) fork: Fork,
+    fork: Fork,
     /// The hashes of those whom the job's changes are about.
-    pub(super) subjects: HashSet<u64, foldhash::fast::RandomState>,
+    subjects: HashSet<u64>,
 }
 
 fn subject_of(change: &Op<'_>) -> Option<u64> {
@@ -35,8 +34,8 @@ fn subject_of(change: &Op<'_>) -> Option<u64> {
 }
 
 impl Hold {
-    pub(super) fn subjects_of(changes: &[Op<'_>]) -> HashSet<u64, foldhash::fast::RandomState> {
-        changes.iter().filter_map(subject_of).collect()
+    pub(super) fn new(fork: Fork, changes: &[Op<'_>]) -> Self {
+        Self { fork, subjects: changes.iter().filter_map(subject_of).collect() }
     }
 
     pub(super) fn holds_back(&self, entry: &[u8], setbacks: u32) -> bool {

@@ -66,7 +66,7 @@ enum Outgoing {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
-    /// The entry is logged as it is.
+    /// The entry is logged as it is, since only a write of facts can be planned apart.
     Whole,
     AskingForStage,
     /// Opens a stage, once what is left of the last has been cleared away.
@@ -91,7 +91,8 @@ impl Job {
             Ok((Command::Write { .. }, _)) if entry.len() > MAX_UNSTAGED_BYTES => {
                 Phase::AskingForStage
             }
-            _ => Phase::Unplanned,
+            Ok((Command::Write { .. }, _)) => Phase::Unplanned,
+            _ => Phase::Whole,
         };
         let (outbox, plan, hold) = Default::default();
         Self {
@@ -111,7 +112,7 @@ impl Job {
     /// A job that stages a write however short it is, so that a test's go the way of long ones.
     pub fn with_stage(entry: Bytes, id: u64) -> Self {
         let job = Self::new(entry, id);
-        let is_staged = job.phase == Phase::Unplanned && job.is_write();
+        let is_staged = job.phase == Phase::Unplanned;
         Self { phase: if is_staged { Phase::AskingForStage } else { job.phase }, ..job }
     }
 
@@ -172,8 +173,6 @@ impl Job {
             Phase::Unplanned => return self.plan(state, staging.map(|it| it.witnessed_ms)),
             Phase::Planning if self.plan.is_none() => return Some(Next::Wait),
             Phase::Planning => self.take_course(),
-            // A provider's request may have come to other changes than were searched for.
-            Phase::Finishing if !self.is_write() => self.start_over(),
             Phase::Prepared | Phase::Drained | Phase::Finishing
                 if self.plan.as_ref().is_none_or(|plan| plan.is_spoilt(state)) =>
             {
@@ -222,9 +221,8 @@ impl Job {
     fn take_course(&mut self) {
         let Some(plan) = &mut self.plan else { return };
         self.phase = match &mut plan.course {
-            Course::Whole => Phase::Whole,
             Course::Stage => Phase::AskingForStage,
-            Course::Searched { .. } => Phase::Prepared,
+            Course::Searched(..) => Phase::Prepared,
             Course::Names(pieces) => {
                 self.outbox.extend(pieces.drain(..).map(Outgoing::Piece));
                 Phase::Unplanned
@@ -242,7 +240,7 @@ impl Job {
         self.hold = self.plan.take().map(|plan| plan.hold);
         self.setbacks += 1;
         self.phase = Phase::Unplanned;
-        if !self.has_stage && self.setbacks > UNSTAGED_SETBACKS && self.is_write() {
+        if !self.has_stage && self.setbacks > UNSTAGED_SETBACKS {
             // Nobody waits for it while it waits for the stage.
             (self.phase, self.setbacks, self.hold) = (Phase::AskingForStage, 0, None);
         }
@@ -252,9 +250,9 @@ impl Job {
         let as_of = state.ledger.position();
         match self.plan.as_ref().map(|it| &it.course) {
             Some(Course::Commit(_, it)) => self.step(Step::Commit(as_of, Box::new(it.clone()))),
-            Some(&Course::Searched { fingerprint, ref verdict, ref findings }) => {
+            Some(Course::Searched(verdict, findings)) => {
                 let (verdict, findings) = (verdict.clone(), findings.clone());
-                let search = Box::new(Search { as_of, fingerprint, verdict, findings });
+                let search = Box::new(Search { as_of, verdict, findings });
                 [Command::Searched(search).encode(), self.entry.clone()].concat().into()
             }
             _ => unreachable!("only these courses are prepared"),
@@ -264,10 +262,6 @@ impl Job {
     fn step(&mut self, step: Step) -> Bytes {
         self.next_step += 1;
         Command::Stage(StageCommand::Step { id: self.id, nth: self.next_step - 1, step }).encode()
-    }
-
-    fn is_write(&self) -> bool {
-        matches!(Command::decode(&self.entry), Ok((Command::Write { .. }, _)))
     }
 }
 

@@ -3,16 +3,18 @@
 use bytes::Bytes;
 use inforce_api::{Name, Rights};
 use inforce_ledger::{Findings, Op, Piece, Request, Watch};
-use inforce_scim::Operation;
+
+use inforce_rights::Credential;
 
 use super::hold::Hold;
 use super::{Conclusion, Fork, Verdict};
-use crate::command::{Command, Edition, Provision, Write};
-use crate::{At, State};
+use crate::State;
+use crate::command::{Command, Edition, Write};
 
 /// Work for another thread.
 pub struct Planner {
-    entry: Bytes,
+    credential: Credential,
+    write: Bytes,
     fork: Fork,
     watch: Watch,
     /// If the job has a stage, the time by which grants had ended when that was opened.
@@ -24,16 +26,14 @@ pub struct Plan {
     pub(super) course: Course,
     pub(super) hold: Hold,
     watch: Watch,
-    /// For a write, its sender and what was taken for granted about them.
-    sender: Option<(Sender, Standing)>,
+    sender: Sender,
+    standing: Standing,
 }
 
 /// How a job goes on.
 pub(super) enum Course {
-    /// The entry needs no search, and is logged as it is.
-    Whole,
     /// One entry can apply it, given this.
-    Searched { fingerprint: u64, verdict: Verdict, findings: Findings },
+    Searched(Verdict, Findings),
     /// It needs a stage.
     Stage,
     /// It must be planned again after these pieces.
@@ -59,48 +59,32 @@ struct Standing {
 }
 
 impl Planner {
-    /// There is none for an entry that is neither a write nor a provider's.
+    /// There is none unless `entry` is a write.
     pub(super) fn new(state: &State, entry: &Bytes, staged_ms: Option<u64>) -> Option<Self> {
-        let mut fork = match Command::decode(entry).ok()? {
-            (Command::Write { .. }, rest) => {
-                let (id, actor) = postcard::from_bytes(rest).ok()?;
-                state.fork(actor, id)
-            }
-            (Command::Provision(it), _) => state.fork(&it.actor.name, &it.id),
-            _ => return None,
+        let (Command::Write { credential, .. }, write) = Command::decode(entry).ok()? else {
+            return None;
         };
+        let (id, actor) = postcard::from_bytes(write).ok()?;
+        let mut fork = state.fork(actor, id);
         let watch = state.ledger.watch(&mut fork.0.ledger);
-        Some(Self { entry: entry.clone(), fork, watch, staged_ms })
+        Some(Self { credential, write: entry.slice_ref(write), fork, watch, staged_ms })
     }
 
     /// Takes as long as applying the request in one entry would.
     pub fn run(self) -> Plan {
-        let mut subjects = Default::default();
-        let mut sender = None;
-        let course = match Command::decode(&self.entry) {
-            Ok((Command::Write { credential, .. }, rest)) => {
-                postcard::from_bytes::<Write<'_>>(rest).ok().map(|write| {
-                    let Request { actor, changes, .. } = &write.request;
-                    let state = &self.fork.0;
-                    let verdict =
-                        state.screen(Edition::CURRENT, state.latest.unix_ms, credential, &write);
-                    let course = self.plan_write(&write.request, verdict);
-                    if !matches!(course, Course::Names(_)) {
-                        self.watch.note_changes(changes);
-                        subjects = Hold::subjects_of(changes);
-                    }
-                    let most_growth = changes.iter().map(Op::most_growth).sum();
-                    let it = Sender { name: (*actor).to_owned(), most_growth };
-                    let standing = state.standing(&it);
-                    sender = Some((it, standing));
-                    course
-                })
-            }
-            Ok((Command::Provision(provision), rest)) => self.search_for(&provision, rest),
-            _ => None,
-        };
-        let hold = Hold { fork: self.fork, subjects };
-        Plan { course: course.unwrap_or(Course::Whole), hold, watch: self.watch, sender }
+        let write: Write<'_> = postcard::from_bytes(&self.write).expect("this node has encoded it");
+        let Request { actor, changes, .. } = &write.request;
+        let state = &self.fork.0;
+        let verdict = state.screen(Edition::CURRENT, state.latest.unix_ms, self.credential, &write);
+        let course = self.plan_write(&write.request, verdict);
+        // Nothing is ever asked of a plan that only brings names.
+        let changes = if matches!(course, Course::Names(_)) { &[][..] } else { changes };
+        self.watch.note_changes(changes);
+        let most_growth = changes.iter().map(Op::most_growth).sum();
+        let sender = Sender { name: (*actor).to_owned(), most_growth };
+        let standing = state.standing(&sender);
+        let hold = Hold::new(self.fork, changes);
+        Plan { course, hold, watch: self.watch, sender, standing }
     }
 
     fn plan_write(&self, request: &Request<'_>, verdict: Verdict) -> Course {
@@ -112,9 +96,7 @@ impl Planner {
                 Ok(None) => ledger.search(changes, latest.witnessed_ms()),
                 _ => (Findings::default(), true),
             };
-            let searched =
-                Course::Searched { fingerprint: request.fingerprint(), verdict, findings };
-            return if is_short { searched } else { Course::Stage };
+            return if is_short { Course::Searched(verdict, findings) } else { Course::Stage };
         };
         let verdict = (verdict.is_err() || !is_repeat()).then_some(verdict);
         let (pieces, ending) = match verdict {
@@ -135,28 +117,12 @@ impl Planner {
         };
         Course::Commit(pieces, conclusion)
     }
-
-    /// What a provider's request does to the directory cannot be staged, so only its search is done
-    /// here.
-    fn search_for(&self, provision: &Provision, operation: &[u8]) -> Option<Course> {
-        let state = &self.fork.0;
-        let at = At { position: state.ledger.position().next(), ..state.latest };
-        let (judged, _) = state.judge_provision(at, provision, &Operation::decode(operation).ok()?);
-        let changes = judged.ok()?.ok()?.changes;
-        let changes = Vec::from_iter(changes.iter().map(Op::from));
-        changes.iter().find(|it| matches!(it, Op::RevokeAll { .. }))?;
-        let findings = state.ledger.findings(&changes);
-        let request =
-            Request { id: "", actor: "", reason: None, preconditions: Vec::new(), changes };
-        Some(Course::Searched { fingerprint: request.fingerprint(), verdict: Ok(None), findings })
-    }
 }
 
 impl Plan {
     /// G2: whether anything that it rests on has changed. Do not ask again after a yes.
     pub(super) fn is_spoilt(&self, state: &State) -> bool {
-        self.watch.is_spoilt(&state.ledger)
-            || self.sender.as_ref().is_some_and(|(sender, then)| state.standing(sender) != *then)
+        self.watch.is_spoilt(&state.ledger) || state.standing(&self.sender) != self.standing
     }
 }
 

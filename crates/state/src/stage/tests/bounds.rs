@@ -63,22 +63,21 @@ fn a_search_is_done_again_if_a_write_or_a_commit_has_spoilt_it() {
 }
 
 #[test]
-fn a_providers_deletion_has_its_search_done_off_the_log() {
+fn a_providers_deletion_gives_up_a_long_search_and_suspends_its_user() {
     let mut leader = Leader::new();
     let (ana, hiring) = hire("ana");
     assert!(is_done(&leader.log(&leader.provision(&hiring))));
-    leader.given((0..60_000).map(|n| join("ana", n)));
+    leader.given((0..100_000).map(|n| join("ana", n)));
     let deletion = leader.provision(&Operation::Delete(ana));
-    let mut job = job_for(&mut leader, deletion);
-    let (entry, _) = leader.next_of(&mut job).unwrap();
-    assert!(matches!(Command::decode(&entry), Ok((Command::Searched(_), _))));
-    assert!(is_done(&leader.log(&entry)) && !leader.state.ledger.is_member("ana", "7"));
+    assert!(leader.log(&command::fueled(1_000, &deletion)).is_empty());
+    assert!(is_done(&leader.log(&command::fueled(MAX_FUEL, &deletion))));
+    assert!(!leader.state.ledger.is_member("ana", "7") && leader.state.ledger.is_suspended("ana"));
 }
 
 #[test]
 fn a_short_request_that_comes_to_many_edges_is_staged() {
     let mut leader = Leader::new();
-    let actions = Vec::from_iter((0..30_000).map(|n: u32| n.to_string()).chain(["read".into()]));
+    let actions = Vec::from_iter((0..9_999).map(|n: u32| n.to_string()).chain(["read".into()]));
     let role = |actions: &[String]| json!({"op": "define_role", "role": "all", "actions": actions});
     let grant = json!({"op": "grant", "subject": "ana", "action": "all", "resource": "ward"});
     leader.given([role(&actions), grant]);
@@ -117,7 +116,7 @@ fn each_kind_of_request_takes_the_fuel_that_it_did_when_entries_were_written() {
         assert_eq!(reply(&leader.log(&command::fueled(MAX_FUEL, &entry))), APPLIED);
         leader.work
     });
-    assert_eq!(spent, [15, 15, 0, 0, 0, 0]);
+    assert_eq!(spent, [15, 15, 21, 29, 16, 32]);
 }
 
 #[test]
