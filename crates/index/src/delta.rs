@@ -130,15 +130,12 @@ impl Delta {
         }
         let ends =
             self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
-        encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)).collect());
+        encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)));
         let reverses = self.reverses();
-        let mut edges = Vec::with_capacity(self.edges.len() + reverses.len());
-        edges.extend(
-            self.assignments().chain(reverses).map(|(edge, it)| (edge, Assignment::Set(it))),
-        );
-        let staged = edges.extract_if(.., |&mut (_, assignment)| is_staged(assignment)).collect();
-        encode_sections(&mut out, edges);
-        encode_sections(&mut out, staged);
+        let edges =
+            self.edges.iter().chain(&reverses).map(|(&edge, &it)| (edge, Assignment::Set(it)));
+        encode_sections(&mut out, edges.clone().filter(|it| !is_staged(it.1)));
+        encode_sections(&mut out, edges.filter(|it| is_staged(it.1)));
         out
     }
 
@@ -170,19 +167,23 @@ fn encode_names(out: &mut Vec<u8>, section: &[(Space, Id, Option<&str>)]) {
     }
 }
 
-fn encode_sections(out: &mut Vec<u8>, edges: Vec<(Edge, Assignment)>) {
-    for section in edges.chunk_by(|a, b| a.0.relation == b.0.relation) {
-        encode_edges(out, section);
+fn encode_sections(out: &mut Vec<u8>, mut edges: impl Iterator<Item = (Edge, Assignment)> + Clone) {
+    while let Some((Edge { relation, .. }, first)) = edges.clone().next() {
+        let count = edges.clone().take_while(|it| it.0.relation == relation).count();
+        let first_tag = if is_staged(first) { FIRST_STAGED_TAG } else { FIRST_RELATION_TAG };
+        put(out, first_tag + relation as u64);
+        put(out, count as u64);
+        encode_edges(out, relation, edges.by_ref().take(count));
     }
 }
 
-fn encode_edges(out: &mut Vec<u8>, section: &[(Edge, Assignment)]) {
-    let relation: Relation = section[0].0.relation;
-    let first_tag = if is_staged(section[0].1) { FIRST_STAGED_TAG } else { FIRST_RELATION_TAG };
-    put(out, first_tag + relation as u64);
-    put(out, section.len() as u64);
+fn encode_edges(
+    out: &mut Vec<u8>,
+    relation: Relation,
+    section: impl Iterator<Item = (Edge, Assignment)>,
+) {
     let mut previous = Edge::link(relation, Id(0), Id(0));
-    for &(edge, assignment) in section {
+    for (edge, assignment) in section {
         let base = if edge.from == previous.from { previous.to.0 } else { 0 };
         put(out, u64::from(edge.from.0 - previous.from.0));
         put(out, u64::from(edge.to.0 - base));

@@ -136,7 +136,11 @@ impl Node {
         let decode = |bytes: bytes::Bytes| match Command::decode(&bytes).unwrap() {
             (Command::Within(cost), rest) => {
                 let (command, rest) = Command::decode(rest).unwrap();
-                (Some(cost), command, rest.to_vec())
+                (
+                    Some([Cost::Usual, Cost::Brief, Cost::Search, Cost::OpenEnded][cost as usize]),
+                    command,
+                    rest.to_vec(),
+                )
             }
             (command, rest) => (None, command, rest.to_vec()),
         };
