@@ -130,24 +130,12 @@ impl State {
             }
             Command::Searched(_) => return Ok(Bytes::new()),
             Command::Stage(command) => return self.execute_stage(at, command, rest, consequences),
-            Command::Settle(change) => {
-                self.rosters.settle(change);
-                return Ok(Bytes::new());
-            }
-            Command::Replace(origins) => {
-                self.replace(origins);
-                return Ok(Bytes::new());
-            }
-            Command::Found(kind, replaces) => {
-                self.found(kind, replaces);
-                return Ok(Bytes::new());
-            }
-            Command::Upgrade(version) => {
-                self.version = self.version.max(version);
-                return Ok(Bytes::new());
-            }
-            Command::Stamp(in_force) => {
-                consequences.news.push(TrailInput::InForceStamp(in_force));
+            Command::Settle(_)
+            | Command::Replace(_)
+            | Command::Found(..)
+            | Command::Upgrade(_)
+            | Command::Stamp(_) => {
+                self.keep_house(decoded, consequences);
                 return Ok(Bytes::new());
             }
         };
@@ -157,6 +145,18 @@ impl State {
                 .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
+    }
+
+    /// Carries out a command of the nodes' own that has no reply, and changes no fact.
+    fn keep_house(&mut self, command: Command, consequences: &mut Consequences) {
+        match command {
+            Command::Settle(change) => self.rosters.settle(change),
+            Command::Replace(origins) => self.replace(origins),
+            Command::Found(kind, replaces) => self.found(kind, replaces),
+            Command::Upgrade(version) => self.version = self.version.max(version),
+            Command::Stamp(in_force) => consequences.news.push(TrailInput::InForceStamp(in_force)),
+            _ => unreachable!("{command:?} has work of its own"),
+        }
     }
 
     pub(crate) fn admit_age(&self, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
