@@ -147,13 +147,7 @@ impl Trial {
         let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
         let is_behind = self.product.settle(sweeps)?;
         self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
-        if let Some(is_committed) = self.has_stages.then(|| self.product.staged_edges()).flatten() {
-            self.coverage
-                .note_if(self.staged.is_some() && !is_committed, SeenStaged::JudgedBetweenPieces);
-            self.coverage.note_if(is_committed, SeenStaged::JudgedBeforeStageWasSwept);
-        }
-        self.coverage
-            .count(SeenStaged::OutOfFuel, std::mem::take(&mut self.product.node.jobs) as usize);
+        self.note_stages();
         let is_departing = self.product.is_departing();
         self.coverage.note_if(is_departing, Seen::JudgedDuringDeparture);
         let world = if is_applied { next } else { world };
@@ -177,13 +171,24 @@ impl Trial {
         statements::judge(scene, receipt.as_ref(), &overdue)
     }
 
+    fn note_stages(&mut self) {
+        if let Some(is_committed) = self.has_stages.then(|| self.product.staged_edges()).flatten() {
+            self.coverage
+                .note_if(self.staged.is_some() && !is_committed, SeenStaged::JudgedBetweenPieces);
+            self.coverage.note_if(is_committed, SeenStaged::JudgedBeforeStageWasSwept);
+        }
+        self.coverage
+            .count(SeenStaged::OutOfFuel, std::mem::take(&mut self.product.node.jobs) as usize);
+    }
+
     /// Chooses the step's fuel, and lets an open stage go on, or lose its leader.
     fn disturb(&mut self, step: &Step, salt: u64) {
         let node = &mut self.product.node;
         let fuel = FUELS[(salt >> 8) as usize % FUELS.len()];
         // A write that ran out of fuel might take the stage, so most have enough.
-        let is_plenty =
-            self.staged.is_some() && matches!(step, Step::Write(_)) && (salt >> 16) % 4 > 0;
+        let is_plenty = self.staged.is_some()
+            && matches!(step, Step::Write(_))
+            && !(salt >> 16).is_multiple_of(4);
         node.fuel = Some(if is_plenty { MAX_FUEL } else { fuel });
         let Some((_, staged, _)) = &mut self.staged else { return };
         node.advance(staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
