@@ -96,7 +96,8 @@ impl CaseIndex {
     }
 
     pub(crate) fn fork(&self) -> Self {
-        let (entries, hasher) = (self.entries.clone(), self.hasher.clone());
+        let entries = self.entries.clone();
+        let hasher = self.hasher.clone();
         Self { entries, leavers: HashSet::default(), is_fork: true, hasher }
     }
 

@@ -54,8 +54,7 @@ impl Observer for Fuel {
 impl Ledger {
     /// Has all work spend this `fuel`, until [`take_fuel`](Self::take_fuel).
     pub fn give_fuel(&mut self, fuel: u32) {
-        let (spent, is_closed) = Default::default();
-        let fuel = Arc::new(Fuel { given: fuel.into(), spent, is_closed });
+        let fuel = Arc::new(Fuel { given: fuel.into(), spent: 0.into(), is_closed: false.into() });
         self.reverse.lens = self.index.observe(Some(fuel.clone()));
         self.fuel = Some(fuel);
     }

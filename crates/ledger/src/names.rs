@@ -64,7 +64,10 @@ impl Names {
             for id in (0..mentions.len() as u32).map(Id) {
                 match mentions.get(id.0 as usize) {
                     0 if !spare.contains(space, id) => ids.free.insert(id),
-                    count => (ids.total, ids.taken) = (ids.total + u64::from(count), ids.taken + 1),
+                    count => {
+                        ids.total += u64::from(count);
+                        ids.taken += 1;
+                    }
                 }
             }
             Ids { mentions, ..ids }

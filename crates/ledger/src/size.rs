@@ -97,7 +97,8 @@ impl Ledger {
     /// The most [growth](Self::growth) that the index has ids and room for, whatever the ceiling.
     pub fn room(&self) -> Growth {
         let hidden = self.stage.as_ref().map_or(0, |it| it.hidden.len() as u32);
-        let (names, bytes) = (self.names.most_taken().saturating_sub(hidden), self.size());
+        let names = self.names.most_taken().saturating_sub(hidden);
+        let bytes = self.size();
         match self.most.map(|most| names < most.0 && bytes < most.1) {
             [true, _] => Growth::Ordinary,
             [_, true] => Growth::Protective,

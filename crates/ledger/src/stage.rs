@@ -234,14 +234,16 @@ impl Ledger {
         let stage = self.stage.as_mut().expect("it is open");
         stage.phase = Phase::Committed;
         self.expiries = std::mem::take(&mut stage.expiries);
-        (stage.hidden, stage.hidden_bytes) = Default::default();
+        stage.hidden = NameSet::default();
+        stage.hidden_bytes = 0;
         let steps = stage.steps.clone();
         self.watches.tell(|| [Touch::Commit(steps.clone())]);
         let delta = self.publish(finished)?;
 
         let mut effects = self.take_effects();
         effects.states = Some([earlier.clone(), self.index.pin()]);
-        let (mut stores, changes) = (self.stores.clone(), ending.changes);
+        let mut stores = self.stores.clone();
+        let changes = ending.changes;
         self.effects = effects.with_later(steps.len(), move || {
             let mut names = Names::default();
             Batch::new(earlier.view(), &mut names, &mut stores).effects_of(changes, &steps)

@@ -197,7 +197,9 @@ impl State {
 
     /// The answers on which the room depends for a write of `sender` that can add `at_most` bytes.
     pub(super) fn room_for(&self, sender: &str, at_most: u64) -> [bool; 7] {
-        let (size, account, now_ms) = (self.size(), self.accounts.of(sender), self.latest.unix_ms);
+        let size = self.size();
+        let account = self.accounts.of(sender);
+        let now_ms = self.latest.unix_ms;
         let is_scoped = self.administrators.rights(sender).is_some_and(|it| !it.change);
         [
             self.ledger.room() == Growth::Ordinary,

@@ -162,7 +162,8 @@ impl State {
                 self.ledger.open_stage();
                 // Pages are taken only as they are filled.
                 self.staged_entry = BytesMut::with_capacity(bytes as usize);
-                let (witnessed_ms, parts) = (at.witnessed_ms(), Default::default());
+                let witnessed_ms = at.witnessed_ms();
+                let parts = Default::default();
                 self.staging = Some(Staging {
                     id,
                     next_step: 0,

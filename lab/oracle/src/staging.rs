@@ -40,6 +40,9 @@ impl Stager {
             Step::Write(mut request) if self.open.is_none() && can_be_staged(&request) => {
                 let more = self.random.random_range(0..5);
                 request.changes.extend((0..more).map(|_| generator.change(world)));
+                if request.changes.iter().any(names_bound_user) {
+                    return Step::Write(request);
+                }
                 let between = self.random.random_range(0..=MOST_BETWEEN);
                 self.open = Some((request.clone(), between));
                 Step::Stage { request, between }
@@ -58,6 +61,16 @@ fn can_be_staged(Request { changes, .. }: &Request) -> bool {
         )
     };
     !changes.is_empty() && !changes.iter().any(stands_alone)
+}
+
+/// Whether it has a user like `user:group:nurses`, which only a binding can write. The world would not
+/// know that to be malformed once the binding had gone.
+fn names_bound_user(change: &Change) -> bool {
+    let (Change::WriteTuple(NewTuple { tuple, .. }) | Change::DeleteTuple(_, tuple)) = change
+    else {
+        return false;
+    };
+    tuple.user.to_string().matches(':').count() > 1
 }
 
 /// A change to what `change` reads or writes. Chance alone would rarely find one.

@@ -109,9 +109,7 @@ impl Trial {
             Step::Write(request.clone())
         });
         let step = written.as_ref().unwrap_or(step);
-        if self.has_stages {
-            self.disturb(step, salt);
-        }
+        self.disturb(step, salt);
         self.product.node.machine.now_ms = world.now_ms;
         let was_departing = self.product.is_departing();
         let mut next = world.clone();
@@ -183,6 +181,9 @@ impl Trial {
 
     /// Chooses the step's fuel, and lets an open stage go on, or lose its leader.
     fn disturb(&mut self, step: &Step, salt: u64) {
+        if !self.has_stages {
+            return;
+        }
         let node = &mut self.product.node;
         let fuel = FUELS[(salt >> 8) as usize % FUELS.len()];
         // A write that ran out of fuel might take the stage, so most have enough.

@@ -51,7 +51,8 @@ impl Ledger {
         let view = self.index.view();
         let kept = kept_locked_out(view, changes).into_iter();
         let findings = Findings(kept.map(|it| (it.change as u32, it.name.into_owned())).collect());
-        let (mut names, mut stores) = (Names::beyond(view), self.stores.clone());
+        let mut names = Names::beyond(view);
+        let mut stores = self.stores.clone();
         let mut batch = Batch::new(view, &mut names, &mut stores);
         batch.extend_with(changes, unix_ms, findings.kept(), || self.reverse.pin());
         let is_short =
@@ -74,7 +75,8 @@ impl Ledger {
         watch: &Watch,
     ) -> Option<Plan> {
         let view = self.index.view();
-        let (mut names, mut stores) = (Names::beyond(view), self.stores.clone());
+        let mut names = Names::beyond(view);
+        let mut stores = self.stores.clone();
         let mut batch = Batch::new(view, &mut names, &mut stores);
         batch.mode = Mode::Stage { ended_sets };
         batch.extend(changes, unix_ms, || self.reverse.pin());

@@ -262,7 +262,8 @@ impl Watch {
     /// not again after a yes.
     pub fn is_spoilt(&self, ledger: &Ledger) -> bool {
         let reads = self.reads.0.lock();
-        let (old, new) = (&self.stores, &ledger.stores);
+        let old = &self.stores;
+        let new = &ledger.stores;
         let keeps_bindings = old.bindings.ptr_eq(&new.bindings);
         let keeps_stores = keeps_bindings
             && old.by_id.ptr_eq(&new.by_id)

@@ -70,7 +70,8 @@ impl State {
         let (request, left, changes) =
             Request::without_changes(encoded).map_err(|it| unreadable(position, it))?;
         if has_memberships || (has_tuples && self.repeats.follows(request.actor)) {
-            let (actor, encoded) = (request.actor.to_owned(), encoded.slice_ref(changes));
+            let actor = request.actor.to_owned();
+            let encoded = encoded.slice_ref(changes);
             let staging = self.staging.as_mut().expect("it has been committed");
             staging.following = Some(Following { actor, is_root, has_memberships, left, encoded });
         }
@@ -83,7 +84,8 @@ impl State {
         };
         let count = following.left.min(FOLLOWED);
         let mut changes = Vec::new();
-        let (mut unread, mut unfollowed) = (&following.encoded[..], &[][..]);
+        let mut unread = &following.encoded[..];
+        let mut unfollowed = &[][..];
         while changes.len() < following.left.min(FOLLOWED + LOOKED_AHEAD) {
             let change: Op<'_>;
             (change, unread) =
@@ -101,7 +103,8 @@ impl State {
             changes: changes[..count].to_vec(),
         };
         self.follow(following.is_root, &request, &changes);
-        let (left, encoded) = (following.left - count, following.encoded.slice_ref(unfollowed));
+        let left = following.left - count;
+        let encoded = following.encoded.slice_ref(unfollowed);
         let staging = self.staging.as_mut().expect("it was being followed");
         staging.following = (left > 0).then(|| Following { left, encoded, ..following.clone() });
         Ok(())

@@ -94,18 +94,17 @@ impl Job {
             Ok((Command::Write { .. }, _)) => Phase::Unplanned,
             _ => Phase::Whole,
         };
-        let (outbox, plan, hold) = Default::default();
         Self {
             entry,
             id,
             phase,
             has_stage: false,
-            outbox,
+            outbox: VecDeque::new(),
             must_wait: false,
             next_step: 0,
-            plan,
+            plan: None,
             setbacks: 0,
-            hold,
+            hold: None,
         }
     }
 
@@ -123,7 +122,9 @@ impl Job {
 
     /// Is told that the last [`Next::Finish`] has had a reply.
     pub fn finished(&mut self) {
-        (self.phase, self.plan, self.hold) = (Phase::Finished, None, None);
+        self.phase = Phase::Finished;
+        self.plan = None;
+        self.hold = None;
     }
 
     /// G6: whether a small `entry` must wait until this job has [finished](Self::finished).
@@ -156,12 +157,14 @@ impl Job {
             state.staging.as_ref().filter(|it| it.id == self.id && state.has_open_stage());
         let needs_stage = !matches!(self.phase, Phase::Opening | Phase::Finished);
         if self.has_stage && needs_stage && staging.is_none() {
-            (self.phase, self.plan) = (Phase::Opening, None);
+            self.phase = Phase::Opening;
+            self.plan = None;
         }
         match self.phase {
             Phase::Whole => return Some(Next::Finish(self.entry.clone())),
             Phase::AskingForStage => {
-                (self.phase, self.has_stage) = (Phase::Opening, true);
+                self.phase = Phase::Opening;
+                self.has_stage = true;
                 return Some(Next::Stage);
             }
             Phase::Opening => self.open(state),
@@ -200,7 +203,9 @@ impl Job {
         } else {
             let sender = Command::decode(&self.entry).ok().and_then(|(it, rest)| it.sender(rest));
             // Pieces of an earlier attempt must not pass for this one's.
-            (self.id, self.next_step, self.phase) = (self.id.wrapping_add(1), 0, Phase::Opened);
+            self.id = self.id.wrapping_add(1);
+            self.next_step = 0;
+            self.phase = Phase::Opened;
             let open = StageCommand::Open { id: self.id, bytes: self.entry.len() as u32, sender };
             self.outbox.push_back(Outgoing::Entry(Command::Stage(open).encode()));
         }
@@ -242,7 +247,9 @@ impl Job {
         self.phase = Phase::Unplanned;
         if !self.has_stage && self.setbacks > UNSTAGED_SETBACKS {
             // Nobody waits for it while it waits for the stage.
-            (self.phase, self.setbacks, self.hold) = (Phase::AskingForStage, 0, None);
+            self.phase = Phase::AskingForStage;
+            self.setbacks = 0;
+            self.hold = None;
         }
     }
 
@@ -251,7 +258,8 @@ impl Job {
         match self.plan.as_ref().map(|it| &it.course) {
             Some(Course::Commit(_, it)) => self.step(Step::Commit(as_of, Box::new(it.clone()))),
             Some(Course::Searched(verdict, findings)) => {
-                let (verdict, findings) = (verdict.clone(), findings.clone());
+                let verdict = verdict.clone();
+                let findings = findings.clone();
                 let search = Box::new(Search { as_of, verdict, findings });
                 [Command::Searched(search).encode(), self.entry.clone()].concat().into()
             }

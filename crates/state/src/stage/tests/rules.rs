@@ -29,7 +29,8 @@ fn mixed() -> Bytes {
 #[test]
 fn a_staged_request_changes_nothing_until_it_does_just_what_one_entry_would() {
     let [mut whole, mut leader] = [(); 2].map(|()| furnished());
-    let (entry, before) = (mixed(), leader.contents());
+    let entry = mixed();
+    let before = leader.contents();
     assert_eq!(reply(&whole.log(&entry)), APPLIED);
     let mut job = Job::new(entry, 0);
     let mut entries = 0;
