@@ -47,6 +47,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
+| [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |
 | [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
 
 ## Disks and recovery
@@ -117,6 +118,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 
 | page | decision | status |
 | --- | --- | --- |
+| [Sites for operators](sites-for-operators.md) | A relay's certificate names its site, and a server's site is only a setting. | stands |
 | [Links](links.md) | Every link uses mutual TLS, with P-256 and X25519. | stands |
 | [Enrolment](enrolment.md) | A server makes its own key, and trades a short-lived token for a certificate. | stands |
 | [Admission control on links](admission-control.md) | Handshakes, links and leases are rationed, so that one server cannot hurt the rest. | stands |

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::handshake::{HANDSHAKE_GRACE, Hello};
 use crate::pool::Place;
 use crate::reloader::RECHECK_INTERVAL;
-use crate::{Acceptor, Credentials, FileBudget, Identity, Link, Purpose};
+use crate::{Acceptor, Credentials, FileBudget, Identity, Link, LinkError, Purpose};
 
 /// Accepting fails when the machine is out of files. Links that end meanwhile free some.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
@@ -157,6 +157,10 @@ impl Reception {
     async fn answer(&self, Caller { hello, from, place }: Caller) {
         match self.acceptor.answer(hello).await {
             Ok(arrival) => drop(self.arrived.send(arrival).await),
+            // A member of 0.1 logs only the first failure after a link has ended, which is not this.
+            Err(error @ LinkError::WireVersion) => {
+                tracing::warn!(from = %from.ip(), %error, "turned away a member of another release");
+            }
             Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
         }
         drop(place);

@@ -24,5 +24,5 @@ async fn no_answer_is_stale_or_wrong_while_servers_are_cut_off() {
 #[tokio::test]
 #[ignore = "`cargo xtask mutants` runs this; `cargo xtask test` runs longer ones as stages"]
 async fn no_answer_is_stale_or_wrong_while_sites_are_cut_off() {
-    assert_right_answers("--sites 1 --only site").await;
+    assert_right_answers("--sites 1 --only off").await;
 }

@@ -1,0 +1,57 @@
+# Verifying the tree
+
+**`verify` judges the two tiers of leases apart, and its long lines are proxies that report their own lateness.** This stands.
+
+## Two tiers in the checker
+
+Before, "one lease" was the longest that a majority of the nodes had granted to a server. Now a server needs any one relay's lease, and only relays need a majority.
+
+| the fault | a server must refuse, and a write may wait, for |
+| --- | --- |
+| A server is unreachable. | its own lease, as any node saw it, or the fixed one |
+| A site is cut off, or a relay fails. | the lease that a majority had granted to those relays |
+| A majority is down, or a server's one node is cut off. | the longest that a majority had granted to any relay |
+
+Two bounds are wider than they were, and both follow from the mechanism. With a fixed lease, a server may now answer into an outage for as long as its relay's lease lasts, and dead nodes do not say how long that was, so the checker allows 2 s.
+And a relay that dies may have granted leases that no look saw, so a server's lease counts as at least 110 ms. No lease of the flat design was under 100 ms, so that is as strict as before.
+
+## A promise that the tree narrows
+
+The fault "cut all nodes from each other" used to cost no refusal, because each cache reached every node itself. A node's own relay then holds one lease of three.
+Only a cache that holds the nodes' leases could avoid that, and that is the flat path. The fault is now two: one cuts only the links of the log and of vouches, and nobody may refuse.
+The other cuts all links, and then servers in sites must answer, while the others must refuse. The proxies tell links apart by the application protocol in the TLS hello, which is not encrypted.
+
+## Does it catch a broken relay?
+
+Each run had 3 servers, fixed leases of 500 ms and 20 s of faults. Both mistakes are now mutants.
+
+| the mistake | faults | rules broken |
+| --- | --- | --- |
+| none | on a site | none |
+| The relay reports what it has, without waiting for its caches (T3). | servers that hear nothing | `Fresh` 31,431 times, and `Prefix`, `Monotonic` and `Available` |
+| It grants a whole lease while any of its own is left (T1). | 5 mixed faults on a site | **none**: the only one that stopped its leases lasted 0.6 s |
+| the same | the site is cut off 6 times | `Fresh` 5,341 times, `Refuse` 4,064, and `Prefix` and `Monotonic` |
+
+## The writes that waited for 4.3 s
+
+[Earlier checks from outside](runs/promise-checks.md#the-last-builds) saw that with 5 nodes whose links were delayed by 20 to 80 ms, and suspected the one Python process that delayed them. It had been up to 3.6 s late itself.
+`verify --nodes 5 --node-distances 40ms,160ms,80ms,120ms,60ms` now gives such delays with proxies in Rust. On the flat code, 4 runs of 40 s without faults acknowledged 23,132 writes. Their longest waits were 0.54, 0.87, 0.92 and 1.0 s, on a busy machine, where the proxies were up to 117 ms late.
+All 4 passed. The slow runs had also logged dials that got no connection in 2 s, and the node whose logs we searched had none. So we put the 4.3 s down to that process. We did not run it again beside the new proxies.
+
+## Why four scenarios on private caches took over 170 s
+
+Nothing hung. With `cc27b581` at a quarter of the size, on a quarter of the cores, `floor steady storm burst --shape private` took 139 s:
+
+| step | seconds |
+| --- | --- |
+| the cluster, the certificates and the import | 6 |
+| starting 2,400 workers, while those that run take the cores | 23 |
+| starting 2,400 bare processes for `floor` | 9 |
+| 4 scenarios of 20 s, with their warm-ups and the wait for calm | 101 |
+
+The scenarios take that long at any size, and at full size there are 4 times as many certificates and processes to start. Allow 5 minutes, or give `--seconds`. The benchmark now prints the time after each scenario.
+In that run the old `burst` also made healthy servers refuse 8% of their checks.
+
+## A fault of the laboratory
+
+`verify --binary` with a build of 0.1 took 100 GB of memory. That build's export has another header, the reader of grants files repeats such an error for ever, and `verify` collected each one. It now stops at the first.
