@@ -29,7 +29,12 @@ pub(crate) struct Contact {
     pub(crate) cycle: Duration,
     pub(crate) next_turn: Duration,
     pub(crate) latest: Position,
-    pub(crate) is_compacted: bool,
+    /// When `latest` last rose.
+    pub(crate) advanced_at: Moment,
+    /// Whether it has failed to send the log since the cache last advanced.
+    pub(crate) lacks_log: bool,
+    /// It has said that it cannot, and is not asked again until then.
+    pub(crate) compacted_until: Moment,
     pub(crate) shunned_until: Moment,
     /// Until then it may hold a write back for the cache's report.
     pub(crate) owed_until: Moment,
@@ -37,7 +42,8 @@ pub(crate) struct Contact {
     pub(crate) asked_at: Moment,
     /// When it would send its next grant, if nothing took any time.
     next_grant: Option<Moment>,
-    probe_at: Moment,
+    was_unwell: bool,
+probe_at: Moment,
     unanswered_since: Option<Moment>,
 }
 
@@ -53,13 +59,16 @@ impl Contact {
             cycle: Duration::ZERO,
             next_turn: Duration::ZERO,
             latest: Position::ZERO,
-            is_compacted: false,
+            advanced_at: Moment::ZERO,
+            lacks_log: false,
+            compacted_until: Moment::ZERO,
             shunned_until: Moment::ZERO,
             owed_until: Moment::ZERO,
             reported: Position::ZERO,
             asked_at: Moment::ZERO,
             next_grant: None,
-            probe_at: Moment::ZERO,
+            was_unwell: false,
+probe_at: Moment::ZERO,
             unanswered_since: None,
         }
     }
@@ -67,7 +76,8 @@ impl Contact {
     /// A link has opened or closed. What was asked on the last is given up on.
     pub(crate) fn set_connected(&mut self, is_connected: bool) {
         let Self { id, rank, distance, shunned_until, owed_until, .. } = *self;
-        *self = Self { is_connected, distance, shunned_until, owed_until, ..Self::new(id, rank) };
+        let was_unwell = self.was_unwell || !is_connected;
+*self = Self { is_connected, was_unwell, distance, shunned_until, owed_until, ..Self::new(id, rank) };
     }
 
     pub(crate) fn is_node(&self) -> bool {
@@ -88,17 +98,20 @@ impl Contact {
 
     /// It has answered a request that was `sent` then.
     pub(crate) fn hear(&mut self, now: Moment, sent: Moment, grant: &Grant) {
+        // A relay that has just come back may lack links, leases and ranges for a moment.
+        self.was_unwell |= self.is_silent(now) || !grant.readiness.grants();
+        if grant.readiness.grants() && std::mem::take(&mut self.was_unwell) {
+            self.shun(now);
+        }
         self.unanswered_since = None;
         if !self.readiness.grants() {
             self.ready_since = now;
         }
-        // Its links to the nodes come back one by one.
-        if self.readiness == Readiness::CutOff && grant.readiness != Readiness::CutOff {
-            self.shun(now);
-        }
         self.readiness = grant.readiness;
         self.cycle = grant.cycle.min(REDIAL_AFTER);
-        self.latest = grant.latest.position;
+        if std::mem::replace(&mut self.latest, grant.latest.position) < self.latest {
+            self.advanced_at = now;
+        }
         let every = if grant.readiness.grants() { CACHE_PROBES_EVERY } else { PROBE_UNREADY_EVERY };
         self.probe_at = now + every;
         // The two clocks may disagree about a long time.

@@ -33,6 +33,9 @@ const ASK_LAPSED_EVERY: Duration = Duration::from_millis(50);
 /// The cache is counted at its home once it has been there for this long.
 const REGISTERS_AFTER: Duration = Duration::from_secs(1);
 
+/// A relay that lacks the log which the cache needs is asked again after this long, if no other has sent it.
+const ASK_COMPACTED_AFTER: Duration = Duration::from_secs(2);
+
 /// How often the cache looks for a better home.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -213,7 +216,7 @@ impl Homes {
             let is_lapsed = sent + lease.length <= now;
             let distance = contact.distance.get();
             let next_request = if is_lapsed { distance.min(ASK_LAPSED_EVERY) } else { distance };
-            stay.grant_due = now + contact.next_turn + next_request + JITTER;
+            stay.grant_due = now + contact.next_turn * 9 / 8 + next_request + JITTER;
         }
     }
 
@@ -248,7 +251,9 @@ impl Homes {
     /// Workers can see more of the log.
     pub(crate) fn note_published(&mut self) {
         self.stalls = 0;
-        self.contacts.iter_mut().for_each(|it| it.is_compacted = false);
+        self.contacts
+            .iter_mut()
+            .for_each(|it| (it.lacks_log, it.compacted_until) = (false, Moment::ZERO));
         if let Some(stay) = &mut self.stay {
             stay.owed = Some(stay.was_empty || stay.owed == Some(true));
         }
@@ -257,9 +262,12 @@ impl Homes {
     /// Notes that `relay` lacks the log that the cache needs, and says whether all do that could serve.
     pub(crate) fn compacted(&mut self, now: Moment, relay: RelayId) -> bool {
         let index = self.index_of(relay);
-        self.contacts[index].is_compacted = true;
+        let contact = &mut self.contacts[index];
+        (contact.lacks_log, contact.compacted_until) = (true, now + ASK_COMPACTED_AFTER);
         self.review_at = Moment::ZERO;
-        self.contacts.iter().all(|it| it.is_compacted || !it.is_well(now))
+        // A site's relay has asked the nodes already.
+        let is_node = contact.is_node();
+        self.contacts.iter().all(|it| it.lacks_log || !it.is_well(now) || it.is_node() && !is_node)
     }
 
     /// Does all that is due.
@@ -302,6 +310,7 @@ impl Homes {
         let has_stalled = self.stall_at(cache).is_some_and(|at| at <= now);
         if let Some(stay) = self.stay.as_ref().filter(|_| is_overdue || has_stalled) {
             self.contacts[stay.contact].shun(now);
+            self.contacts[stay.contact].lacks_log |= has_stalled;
             self.moves += u32::from(is_overdue);
             self.stalls += u32::from(has_stalled);
         } else if now < self.review_at {
@@ -312,7 +321,7 @@ impl Homes {
         let home = self.stay.as_ref().map(|stay| stay.contact);
         let best = self.best(now, cache);
         let is_busy = self.stay.as_ref().is_some_and(|stay| now < stay.flowing_until)
-            && self.home().is_some_and(|home| home.is_well(now) && !home.is_compacted);
+            && self.home().is_some_and(|home| home.is_well(now) && now >= home.compacted_until);
         if is_overdue || has_stalled || best != home && !is_busy {
             self.move_to(now, best, has_stalled || best != home);
         }
@@ -343,11 +352,13 @@ impl Homes {
     fn best(&self, now: Moment, cache: Situation) -> Option<usize> {
         let site = || self.contacts.iter().filter(|it| !it.is_node() && it.is_connected);
         let is_long_outage = now >= cache.deadline + RELAYS_FIRST_FOR && site().next().is_some();
-        let is_site_coming = site().any(|it| it.readiness == Readiness::CatchingUp);
+        let is_site_coming = site().any(|it| {
+            it.readiness == Readiness::CatchingUp && now < it.advanced_at + RELAYS_FIRST_FOR
+        });
         let is_eligible = |it: &Contact| {
             let must_wait = is_site_coming || now < it.ready_since + RELAYS_FIRST_FOR;
             let is_barred = it.is_node() && is_long_outage && must_wait;
-            it.readiness != Readiness::Starting && !it.is_compacted && !is_barred
+            it.readiness != Readiness::Starting && now >= it.compacted_until && !is_barred
         };
         let well = self.contacts.iter().filter(|it| it.is_well(now));
         let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();

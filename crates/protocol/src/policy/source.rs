@@ -92,12 +92,15 @@ impl Sources {
             .for_each(|feed| feed.asked = feed.asked.filter(|it| *it == Share::Nothing));
     }
 
-    /// Notes that `node` lacks the log that the relay needs, and says whether all do. One that has
-    /// just restarted keeps less than the rest.
-    pub(crate) fn compacted(&mut self, node: NodeName) -> bool {
+    /// `node` lacks the log that the relay needs. One that has just restarted keeps less than the rest.
+    pub(crate) fn compacted(&mut self, node: NodeName) {
         let feed = self.feeds.entry(node).or_default();
         (feed.is_compacted, feed.asked) = (true, None);
-        self.usable(true).next().is_none()
+    }
+
+    /// Whether every node that could feed the relay has said so.
+    pub(crate) fn are_all_compacted(&self) -> bool {
+        self.feeds.values().any(|feed| feed.is_compacted) && self.usable(true).next().is_none()
     }
 
     pub(crate) fn next_review(&self) -> Option<Moment> {

@@ -275,8 +275,8 @@ impl Upstream {
 
     /// `node` no longer has the log that the relay needs. If none has, the relay starts again.
     pub fn compacted(&mut self, _now: Moment, node: NodeName) {
-        if self.news.head.is_some() && self.sources.compacted(node) {
-            self.drop_head();
+        if self.news.head.is_some() {
+            self.sources.compacted(node);
         }
     }
 
@@ -306,12 +306,12 @@ impl Upstream {
             let vouches = self.slots.iter().filter_map(|slot| slot.vouch);
             self.reported = self.reported.max(vouches.fold(head.history.position(), Position::min));
         }
-        self.ask_and_report(now, fresh_nonce);
-        self.summarize(now);
         let readiness = self.judge_readiness(now);
         if std::mem::replace(&mut self.news.readiness, readiness).differs_much(readiness) {
             self.wake(|_| true);
         }
+        self.ask_and_report(now, fresh_nonce);
+        self.summarize(now);
     }
 
     /// The round that has yet to begin.
@@ -320,6 +320,9 @@ impl Upstream {
     }
 
     fn follow_the_log(&mut self, now: Moment) {
+        if self.sources.are_all_compacted() {
+            self.drop_head();
+        }
         let Self { sources, news, effects, .. } = self;
         let history = news.head.as_ref().map(|head| &head.history);
         sources.review(now, history.map(|it| it.position()), news.round_trip, |node, share| {

@@ -39,7 +39,9 @@ type Outcome = Result<Option<Count>, crate::Violation>;
 
 impl<M: Model> World<M> {
     pub(super) fn drill(&mut self, drill: Drill) -> Verdict {
-        self.run_for(FORGOTTEN)?;
+        // Nobody is to load again for being a few seconds behind.
+self.env.window = usize::MAX;
+self.run_for(FORGOTTEN)?;
         self.become_well(READMISSION)?;
         self.env.weather.write_gap = ms(80);
         self.run_for(Weather::CALM.write_gap)?;
@@ -73,7 +75,7 @@ impl<M: Model> World<M> {
         let lease = match server.host.lease {
             Some(fixed) => fixed.get(),
             None if trusts_clock => SHORT_LEASE,
-            None => SHORT_LEASE * 3 / 2 + self.detour(server) * 4,
+            None => SHORT_LEASE * 3 / 2 + self.detour(server) * 5,
         };
         lease * 100 / 99
     }
@@ -221,6 +223,8 @@ impl<M: Model> World<M> {
         // The servers of a site that had one relay turn to the nodes, and each check waits a round trip.
         let lapse = ms(25) + 3 * self.prompt();
         self.watch_lapses(&[], WATCH, self.longest_relay_lease(), lapse)?;
+// Nobody notices that it returns.
+self.watch_lapses(&[], 2 * WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
         Ok(Some(Count::DeadRelaysLeft))
     }
 

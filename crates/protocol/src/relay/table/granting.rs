@@ -49,7 +49,11 @@ impl Table {
             (about.asked, about.lease) = (length, allowed);
             // Such a lease must also last for the time that its request is held, and cannot be added to.
             let is_held_within = !self.trusts_clock && !asked.health.has_fixed_lease;
-            let held = if is_held_within { self.limits.next_turn(allowed) } else { Duration::ZERO };
+            let held = if is_held_within {
+                self.limits.next_turn(allowed) + self.news.round_trip
+            } else {
+                Duration::ZERO
+            };
             let needed = (allowed + held + asked.health.clock.allowance()).min(MAX_CACHE_LEASE);
             self.longest.note(now.raw, needed);
             let tolerated = self.limits.tolerated_lag(allowed, least);
@@ -151,7 +155,10 @@ impl Table {
             // T1, and then T7.
             let most = asked.length.min(backing.until.since(now.boot));
             let from_now = self.caches.book.record(now.raw, last.row, floor, most);
-            (now.raw.since(asked.arrived) + from_now, from_now)
+            (
+                now.raw.since(asked.arrived) + from_now,
+                from_now.saturating_sub(asked.health.clock.allowance()),
+            )
         } else {
             assert!(
                 asked.round <= backing.round,

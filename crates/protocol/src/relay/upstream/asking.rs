@@ -125,6 +125,8 @@ impl Upstream {
         let lateness = self.of_majority(now, |it| it.lateness.get(now)).unwrap_or_default();
         let length = match self.longest_needed() {
             Duration::ZERO => Duration::ZERO,
+            // P2: a relay that could not use its last leases would only delay writes with more.
+            _ if !self.news.readiness.grants() => Duration::ZERO,
             longest if self.settings.trusts_clock => {
                 asked_by_relay(longest, self.news.round_trip, lateness)
             }
@@ -161,10 +163,11 @@ impl Upstream {
         let Some((began, length)) = self.round_began else { return Some(now) };
         let number = self.requests.round().number;
         let longest = self.longest_needed();
-        let is_renewing = self.settings.trusts_clock && !longest.is_zero();
+        let is_renewing = !longest.is_zero();
+        let lacks_time =
+            self.settings.trusts_clock && self.news.readiness.grants() && length < longest;
         let overlap = (self.news.round_trip / OVERLAP).max(CLOSEST_OVERLAP);
-        let is_urgent =
-            self.slots.iter().any(|slot| slot.urgent > number) || is_renewing && length < longest;
+        let is_urgent = self.slots.iter().any(|slot| slot.urgent > number) || lacks_time;
         let pause = if is_urgent {
             if self.news.backing.round >= number { Duration::ZERO } else { overlap }
         } else if self.slots.iter().any(|slot| slot.wanted > number)
