@@ -43,7 +43,7 @@ pub(crate) struct Contact {
     /// When it would send its next grant, if nothing took any time.
     next_grant: Option<Moment>,
     was_unwell: bool,
-probe_at: Moment,
+    probe_at: Moment,
     unanswered_since: Option<Moment>,
 }
 
@@ -68,7 +68,7 @@ impl Contact {
             asked_at: Moment::ZERO,
             next_grant: None,
             was_unwell: false,
-probe_at: Moment::ZERO,
+            probe_at: Moment::ZERO,
             unanswered_since: None,
         }
     }
@@ -77,7 +77,14 @@ probe_at: Moment::ZERO,
     pub(crate) fn set_connected(&mut self, is_connected: bool) {
         let Self { id, rank, distance, shunned_until, owed_until, .. } = *self;
         let was_unwell = self.was_unwell || !is_connected;
-*self = Self { is_connected, was_unwell, distance, shunned_until, owed_until, ..Self::new(id, rank) };
+        *self = Self {
+            is_connected,
+            was_unwell,
+            distance,
+            shunned_until,
+            owed_until,
+            ..Self::new(id, rank)
+        };
     }
 
     pub(crate) fn is_node(&self) -> bool {
@@ -124,7 +131,8 @@ probe_at: Moment::ZERO,
     pub(crate) fn renewed(&mut self, now: Moment, sent: Moment, grant: &Grant) -> Option<Duration> {
         self.next_turn = grant.next_turn.min(REDIAL_AFTER);
         let expected = self.next_grant.replace(sent + grant.held + self.next_turn)?;
-        Some(now.since(expected + 2 * self.distance.get()))
+        let distance = self.distance.get();
+        Some(now.since(expected + distance + distance.min(super::home::ASK_EVERY)))
     }
 
     /// Its caches return to it one by one.

@@ -27,8 +27,9 @@ const FEED_PATIENCE: Backoff = Backoff::new(Duration::from_millis(500), Duration
 /// While bytes come this often, the grants are taken to be stuck behind them.
 const FLOWING: Duration = Duration::from_millis(250);
 
-/// A cache without a lease asks this often, so that a check waits for little more than one round trip.
-const ASK_LAPSED_EVERY: Duration = Duration::from_millis(50);
+/// A cache that has no lease, or is further away than this, asks this often without waiting for a grant.
+/// So a check waits for little more than one round trip, and a silent home is soon noticed.
+pub(super) const ASK_EVERY: Duration = Duration::from_millis(50);
 
 /// The cache is counted at its home once it has been there for this long.
 const REGISTERS_AFTER: Duration = Duration::from_secs(1);
@@ -213,9 +214,7 @@ impl Homes {
             stay.was_empty = length.is_zero();
             self.lease = if stay.was_empty { self.lease } else { length };
             stay.owed.get_or_insert(false);
-            let is_lapsed = sent + lease.length <= now;
-            let distance = contact.distance.get();
-            let next_request = if is_lapsed { distance.min(ASK_LAPSED_EVERY) } else { distance };
+            let next_request = contact.distance.get().min(ASK_EVERY);
             stay.grant_due = now + contact.next_turn * 9 / 8 + next_request + JITTER;
         }
     }
@@ -444,7 +443,8 @@ impl Homes {
 
     fn ask_again_at(&self, cache: Situation) -> Option<Moment> {
         let home = self.home().filter(|home| home.readiness.grants())?;
-        Some(cache.deadline.max(home.asked_at + ASK_LAPSED_EVERY))
+        let again = home.asked_at + ASK_EVERY;
+        Some(if home.distance.get() > ASK_EVERY { again } else { again.max(cache.deadline) })
     }
 
     fn index_of(&mut self, relay: RelayId) -> usize {
@@ -457,5 +457,5 @@ impl Homes {
 
 /// How long `relay` has for an answer that cannot wait, after so many `moves` without a lease.
 fn patience(relay: &Contact, moves: u32) -> Duration {
-    PATIENCE.delay(moves) + 2 * (relay.distance.get() + relay.cycle)
+    PATIENCE.delay(moves) + relay.distance.get() * 5 / 4 + 2 * relay.cycle
 }

@@ -14,6 +14,9 @@ use crate::{MAX_CACHE_LEASE, MAX_LEASE, Moment};
 /// The most that a cache asks for by itself.
 const LONGEST_ADAPTIVE: Duration = Duration::from_millis(1_500);
 
+/// However long its lease, a cache has a turn this often, and so notices that its relay is silent.
+const RAREST_TURN: Duration = Duration::from_millis(100);
+
 /// A delay fades from memory in this time.
 const DELAY_FADES_IN: Duration = Duration::from_secs(20);
 
@@ -159,6 +162,6 @@ impl Limits {
 
     /// How long after a lease of this `length` the next is due.
     pub(crate) fn next_turn(&self, length: Duration) -> Duration {
-        (length / 4).max(HEARTBEAT).max(self.cycle)
+        (length / 4).clamp(HEARTBEAT, RAREST_TURN).max(self.cycle)
     }
 }

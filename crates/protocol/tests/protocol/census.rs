@@ -1,13 +1,11 @@
 //! Which caches a write's reply counts as fenced, as caches fall silent and others arrive.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use inforce_protocol::node::Grantor;
-use inforce_protocol::{Author, LeaseLength, LogPrefix, MAX_LEASE, Moment, Position};
+use inforce_protocol::cache::Settings;
 
-use crate::stage::{request, server};
-
-const STEP: Duration = Duration::from_millis(100);
+use crate::waits::fleet;
+use crate::world::{At, World, ms};
 
 #[derive(Clone, Copy)]
 struct Cache {
@@ -26,25 +24,23 @@ fn private(number: u8, server: &'static str) -> Cache {
 
 /// In each phase the caches that it lists keep up for 5 s. Returns how many are fenced in the end.
 fn fenced_after(phases: &[&[Cache]]) -> u32 {
-    let mut node = Grantor::new(Moment::ZERO);
-    node.confirm_read_index(Position(1));
-    let mut now = Moment::ZERO + MAX_LEASE;
-    let mut history = LogPrefix::default();
-    let mut vouch = None;
-    for caches in phases.iter().flat_map(|caches| [caches; 50]) {
-        now = now + STEP;
-        history.append(Author::Leader { term: 1, run_id: 7 });
-        node.advance(now, history.clone());
+    let mut world = World::new(3);
+    let mut started = BTreeMap::new();
+    for caches in phases {
+        world.freeze((0..world.caches.len()).map(At::Cache));
+        world.run(ms(100));
         for cache in *caches {
-            let mut asked = request(cache.number, history.mark(), LeaseLength::DEFAULT);
-            asked.health.is_agent = cache.is_agent;
-            node.request(now, server(cache.server), asked);
+            let server = cache.server.bytes().map(usize::from).sum();
+            let settings = Settings { is_agent: cache.is_agent, ..Settings::default() };
+            let number = *started
+                .entry(cache.number)
+                .or_insert_with(|| world.add_cache_on(server, settings, &[]));
+            world.release_member(At::Cache(number));
         }
-        node.survey(now);
-        vouch = node.vouch(now);
+        world.keep_writing(ms(100), ms(5_000));
     }
-    let census = vouch.expect("no lease holds the last write back").census;
-    assert_eq!(node.caches(now).count() as u32, census.caches + census.fenced, "`status` agrees");
+    let census = world.in_force.census;
+    assert_eq!(world.views().len() as u32, census.caches + census.fenced, "`status` agrees");
     census.fenced
 }
 
@@ -75,4 +71,24 @@ fn machines_that_share_a_name_are_counted_one_by_one() {
     assert_eq!(fenced_after(&[&[first, second], &[third]]), 1);
     // The first had only been cut off.
     assert_eq!(fenced_after(&[&[first], &[second], &[first, second], &[second]]), 1);
+}
+
+/// R3.
+#[test]
+fn a_node_counts_the_caches_that_could_not_turn_to_its_relay() {
+    let mut world = fleet(4);
+    let site = world.add_site(2, ms(20));
+    world.add_caches(3, &site);
+    world.settle();
+    let counts = |world: &World| {
+        [0, 1]
+            .map(|node| world.nodes[node].grantor.link_count(world.now))
+            .map(|it| (it.linked, it.caches))
+    };
+    assert_eq!(counts(&world), [(7, 7); 2]);
+    world.hold(|from, to, _| {
+        [from, to].contains(&At::Cache(0)) && [from, to].contains(&At::Relay(1))
+    });
+    world.run(ms(5_000));
+    assert_eq!(counts(&world), [(7, 7), (6, 7)]);
 }

@@ -1,199 +1,140 @@
-//! A cache that is far from the nodes, where each round trip uses up much of the grace period.
+//! Servers and sites that are far from the nodes, where each round trip uses up much of the grace period.
 
 use std::time::Duration;
 
-use inforce_protocol::{GRACE_PERIOD, LeaseLength};
+use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD, MAX_LEASE};
 
-use crate::line::Line;
-use crate::relayed::ms;
+use crate::world::{At, PROMPT, World, ms};
 
-/// The longest lapse that the loss of its feeder causes, at several phases and with several pauses.
-fn worst_lapse_of<const NODES: usize>(
-    settled: impl Fn() -> Line<NODES>,
-    also_frozen: Option<usize>,
-) -> Duration {
-    let cases = [(0, 0), (130, 0), (260, 0), (390, 0), (0, 300), (0, 1_000)];
-    let lapses = cases.map(|(phase, pause)| {
-        let mut line = settled();
-        line.run(ms(phase));
-        line.frozen.extend(also_frozen);
-        line.lose_feeder(ms(pause))
-    });
-    lapses.into_iter().max().unwrap()
+/// Cache 0 is this `round_trip` from five nodes and their relays, beside which there are `near` others.
+fn one_far(round_trip: u64, near: usize, longest_lease: Duration) -> World {
+    let mut world = World::with(5, true, longest_lease);
+    world.distances.insert(At::Cache(0), ms(round_trip) / 2);
+    world.add_caches(1 + near, &[]);
+    world.settle_for(ms(10_000));
+    world
 }
 
-fn worst_lapse(lease: Option<LeaseLength>, round_trip: u64) -> Duration {
-    worst_lapse_of(|| Line::settled(lease, round_trip, false), None)
-}
-
-/// The same if another of 5 nodes freezes with the feeder, whichever that is.
-fn worst_lapse_without_two(round_trip: u64) -> Duration {
-    let settled = || Line::<5>::of_any_size(None, round_trip, false);
-    (0..5).map(|other| worst_lapse_of(settled, Some(other))).max().unwrap()
-}
-
-/// The longest lapse while there is a write in every `gap`, and nothing fails.
-fn lapse_under_writes(mut line: Line, gap: u64) -> Duration {
-    let lapses = (0..30).map(|_| {
-        line.write();
-        line.run(ms(gap))
-    });
-    lapses.max().unwrap()
+/// The longest that a check of cache 0 waits, if its home freezes at any moment, with so many `others`.
+fn lapse_after_a_freeze(build: impl Fn() -> World, others: usize) -> Duration {
+    let cases =
+        (0..4).flat_map(|phase| (0..if others > 0 { 4 } else { 1 }).map(move |next| (phase, next)));
+    let lapse = |(phase, next): (u64, usize)| {
+        let mut world = build();
+        world.keep_writing(ms(25), ms(1_000 + 25 * phase));
+        let home = world.home(0);
+        world.freeze_machine(home);
+        (0..others).for_each(|_| world.freeze_machine((home + 1 + next) % 5));
+        world.keep_writing(ms(25), ms(6_000));
+        world.longest_lapse([0])
+    };
+    cases.map(lapse).max().unwrap()
 }
 
 #[test]
-fn a_distant_cache_refuses_nothing_when_its_feeder_freezes() {
-    let adaptive = [20, 60, 90, 100, 160, 400, 600, 700, 800].map(|it| (None, it));
-    let fixed = [(500, 160), (1_000, 400), (2_000, 700)];
-    let fixed = fixed.map(|(lease, it)| (Some(LeaseLength::clamped(ms(lease))), it));
-    for (lease, round_trip) in adaptive.into_iter().chain(fixed) {
-        let lapse = worst_lapse(lease, round_trip);
-        assert!(lapse < GRACE_PERIOD, "{lapse:?} at {round_trip} ms, with {lease:?}");
+fn a_distant_cache_among_near_ones_refuses_nothing_and_soon_delays_no_write() {
+    for round_trip in [85, 100, 200, 400, 800] {
+        let mut world = one_far(round_trip, 8, DEFAULT_LONGEST_LEASE);
+        assert!(world.keep_writing(ms(10), ms(2_000)) <= ms(90));
+        assert!(world.keep_writing(ms(10), ms(4_000)) <= PROMPT);
+        let lapse = world.longest_lapse([0]);
+        assert!(lapse <= ms(round_trip + 60), "{lapse:?} at {round_trip} ms");
+        assert!(world.views().iter().all(|it| !it.refusing));
     }
 }
 
 #[test]
-fn nor_does_one_at_400_ms_when_a_second_node_freezes_too() {
-    let lapse = worst_lapse_without_two(400);
-    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
-}
-
-#[test]
-#[should_panic(expected = "its lapse outlasted the grace period")]
-fn known_issue_a_cache_at_1_s_refuses_when_its_feeder_freezes() {
-    let lapse = worst_lapse(None, 1_000);
-    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
-}
-
-#[test]
-#[should_panic(expected = "its lapse outlasted the grace period")]
-fn known_issue_a_cache_at_500_ms_refuses_when_a_second_node_freezes_too() {
-    let lapse = worst_lapse_without_two(500);
-    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
-}
-
-/// A reply that withholds the lease tells it no length, and each doubling would take a round trip.
-#[test]
-fn a_distant_cache_asks_for_a_lease_that_it_can_use_as_soon_as_it_knows_its_distance() {
-    let mut line = Line::<3>::new(None, 400, false);
-    let lapse = line.run(ms(10_000));
-    assert!(lapse < 4 * line.round_trip, "{lapse:?}");
-}
-
-#[test]
-fn a_distant_cache_keeps_a_sound_feeder_and_its_lease_whether_there_are_writes_or_none() {
-    for lease in [None, Some(LeaseLength::MAX)] {
-        for (round_trip, gap) in [(160, 50), (400, 50), (400, 1_000), (700, 50), (700, 1_000)] {
-            let mut line = Line::settled(lease, round_trip, false);
-            let mut longest = line.run(ms(15_000));
-            for _ in 0..(5_000 / gap).min(90) {
-                line.write();
-                longest = longest.max(line.run(ms(gap)));
-            }
-            assert_eq!((line.follows, longest), (0, ms(0)), "{round_trip} ms, {gap} ms, {lease:?}");
-        }
-    }
-}
-
-/// Grants queue behind the range, so nothing else comes on the feed meanwhile.
-#[test]
-fn a_distant_cache_keeps_a_feeder_whose_range_comes_in_flights_a_round_trip_apart() {
-    for round_trip in [400, 600, 700] {
-        let mut line = Line::settled(None, round_trip, false);
-        let subscription = line.subscription.take();
-        line.run(ms(round_trip / 2));
-        for _ in 0..6 {
-            line.stage.cache.bytes_arrived();
-            line.run(ms(round_trip));
-        }
-        assert!(subscription.is_some() && line.follows == 0, "it left at {round_trip} ms");
-    }
-}
-
-#[test]
-fn a_cache_that_always_has_requests_under_way_finds_a_feeder_before_the_first_write() {
-    assert!(Line::settled(None, 700, false).link.is_some());
-    assert!(Line::settled(Some(LeaseLength::clamped(ms(1_000))), 400, false).link.is_some());
-}
-
-#[test]
-fn a_minute_of_slow_replies_does_not_pass_for_distance_and_a_longer_route_does_in_the_end() {
-    let mut line = Line::settled(None, 10, false);
-    line.round_trip = ms(400);
-    line.run(ms(60_000));
-    assert!(!line.stage.cache.is_distant());
-    line.run(ms(60_000));
-    assert!(line.stage.cache.is_distant());
-}
-
-/// The next direct request is 10 s away, and until then its lease would be that of a distant cache.
-#[test]
-fn a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick() {
-    let mut line = Line::<3>::new(None, 300, false);
-    line.run(ms(6_000));
-    assert!(line.stage.cache.is_distant());
-    line.round_trip = ms(10);
-    line.run(ms(1_000));
-    assert!(!line.stage.cache.is_distant());
-}
-
-/// The other nodes' answers come quickly through the feeder, although they are far away.
-fn near_only_its_feeder(round_trip: u64) -> Line {
-    let mut line = Line::<3>::new(None, round_trip, false);
-    line.near = Some(0);
-    line.run(ms(20_000));
-    assert_eq!(line.link, line.near);
-    line
-}
-
-#[test]
-fn a_cache_that_is_near_only_its_feeder_refuses_nothing_when_that_freezes() {
-    for round_trip in [100, 400, 700] {
-        for phase in (0..1_200).step_by(100) {
-            let mut line = near_only_its_feeder(round_trip);
-            line.run(ms(phase));
-            let lapse = line.lose_feeder(ms(0));
-            assert!(lapse < GRACE_PERIOD, "{lapse:?} at {round_trip} ms, after {phase} ms");
-        }
-    }
-}
-
-#[test]
-fn a_cache_that_is_near_only_its_feeder_asks_each_far_node_at_most_once_a_second() {
-    let mut line = near_only_its_feeder(100);
-    line.requests = [0; 3];
-    assert_eq!(line.run(ms(10_000)), ms(0));
-    assert!(line.stage.cache.is_distant());
-    assert!(
-        line.requests[0] <= 1 && line.requests.iter().all(|&it| it <= 10),
-        "{:?}",
-        line.requests
-    );
-}
-
-/// It holds up one write for over a second, which is its feeder's fault.
-#[test]
-fn a_distant_cache_among_near_ones_refuses_nothing_when_its_feeder_freezes() {
-    let lapse = worst_lapse_of(|| Line::settled(None, 400, true), None);
-    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
-}
-
-#[test]
-fn a_distant_cache_among_near_ones_may_delay_every_write_if_the_operator_trusts_its_lease() {
-    for (round_trip, gap) in [(100, 100), (160, 100), (160, 1_000), (600, 100), (600, 1_000)] {
-        let line = Line::settled(None, round_trip, true).trusted();
-        assert_eq!(lapse_under_writes(line, gap), ms(0), "{round_trip} ms, {gap} ms");
-    }
-    for round_trip in [600, 800] {
-        let lapse = worst_lapse_of(|| Line::settled(None, round_trip, true).trusted(), None);
+fn nor_does_it_refuse_when_its_relay_freezes() {
+    for round_trip in [100, 200, 400] {
+        let lapse = lapse_after_a_freeze(|| one_far(round_trip, 8, DEFAULT_LONGEST_LEASE), 0);
         assert!(lapse < GRACE_PERIOD, "{lapse:?} at {round_trip} ms");
     }
 }
 
-/// It is late for every write, and the nodes cannot tell that from a server that dawdles on purpose.
 #[test]
-#[should_panic(expected = "its lapse outlasted the grace period")]
-fn known_issue_a_distant_cache_among_near_ones_is_suppressed_unless_its_lease_is_trusted() {
-    let lapse = lapse_under_writes(Line::settled(None, 160, true), 1_000);
-    assert!(lapse < GRACE_PERIOD, "its lapse outlasted the grace period: {lapse:?}");
+fn its_checks_need_not_wait_if_the_operator_lets_every_write_wait_for_it() {
+    let mut world = one_far(200, 8, MAX_LEASE);
+    let wait = world.keep_writing(ms(10), ms(4_000));
+    assert!((ms(200)..=ms(215)).contains(&wait), "{wait:?}");
+    assert_eq!(world.longest_lapse([0]), Duration::ZERO);
+}
+
+#[test]
+fn a_fleet_that_is_all_distant_gets_leases_to_match_and_keeps_its_homes() {
+    for round_trip in [100, 400, 1_000] {
+        let mut world = one_far(round_trip, 0, DEFAULT_LONGEST_LEASE);
+        let home = world.home(0);
+        world.run(ms(5_000));
+        assert!(world.keep_writing(ms(25), ms(5_000)) <= ms(round_trip + 260));
+        assert_eq!(
+            (world.home(0), world.longest_lapse([0])),
+            (home, Duration::ZERO),
+            "at {round_trip} ms"
+        );
+    }
+}
+
+#[test]
+fn a_cache_at_1_s_refuses_nothing_when_its_relay_freezes() {
+    let lapse = lapse_after_a_freeze(|| one_far(1_000, 0, DEFAULT_LONGEST_LEASE), 0);
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
+}
+
+#[test]
+fn a_cache_at_500_ms_refuses_nothing_when_a_second_node_freezes_too() {
+    let lapse = lapse_after_a_freeze(|| one_far(500, 0, DEFAULT_LONGEST_LEASE), 1);
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
+}
+
+#[test]
+fn in_a_distant_site_no_check_waits_whichever_relay_and_nodes_freeze() {
+    for round_trip in [20, 85, 150, 500, 1_000] {
+        let mut world = World::new(5);
+        let site = world.add_site(2, ms(round_trip));
+        world.add_caches(2, &site);
+        world.add_caches(8, &[]);
+        world.settle_for(ms(15_000));
+        assert!(world.keep_writing(ms(10), ms(2_000)) <= ms(round_trip) + PROMPT);
+        [world.home(0), 0, 1].into_iter().for_each(|relay| world.freeze_machine(relay));
+        let wait = world.keep_writing(ms(10), ms(4_000));
+        assert!(
+            wait <= ms(if round_trip <= 150 { 600 } else { 2_000 }),
+            "{wait:?} at {round_trip} ms"
+        );
+        assert_eq!(world.longest_lapse(0..2), Duration::ZERO, "at {round_trip} ms");
+    }
+}
+
+#[test]
+fn a_silent_server_in_a_distant_site_costs_a_write_only_its_own_short_lease() {
+    let mut world = World::new(3);
+    let site = world.add_site(2, ms(150));
+    world.add_caches(4, &site);
+    world.settle();
+    let position = world.commit(1);
+    world.run(ms(74));
+    world.freeze([At::Cache(0)]);
+    assert!(world.wait_for(position) <= ms(150 + 35));
+}
+
+#[test]
+fn a_stall_of_the_sites_line_makes_no_check_wait() {
+    let mut world = World::new(3);
+    let site = world.add_site(2, ms(150));
+    world.add_caches(4, &site);
+    world.settle();
+    world.hold(|from, to, _| matches!(from, At::Node(_)) || matches!(to, At::Node(_)));
+    world.run(ms(80));
+    world.release();
+    world.run(ms(1_000));
+    assert_eq!(world.longest_lapse(0..4), Duration::ZERO);
+}
+
+#[test]
+fn a_cache_prefers_a_near_relay_to_its_first_choice() {
+    let mut world = World::new(3);
+    world.distances.extend([At::Node(0), At::Relay(0)].map(|it| (it, ms(10))));
+    world.add_caches(30, &[]);
+    world.settle();
+    assert!((0..30).all(|cache| world.home(cache) != 0));
 }

@@ -1,106 +1,145 @@
 //! The clock by which a cache tells that an expiry is overdue (C8).
 
-use std::sync::Arc;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Replica};
+use inforce_protocol::Moment;
+use inforce_protocol::cache::Settings;
 
-use crate::stage::{ROUND, Stage, node, roster};
+use crate::races::{behind_one_relay, deliver_held};
+use crate::world::{At, World, ms, roster};
 
 const NOON: u64 = 1_800_000_000_000;
-pub(crate) const ROUNDING_MS: u64 = 3;
-const SLOW_MS: u64 = 750;
-const SLOW: Duration = Duration::from_millis(SLOW_MS);
+const CACHE: At = At::Cache(0);
+const SLOW: Duration = ms(750);
 
-/// The nodes' wall clocks show these times.
-fn stage_at(clocks: [u64; 3]) -> Stage {
-    let mut stage = Stage::new();
-    for (grantor, unix_ms) in stage.nodes.iter_mut().zip(clocks) {
-        grantor.set_wall_clock(stage.now, unix_ms);
-    }
-    stage
+/// The clock is never late. Each level may round it up by 3 ms, and add a trip or an eighth of a turn.
+const ON_TIME: RangeInclusive<i64> = 0..=20;
+
+/// The nodes' wall clocks show these times from the moment that is returned.
+fn world_at(clocks: [u64; 3], trusts_clock: bool) -> (World, At, Moment) {
+    let (mut world, relay) = behind_one_relay(3, trusts_clock, Settings::default());
+    let began = world.now;
+    world
+        .nodes
+        .iter_mut()
+        .zip(clocks)
+        .for_each(|(node, at)| node.grantor.set_wall_clock(began, at));
+    world.run(ms(400));
+    (world, At::Relay(relay), began)
 }
 
-/// The time up to which checks now take expiries to be overdue.
-fn overdue(stage: &Stage) -> u64 {
-    let clock = stage.effects.iter().rev().find_map(|effect| match effect {
-        Effect::SetOverdue(clock) => Some(*clock),
-        _ => None,
-    });
-    clock.unwrap_or_default().unix_ms(stage.now)
+/// By how many milliseconds the cache's clock is ahead of one that showed noon when the test `began`.
+fn early_by(world: &World, began: Moment) -> i64 {
+    world.caches[0].overdue.unix_ms(world.now) as i64
+        - (NOON + world.now.since(began).as_millis() as u64) as i64
 }
 
 #[test]
-fn the_clock_comes_before_the_first_deadline_and_runs_on_with_no_news() {
-    let mut stage = stage_at([NOON; 3]);
-    stage.renew();
-    let first = stage
-        .effects
-        .iter()
-        .find(|it| matches!(it, Effect::SetOverdue(_) | Effect::SetDeadline(_)));
-    assert!(matches!(first, Some(Effect::SetOverdue(_))), "{first:?}");
-    assert_eq!(overdue(&stage), NOON + ROUNDING_MS);
-    stage.wait(SLOW);
-    assert_eq!(overdue(&stage), NOON + SLOW_MS + ROUNDING_MS);
+fn the_clock_runs_on_with_no_news() {
+    for trusts_clock in [true, false] {
+        let (mut world, _, began) = world_at([NOON; 3], trusts_clock);
+        world.hold(|_, to, _| to == CACHE);
+        world.run(SLOW);
+        assert!(ON_TIME.contains(&early_by(&world, began)), "{}", early_by(&world, began));
+    }
 }
 
 #[test]
 fn one_wrong_clock_is_outvoted_even_by_a_node_that_has_gone() {
     for wrong in [NOON - 3_000, NOON + 3_000] {
-        let mut stage = stage_at([NOON, wrong, NOON]);
-        stage.renew();
-        stage.tell_cache(|cache, _| cache.disconnected(node(2)));
-        stage.wait(ROUND);
-        stage.renew();
-        assert_eq!(overdue(&stage), NOON + ROUND.as_millis() as u64 + ROUNDING_MS);
+        let (mut world, _, began) = world_at([NOON, wrong, NOON], true);
+        world.freeze([At::Node(2)]);
+        world.run(ms(5_000));
+        assert!(ON_TIME.contains(&early_by(&world, began)));
     }
 }
 
 #[test]
-fn a_slow_request_or_reply_makes_the_clock_neither_early_nor_late() {
-    for is_request_slow in [true, false] {
-        let mut stage = stage_at([NOON; 3]);
-        stage.renew();
-        let began = stage.now;
-        stage.wait(2 * ROUND);
-        stage.tell_cache(|cache, now| {
-            (0..3).for_each(|it| Replica::connected(cache, now, node(it)))
-        });
-        let early = if is_request_slow { Vec::new() } else { stage.grant() };
-        stage.wait(2 * SLOW);
-        let replies = [early, stage.grant()].concat();
-        assert_eq!(replies.len(), 3);
-        stage.deliver(replies);
-        let passed = stage.now.since(began).as_millis() as u64;
-        assert_eq!(overdue(&stage), NOON + passed + ROUNDING_MS);
+fn a_slow_request_or_reply_on_either_level_makes_the_clock_neither_early_nor_late() {
+    for case in 0..4 {
+        let (mut world, relay, began) = world_at([NOON; 3], true);
+        let slow = move |from, to| match case {
+            0 => from == CACHE,
+            1 => to == CACHE,
+            2 => from == relay && to != CACHE,
+            _ => to == relay && from != CACHE,
+        };
+        world.hold(move |from, to, _| slow(from, to));
+        world.run(2 * SLOW);
+        // Only the oldest, so that no quicker one puts the clock right.
+        let stale = world
+            .held
+            .iter()
+            .filter(|it| {
+                slow(it.0, it.1) && ![it.0, it.1].iter().any(|it| matches!(it, At::Relay(0..3)))
+            })
+            .take(3)
+            .cloned();
+        for (from, to, message) in Vec::from_iter(stale) {
+            world.deliver(from, to, message);
+        }
+        world.run(ms(5));
+        assert!(
+            ON_TIME.contains(&early_by(&world, began)),
+            "{} in case {case}",
+            early_by(&world, began)
+        );
     }
 }
 
 /// The same holds if it is the cache's own clock that drifts.
 #[test]
 fn a_cache_whose_every_round_trip_is_slow_still_follows_the_clocks() {
-    for stepped in [NOON - 60_000, NOON + 60_000] {
-        let mut stage = stage_at([NOON; 3]);
-        stage.renew();
-        stage.tell_cache(|cache, now| {
-            (0..3).for_each(|it| Replica::connected(cache, now, node(it)))
-        });
-        stage.nodes.iter_mut().for_each(|it| it.set_wall_clock(stage.now, stepped));
-        let replies = stage.grant();
-        stage.wait(2 * SLOW);
-        stage.deliver(replies);
-        let possible = stepped + ROUNDING_MS..=stepped + 2 * SLOW_MS + ROUNDING_MS;
-        assert!(possible.contains(&overdue(&stage)), "{} is not in {possible:?}", overdue(&stage));
+    for step in [-60_000i64, 60_000] {
+        let (mut world, _, began) = world_at([NOON; 3], true);
+        world.distances.insert(CACHE, SLOW * 3 / 5);
+        let stepped = (NOON + world.now.since(began).as_millis() as u64).strict_add_signed(step);
+        world.nodes.iter_mut().for_each(|node| node.grantor.set_wall_clock(world.now, stepped));
+        world.run(ms(4_000));
+        assert!(
+            (-460..=920).contains(&(early_by(&world, began) - step)),
+            "{}",
+            early_by(&world, began)
+        );
     }
+}
+
+#[test]
+fn a_reply_that_is_overtaken_does_not_set_the_clock_back() {
+    let (mut world, _, began) = world_at([NOON - 5_000; 3], true);
+    world.hold(|_, to, _| to == CACHE);
+    world.run(ms(150));
+    let overtaken = std::mem::take(&mut world.held);
+    world.holds = None;
+    let noon = NOON + world.now.since(began).as_millis() as u64;
+    world.nodes.iter_mut().for_each(|node| node.grantor.set_wall_clock(world.now, noon));
+    world.run(ms(500));
+    world.held = overtaken;
+    assert!(deliver_held(&mut world, |_, to, _| to == CACHE) > 0);
+    assert!(ON_TIME.contains(&early_by(&world, began)));
+}
+
+#[test]
+fn a_relay_that_was_paused_with_its_clocks_passes_on_the_time_that_the_nodes_have_now() {
+    let (mut world, relay, began) = world_at([NOON; 3], false);
+    let At::Relay(number) = relay else { unreachable!() };
+    world.freeze([relay]);
+    world.run(ms(1_500));
+    world.relays[number].lost = ms(1_500);
+    world.release_member(relay);
+    while world.check(0).is_none() {
+        world.run(ms(1));
+    }
+    assert!(early_by(&world, began) >= 0);
 }
 
 /// A check may have read the deadline that the old roster gave.
 #[test]
 fn the_clock_outlasts_a_roster_whose_majority_has_not_been_heard() {
-    let mut stage = stage_at([NOON; 3]);
-    stage.renew();
-    Arc::make_mut(&mut stage.log[2].membership).roster = roster([0, 3, 4]);
-    stage.feed(stage.range(1, 2));
-    assert_eq!(stage.check(), None);
-    assert_eq!(overdue(&stage), NOON + ROUNDING_MS);
+    let (mut world, _, began) = world_at([NOON; 3], true);
+    world.describe(|it| it.roster = roster([0, 3, 4]));
+    world.run(ms(1_000));
+    assert_eq!(world.check(0), None);
+    assert!(ON_TIME.contains(&early_by(&world, began)));
 }

@@ -1,15 +1,11 @@
 //! Damaged messages. Members are assumed not to lie, so a message that still decodes may mislead;
 //! but it must never crash its receiver, take a position back, or stand in for a majority.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use inforce_protocol::cache::Replica;
-use inforce_protocol::node::{Collector, Relay};
-use inforce_protocol::policy::FeedLoad;
+use inforce_protocol::cache::Settings;
+use inforce_protocol::node::Collector;
 use inforce_protocol::{
-    Author, FromFeeder, Gossip, Head, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Position,
-    Report, Rosters, ToFeeder, ToGrantor, Token, Vouch,
+    Author, FromFeeder, FromNode, FromRelay, Head, Position, Range, Rosters, Token, Vouch,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -17,7 +13,7 @@ use proptest::sample::Index;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::stage::{ROUND, Stage, node, request, roster, server};
+use crate::world::{At, Message, World, log_of, ms, node, roster};
 
 /// Random bytes seldom get past a decoder's first field, so most damage is done to sound messages.
 #[derive(Clone, Debug)]
@@ -60,101 +56,79 @@ fn damaged<T: Serialize + DeserializeOwned>(message: &T, damage: &[Damage]) -> O
 }
 
 /// A range that crosses an election and describes the nodes, so that it has every field.
-fn rich_range(stage: &Stage, head: &Head) -> FromFeeder {
-    let mut later = Head { history: head.history.clone(), ..stage.log[0].clone() };
+fn rich_range(head: &Head) -> Range {
+    let mut later = Head { history: head.history.clone(), ..log_of(3, 0, 7).remove(0) };
     (8..11).for_each(|run_id| later.history.append(Author::Leader { term: 2, run_id }));
-    FromFeeder::Range(later.range_since(head, Bytes::from_static(b"delta")))
+    later.range_since(head, Bytes::from_static(b"delta"))
 }
 
-fn garble_for_cache(stage: &mut Stage, damage: &[Damage]) {
-    let before = stage.cache.head().history.position();
-    stage.wait(ROUND);
-    stage.tell_cache(Replica::tick);
-    let heard = stage.grant().into_iter().filter(|&(number, _)| number == 0);
-    stage.deliver(
-        heard.filter_map(|(_, it)| Some((0, damaged::<LeaseReply>(&it, damage)?))).collect(),
-    );
-
-    let range = rich_range(stage, stage.cache.head());
-    if let Some(FromFeeder::Range(range)) = damaged(&range, damage) {
-        stage.feed(range);
+/// Damages all that passes for a while to those whom `is_victim` picks.
+fn garble(is_victim: fn(At, At) -> bool, damages: &[Vec<Damage>]) -> World {
+    let mut world = World::new(3);
+    world.add_cache(Settings::default(), &[]);
+    world.run(ms(30));
+    world.is_judged = false;
+    world.hold(move |from, to, _| is_victim(from, to));
+    for damage in damages {
+        world.run(ms(30));
+        for (from, to, message) in std::mem::take(&mut world.held) {
+            let message = match message {
+                Message::ToNode(it) => damaged(&it, damage).map(Message::ToNode),
+                Message::ToRelay(it) => damaged(&it, damage).map(Message::ToRelay),
+                Message::FromNode(it @ FromNode::Grant(_)) => {
+                    damaged(&it, damage).map(Message::FromNode)
+                }
+                Message::FromRelay(it) => damaged(&it, damage).map(Message::FromRelay),
+                other => Some(other),
+            };
+            message.into_iter().for_each(|it| world.deliver(from, to, it));
+        }
+        let _ = (world.views(), Vec::from_iter(world.nodes[0].grantor.relays(world.now)));
     }
-    assert!(stage.cache.head().history.position() >= before);
-    let alone = stage.cache.head().membership.roster == roster([0]);
-    assert!(alone || stage.check().is_none(), "one node's leases have opened the cache");
-}
-
-fn garble_for_node(stage: &mut Stage, collector: &mut Collector, damage: &[Damage]) {
-    let applied = stage.commit();
-    stage.wait(ROUND);
-    let now = stage.now;
-    let history = &stage.log[applied.0 as usize].history;
-    let grantor = &mut stage.nodes[0];
-    let mark = history.mark();
-    let who = Incarnation([1; 16]);
-
-    let asked = ToGrantor::Request(request(1, mark, LeaseLength::DEFAULT));
-    if let Some(ToGrantor::Request(request)) = damaged(&asked, damage) {
-        assert!(request.length.get() <= MAX_LEASE);
-        let floor = grantor.request(now, server("ward"), request).floor;
-        assert!(floor.into_iter().all(|floor| history.contains(floor)));
-    }
-    let follow = ToFeeder::Follow {
-        incarnation: who,
-        origin: Default::default(),
-        applied: mark,
-        relayed: false,
-    };
-    if let Some(ToFeeder::Follow { incarnation, applied, .. }) = damaged(&follow, damage) {
-        grantor.report(now, Report::Applied(incarnation, applied));
-    }
-    let reports = vec![Report::Applied(who, mark), Report::Left(Incarnation([2; 16]))];
-    let gossip = Gossip { reports, vouch: Vouch { mark, ..Vouch::default() }, ..Gossip::default() };
-    if let Some(Gossip { reports, vouch, .. }) = damaged(&gossip, damage) {
-        reports.into_iter().for_each(|report| grantor.report(now, report));
-        collector.hear(node(1), vouch);
-    }
-
-    grantor.survey(now);
-    assert!(grantor.vouch(now).is_none_or(|vouch| history.contains(vouch.mark)));
-    assert!(grantor.caches(now).all(|cache| cache.applied <= applied));
-    let mut rosters = Rosters::default();
-    rosters.change(Position(1), roster(0..3));
-    assert_eq!(collector.in_force(history, &rosters).position, Position::ZERO);
-}
-
-/// Every node that fed such a cache would crash at the next burst.
-#[test]
-fn a_feeder_survives_repeating_a_request_that_claims_the_longest_silence() {
-    let stage = Stage::new();
-    let mut relay = Relay::default();
-    let load = FeedLoad::default();
-    let mut request = request(1, stage.cache.head().history.mark(), LeaseLength::DEFAULT);
-    request.health.unheard_for = Duration::MAX;
-    relay.deliver(stage.now + MAX_LEASE, load, true).unwrap();
-    relay.request(stage.now + MAX_LEASE, request, load).unwrap();
-    assert!(relay.repeat(stage.now + MAX_LEASE + Duration::from_millis(1), load).is_some());
+    world
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(3_000))]
 
     #[test]
-    fn a_cache_survives_damaged_heads_replies_and_ranges(
-        to_head in damage(),
-        to_messages in vec(damage(), 1..12),
-    ) {
-        let head = Stage::new().cache.head().clone();
-        let head = damaged(&head, &to_head).unwrap_or(head);
-        let mut stage = Stage::with_cache(head, LeaseLength::DEFAULT);
-        to_messages.iter().for_each(|damage| garble_for_cache(&mut stage, damage));
+    fn a_cache_survives_damaged_grants_and_ranges(all in vec(damage(), 1..12)) {
+        let mut world = garble(|_, to| to == At::Cache(0), &all);
+        for damage in &all {
+            let before = world.caches[0].replica.head().clone();
+            if let Some(range) = damaged(&rich_range(&before), damage) {
+                world.deliver(At::Relay(0), At::Cache(0), Message::FromRelay(FromRelay::Range(range)));
+            }
+            assert!(world.caches[0].replica.head().history.position() >= before.history.position());
+        }
+    }
+
+    #[test]
+    fn a_relay_survives_damaged_requests_grants_and_ranges(all in vec(damage(), 1..12)) {
+        let mut world = garble(|_, to| matches!(to, At::Relay(_)), &all);
+        let idle = world.add_site(1, ms(0))[0];
+        world.holds = None;
+        world.run(ms(5));
+        for damage in &all {
+            let Some(before) = world.relays[idle].upstream.head() else { break };
+            if let Some(range) = damaged(&rich_range(before), damage) {
+                world.deliver(At::Node(0), At::Relay(idle), Message::FromFeeder(FromFeeder::Range(range)));
+            }
+        }
     }
 
     #[test]
     fn a_node_survives_damaged_requests_reports_and_vouches(all in vec(damage(), 1..12)) {
-let mut stage = Stage::new();
-let mut collector = Collector::default();
-        all.iter().for_each(|damage| garble_for_node(&mut stage, &mut collector, damage));
+        let world = garble(|_, to| matches!(to, At::Node(_)), &all);
+        let history = &world.head().history;
+        let mut collector = Collector::default();
+        let mut rosters = Rosters::default();
+        rosters.change(Position(1), roster(0..3));
+        for damage in &all {
+            let vouch = Vouch { mark: history.mark(), ..Vouch::default() };
+            damaged(&vouch, damage).into_iter().for_each(|it| collector.hear(node(1), it));
+            assert_eq!(collector.in_force(history, &rosters).position, Position::ZERO);
+        }
     }
 
     #[test]

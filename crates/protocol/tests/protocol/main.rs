@@ -1,26 +1,16 @@
 //! The protocol through its public interface. The simulation, in `lab/sim`, does the rest.
 
 mod census;
-mod congestion;
-mod cuts;
 mod distance;
 mod expiries;
-mod feeders;
+mod failures;
 mod garbage;
-mod holds;
+mod histories;
 mod hostile;
-mod learners;
-mod line;
-mod links;
 mod pacing;
-mod pauses;
 mod races;
-mod recoveries;
 mod reference_models;
-mod relayed;
 mod rounds;
-mod stage;
-mod stragglers;
-mod suppression;
-mod thaws;
-mod turns;
+mod slow_nodes;
+mod waits;
+mod world;

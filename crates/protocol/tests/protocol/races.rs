@@ -1,125 +1,335 @@
-//! The races by which a lease protocol gives stale answers, each played out by hand.
+//! The races by which a tree of leases gives stale answers, each played out by hand.
+//!
+//! The world itself fails a test in which a cache could answer from before a write that is in force.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::node::Window;
-use inforce_protocol::{Membership, Moment, Position, Range, ToFeeder, ToGrantor};
+use inforce_protocol::cache::{Effect, Replica, Settings};
+use inforce_protocol::{FromNode, FromRelay, MAX_LEASE, ToNode, ToRelay};
 
-use crate::stage::{LEASE, ROUND, Stage, node, roster};
+use crate::world::{At, Message, World, fixed, ms, roster};
 
-/// The request is slow. A revocation is acknowledged without the cache, which holds no lease, and
-/// only then is the lease granted.
-#[test]
-fn the_late_grant_is_of_no_use_until_the_cache_has_the_revocation() {
-    let mut stage = Stage::new();
-    let revocation = stage.commit();
-    assert_eq!(stage.in_force(), revocation);
+const CACHE: At = At::Cache(0);
 
-    let replies = stage.grant();
-    assert!(replies.iter().all(|(_, reply)| reply.floor.is_ok()));
-    stage.deliver(replies);
-    assert_eq!(stage.check(), None);
-
-    stage.feed(stage.range(1, 2));
-    assert_eq!(stage.check(), Some(revocation));
+/// A cache with leases of 500 ms, which hears only the one relay of its site.
+pub(crate) fn behind_one_relay(
+    nodes: usize,
+    trusts_clock: bool,
+    settings: Settings,
+) -> (World, usize) {
+    let mut world = World::with(nodes, trusts_clock, MAX_LEASE);
+    let relay = world.add_site(1, ms(1))[0];
+    world.freeze((0..nodes).map(At::Relay));
+    world.add_cache(Settings { fixed: fixed(ms(500)).fixed, ..settings }, &[relay]);
+    world.settle_for(ms(1_000));
+    (world, relay)
 }
 
-/// The reply is slow. The lease is granted in time, is waited out, and only then arrives.
-#[test]
-fn the_late_grant_has_run_out_by_the_time_it_arrives() {
-    let mut stage = Stage::new();
-    let replies = stage.grant();
-    let revocation = stage.commit();
-    assert!(stage.in_force() < revocation, "the cache may have its leases");
-
-    stage.wait(LEASE);
-    assert_eq!(stage.in_force(), revocation);
-    stage.deliver(replies);
-    assert_eq!(stage.check(), None);
+fn stage(trusts_clock: bool) -> (World, At) {
+    let (world, relay) = behind_one_relay(3, trusts_clock, Settings::default());
+    (world, At::Relay(relay))
 }
 
-/// A revocation is acknowledged after the cache's snapshot was taken, and before it follows a node.
-#[test]
-fn the_snapshot_subscribe_gap_is_fetched() {
-    let mut stage = Stage::new();
-    let revocation = stage.commit();
-    let mut window = Window::new(Position(1), usize::MAX);
-    window.push(revocation, stage.range(1, 2), 0);
-    assert_eq!(stage.in_force(), revocation);
-
-    stage.renew();
-    assert_eq!(stage.check(), None);
-    let missed = window.after(followed_from(&stage)[0]).unwrap();
-    missed.for_each(|(_, range)| stage.feed(range.clone()));
-    assert_eq!(stage.check(), Some(revocation));
+/// Takes out of what is held all that `picks`, and delivers it.
+pub(crate) fn deliver_held(world: &mut World, picks: impl Fn(At, At, &Message) -> bool) -> usize {
+    let picked = Vec::from_iter(world.held.extract_if(.., |(from, to, it)| picks(*from, *to, it)));
+    let count = picked.len();
+    picked.into_iter().for_each(|(from, to, message)| world.deliver(from, to, message));
+    count
 }
 
-/// The same, from a feeder that sends only what is new to it.
-#[test]
-fn the_snapshot_subscribe_gap_is_never_stepped_over() {
-    let mut stage = Stage::new();
-    let _revocation = stage.commit();
-    let later = stage.commit();
-    assert_eq!(stage.in_force(), later);
-    stage.renew();
-
-    stage.feed(stage.range(2, 3));
-    assert_eq!(stage.check(), None);
-    assert_eq!(followed_from(&stage), [Position(1); 2], "it asks another node for the gap");
-
-    (0..3).for_each(|it| stage.tell_cache(|cache, now| cache.compacted(now, node(it))));
-    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Compacted)));
+fn is_grant(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::FromRelay(FromRelay::Grant(_)) | Message::FromNode(FromNode::Grant(_))
+    )
 }
 
-/// The second lease has the revocation for its floor, and the first still lets the cache answer.
 #[test]
-fn a_renewal_does_not_end_the_lease_before_it() {
-    let mut stage = Stage::new();
-    stage.renew();
-    let revocation = stage.commit();
-    while stage.in_force() < revocation {
-        stage.wait(ROUND);
-        stage.renew();
+fn a_grant_is_of_no_use_until_the_cache_has_the_revocation() {
+    for trusts_clock in [true, false] {
+        let (mut world, _) = stage(trusts_clock);
+        world.hold(|_, to, it| to == CACHE && it.is_range());
+        world.write();
+        world.run(ms(300));
+        assert_eq!(world.check(0), None);
+        deliver_held(&mut world, |_, to, _| to == CACHE);
+        world.run(ms(150));
+        assert_eq!(world.check(0), Some(world.in_force.position));
     }
-    assert_eq!(stage.check(), None);
+}
+
+#[test]
+fn a_late_grant_has_run_out_by_the_time_it_arrives_on_either_level() {
+    for trusts_clock in [true, false] {
+        for is_to_cache in [true, false] {
+            let (mut world, relay) = stage(trusts_clock);
+            let deaf = if is_to_cache { CACHE } else { relay };
+            world.hold(move |_, to, _| to == deaf);
+            world.run(ms(100));
+            world.write();
+            assert!(deliver_held(&mut world, |_, to, it| to == deaf && is_grant(it)) > 0);
+            world.run(ms(200));
+            assert_eq!(world.check(0), None);
+        }
+    }
+}
+
+#[test]
+fn a_gap_is_fetched_and_never_stepped_over() {
+    let (mut world, _) = stage(true);
+    world.hold(|_, to, it| to == CACHE && it.is_range());
+    let lost = world.commit(1);
+    world.run(ms(5));
+    world.held.clear();
+    let next = world.commit(1);
+    world.run(ms(300));
+    assert_eq!(deliver_held(&mut world, |_, to, _| to == CACHE), 1);
+    assert_eq!(world.check(0), Some(lost.previous()));
+    world.holds = None;
+    world.run(ms(5));
+    assert_eq!(world.check(0), Some(next));
 }
 
 #[test]
 fn a_cache_says_that_it_has_left_only_once_it_refuses_for_good() {
-    let mut stage = Stage::new();
-    stage.renew();
-    stage.wait(ROUND);
-    stage.tell_cache(Replica::tick);
-    let late_replies = stage.grant();
-
-    stage.effects.clear();
-    stage.tell_cache(|cache, _| cache.leave());
-    assert!(matches!(stage.effects[..2], [Effect::Close, Effect::Tell(_, ToGrantor::Left(_))]));
-    stage.deliver(late_replies);
-    assert_eq!(stage.check(), None);
+    let (mut world, _) = stage(true);
+    world.hold(|_, to, _| to == CACHE);
+    world.run(ms(200));
+    world.caches[0].replica.leave();
+    let effects =
+        Vec::from_iter(std::iter::from_fn(|| Replica::next_effect(&mut world.caches[0].replica)));
+    assert!(
+        matches!(effects[..], [Effect::Close, Effect::Tell(_, ToRelay::Left(_))]),
+        "{effects:?}"
+    );
+    let deadline = world.caches[0].deadline;
+    assert!(deliver_held(&mut world, |_, to, it| to == CACHE && is_grant(it)) > 0);
+    assert_eq!(world.caches[0].deadline, deadline);
 }
 
-/// R2: its report lets the old roster vouch, after which the new one need not wait for it.
+/// T1.
 #[test]
-fn a_new_roster_is_reported_only_after_the_old_one_s_deadline_is_gone() {
-    let mut stage = Stage::new();
-    stage.renew();
-    let strangers = Membership { roster: roster(3..6), ..Membership::default() };
-
-    stage.effects.clear();
-    stage.feed(Range { membership: Some(Arc::new(strangers)), ..stage.range(1, 2) });
-    assert!(matches!(
-        stage.effects[..],
-        [Effect::Apply { .. }, Effect::SetDeadline(Moment::ZERO), .., Effect::Report(_)]
-    ));
+fn a_relay_grants_nothing_beyond_what_a_majority_has_granted_it() {
+    for trusts_clock in [true, false] {
+        let (mut world, relay) = stage(trusts_clock);
+        world.hold(move |from, to, _| {
+            [(At::Node(0), relay), (At::Node(1), relay)]
+                .iter()
+                .any(|&(a, b)| (from, to) == (a, b) || (from, to) == (b, a))
+        });
+        world.nodes[2].is_stalled = true;
+        world.write();
+        world.run(ms(1_000));
+        assert_eq!(world.check(0), None);
+    }
 }
 
-/// The position after which the cache asked for the log, each time that it did.
-fn followed_from(stage: &Stage) -> Vec<Position> {
-    let asked = |effect: &Effect| match effect {
-        Effect::Follow(_, ToFeeder::Follow { applied, .. }) => Some(applied.position),
-        _ => None,
-    };
-    stage.effects.iter().filter_map(asked).collect()
+/// T1: the nodes' floors have moved on, and the relay has the write while its cache has not.
+#[test]
+fn a_relay_passes_on_the_floor_of_the_leases_that_it_grants_from() {
+    for trusts_clock in [true, false] {
+        let (mut world, relay) = stage(trusts_clock);
+        world.hold(move |_, to, it| to == CACHE && it.is_range() || to == relay && it.is_range());
+        world.write();
+        world.run(ms(600));
+        deliver_held(&mut world, |_, to, _| to == relay);
+        world.run(ms(600));
+        assert_eq!(world.check(0), None);
+    }
+}
+
+/// T2.
+#[test]
+fn a_cache_that_arrives_late_gets_the_floor_that_the_relay_has_reported() {
+    let (mut world, relay) = behind_one_relay(3, true, Settings::default());
+    let late = world.add_cache(fixed(ms(500)), &[relay]);
+    world.freeze([At::Cache(late)]);
+    world.hold(move |from, to, it| {
+        to == At::Cache(late) && it.is_range() || matches!(from, At::Node(_)) && is_grant(it)
+    });
+    world.write();
+    world.release_member(At::Cache(late));
+    world.run(ms(20));
+    assert!(world.caches[late].replica.home().is_some());
+    assert_eq!(world.check(late), None);
+}
+
+/// T4. The relay and the cache have the change, and then hear nothing more. The new nodes never granted.
+#[test]
+fn no_report_carries_a_lease_across_a_change_of_roster() {
+    for trusts_clock in [true, false] {
+        let (mut world, relay) = behind_one_relay(6, trusts_clock, Settings::default());
+        let change = world.describe(|it| it.roster = roster(0..3));
+        world.wait_for(change);
+        world.hold(move |from, to, _| {
+            [from, to].contains(&At::Relay(relay))
+                && [from, to].iter().any(|it| matches!(it, At::Node(3..)))
+        });
+        world.run(ms(3_000));
+        let change = world.describe(|it| it.roster = roster(3..6));
+        world.wait_for(change);
+        assert_eq!(world.caches[0].replica.head().history.position(), change);
+        world.freeze([CACHE]);
+        world.write();
+        world.run(ms(1_000));
+        assert_eq!(world.check(0), None);
+    }
+}
+
+/// T5.
+#[test]
+fn a_relay_that_restarts_does_not_release_its_predecessors_leases() {
+    for trusts_clock in [true, false] {
+        let (mut world, relay) = behind_one_relay(3, trusts_clock, Settings::default());
+        world.hold(|_, to, _| to == CACHE);
+        world.restart_relay(relay);
+        world.run(ms(20));
+        assert!(world.write() >= ms(300));
+    }
+}
+
+/// T6.
+#[test]
+fn a_relay_leaves_only_once_its_leases_have_ended_and_grants_none_meanwhile() {
+    for trusts_clock in [true, false] {
+        let (mut world, relay) = behind_one_relay(3, trusts_clock, Settings::default());
+        world.hold(|_, to, it| to == CACHE && it.is_range());
+        world.tell_relay(relay, |upstream, now| upstream.leave(now));
+        while !world.relays[relay].has_left {
+            world.run(ms(1));
+        }
+        assert_eq!(world.check(0), None);
+        assert!(world.write() <= ms(1));
+    }
+}
+
+/// The raw clock stops while the machine sleeps, and the other does not.
+#[test]
+fn a_relay_that_has_slept_grants_nothing_from_the_leases_that_it_had() {
+    let (mut world, relay) = behind_one_relay(3, true, Settings::default());
+    let began = world.now;
+    world.freeze([At::Relay(relay)]);
+    world.write();
+    world.relays[relay].slept = world.now.since(began);
+    world.hold(|from, _, _| matches!(from, At::Node(_)));
+    world.release_member(At::Relay(relay));
+    world.run(ms(300));
+    assert_eq!(world.check(0), None);
+}
+
+/// T9.
+#[test]
+fn a_relay_that_was_paused_with_its_clocks_grants_nothing_until_the_nodes_have_answered() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    let began = world.now;
+    world.freeze([At::Relay(relay)]);
+    world.write();
+    world.run(ms(100));
+    world.relays[relay].lost = world.now.since(began);
+    world.hold(|from, _, _| matches!(from, At::Node(_)));
+    world.release_member(At::Relay(relay));
+    world.run(ms(300));
+    assert_eq!(world.check(0), None);
+}
+
+/// T9: the time for which it holds a request is within the nodes' length, and not beside it.
+#[test]
+fn a_relay_without_a_clock_adds_nothing_to_what_the_nodes_granted() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    world.hold(move |_, to, it| to == At::Relay(relay) && is_grant(it));
+    world.run(ms(130));
+    world.hold(move |from, to, _| {
+        [from, to].contains(&At::Relay(relay)) && ![from, to].contains(&CACHE) || from == CACHE
+    });
+    world.run(ms(300));
+    assert!(deliver_held(&mut world, |_, to, it| to == At::Relay(relay) && is_grant(it)) > 0);
+    world.run(ms(1));
+    assert!(world.check(0).is_some());
+    world.write();
+}
+
+/// Puts the relay back to its `image`, without its noticing.
+fn revert(
+    world: &mut World,
+    relay: usize,
+    image: &crate::world::Relay,
+    taken: inforce_protocol::Moment,
+) {
+    world.relays[relay] = image.clone();
+    world.relays[relay].lost = world.now.since(taken);
+}
+
+/// T10: the image has the nodes' replies, and the relay grants from them only after it was taken.
+#[test]
+fn a_reverted_relay_has_a_record_of_every_lease_that_its_nonces_back() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    let here = At::Relay(relay);
+    // The cache's earlier leases run out, and it asks once more.
+    world.hold(|from, _, _| from == CACHE);
+    world.run(ms(700));
+    world.hold(move |from, to, it| from == CACHE || to == here && is_grant(it));
+    deliver_held(&mut world, |from, to, _| (from, to) == (CACHE, here));
+    world.run(ms(6));
+    let (image, taken) = (world.relays[relay].clone(), world.now);
+    world.hold(move |from, to, _| from == CACHE || from == here && to != CACHE);
+    deliver_held(&mut world, |_, to, it| to == here && is_grant(it));
+    world.run(ms(15));
+    assert!(world.check(0).is_some());
+    revert(&mut world, relay, &image, taken);
+    world.held.clear();
+    world.hold(move |from, to, it| [from, to].contains(&CACHE) || to == here && is_grant(it));
+    assert!(world.write() >= ms(100));
+}
+
+/// T11: in the run that is undone it grants, and in the other it reports.
+#[test]
+fn a_reverted_relay_releases_no_lease_that_it_knows_nothing_of() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    world.hold(|from, _, _| from == CACHE);
+    world.run(ms(700));
+    let (image, taken) = (world.relays[relay].clone(), world.now);
+    world.holds = None;
+    deliver_held(&mut world, |from, _, _| from == CACHE);
+    world.run(ms(150));
+    assert!(world.check(0).is_some());
+    world.freeze([CACHE]);
+    world.run(ms(2));
+    revert(&mut world, relay, &image, taken);
+    assert!(world.write() >= ms(100));
+}
+
+/// T11: in the run that is undone it reports a write which the nodes have yet to apply.
+#[test]
+fn a_reverted_relay_is_not_credited_with_what_it_has_forgotten() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    let here = At::Relay(relay);
+    let images = (world.relays[relay].clone(), world.now);
+    (1..3).for_each(|node| world.nodes[node].is_stalled = true);
+    world.hold(|_, to, it| {
+        to == CACHE && it.is_range() || matches!(it, Message::ToNode(ToNode::Summary(_)))
+    });
+    let write = world.commit(1);
+    world.run(MAX_LEASE + ms(200));
+    assert_eq!(world.nodes[1].grantor.relays(world.now).count(), 4);
+    revert(&mut world, relay, &images.0, images.1);
+    world.held.clear();
+    world.hold(move |from, to, it| it.is_range() || [from, to] == [At::Node(0), here]);
+    world.run(ms(1_200));
+    assert_eq!(world.check(0), Some(write.previous()));
+    (1..3).for_each(|node| world.nodes[node].is_stalled = false);
+    world.commit(1);
+    assert!(world.wait_for(write) > Duration::ZERO);
+}
+
+/// H2. Nodes give out no such state, so no cluster shows this.
+#[test]
+fn nobody_answers_from_a_held_state_whatever_leases_there_are() {
+    let (mut world, _) = stage(true);
+    world.describe(|it| it.held = true);
+    world.run(ms(5));
+    assert_eq!(world.check(0), None);
+    world.describe(|it| it.held = false);
+    world.run(ms(1_000));
+    assert_eq!(world.check(0), Some(world.head().history.position()));
 }

@@ -4,18 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor};
-use inforce_protocol::policy::{Cache, Decision, Policy, Suppression};
 use inforce_protocol::{
-    Author, CacheName, Census, Incarnation, LeaseLength, LeaseRequest, LogPrefix, MAX_LEASE,
-    Moment, Position, Report, Rosters, Vouch,
+    Author, Census, Incarnation, LogPrefix, MAX_LEASE, Mark, Moment, Position, RelayId,
+    RelayRequest, Report, RequestId, Rosters, ToNode, Vouch,
 };
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use crate::stage::{log_of, node, request, roster, server};
+use crate::world::{log_of, node, roster};
 
-const CACHES: u8 = 4;
+const RELAYS: u8 = 4;
 const NODES: usize = 6;
 const MAX_STEPS: usize = 150;
 
@@ -24,8 +23,8 @@ enum Step {
     Wait(Duration),
     NodeApplies,
     /// It may get ahead of the node.
-    CacheApplies(u8),
-    Request(u8, LeaseLength),
+    RelayAdvances(u8),
+    Request(u8, Duration),
     Report(u8),
     Leave(u8),
     Survey,
@@ -33,14 +32,14 @@ enum Step {
 
 fn step() -> impl Strategy<Value = Step> {
     let milliseconds = |choices| select(choices).prop_map(Duration::from_millis);
-    let length = milliseconds(&[100, 500, 2_000][..]).prop_map(|it| it.try_into().unwrap());
+    let length = milliseconds(&[0, 100, 500, 2_000][..]);
     prop_oneof![
         8 => milliseconds(&[1, 50, 100, 400, 1_500][..]).prop_map(Step::Wait),
         6 => Just(Step::NodeApplies),
-        12 => (0..CACHES).prop_map(Step::CacheApplies),
-        12 => (0..CACHES, length).prop_map(|(cache, length)| Step::Request(cache, length)),
-        6 => (0..CACHES).prop_map(Step::Report),
-        1 => (0..CACHES).prop_map(Step::Leave),
+        12 => (0..RELAYS).prop_map(Step::RelayAdvances),
+        12 => (0..RELAYS, length).prop_map(|(relay, length)| Step::Request(relay, length)),
+        6 => (0..RELAYS).prop_map(Step::Report),
+        1 => (0..RELAYS).prop_map(Step::Leave),
         3 => Just(Step::Survey),
     ]
 }
@@ -50,23 +49,23 @@ fn step() -> impl Strategy<Value = Step> {
 struct SlowNode {
     /// When it applied each position, from 1 on.
     applied: Vec<Moment>,
-    /// The cache, the floor and the expiry.
+    /// The relay, the floor and the expiry.
     leases: Vec<(u8, u64, Moment)>,
-    reported: [u64; CACHES as usize],
+    reported: [u64; RELAYS as usize],
     vouched: u64,
 }
 
 impl SlowNode {
     /// N2, with a read index of 1.
-    fn floor(&self, now: Moment, length: LeaseLength) -> u64 {
-        let overdue = self.applied.iter().filter(|&&at| at + (MAX_LEASE - length.get()) <= now);
+    fn floor(&self, now: Moment, length: Duration) -> u64 {
+        let overdue = self.applied.iter().filter(|&&at| at + (MAX_LEASE - length) <= now);
         self.vouched.max(1).max(overdue.count() as u64)
     }
 
     /// N3 and N4, for a node that started at zero.
     fn may_vouch(&self, now: Moment, position: u64) -> bool {
-        let harmless = |&(cache, floor, expiry): &(u8, u64, Moment)| {
-            self.reported[usize::from(cache)] >= position || floor >= position || expiry <= now
+        let harmless = |&(relay, floor, expiry): &(u8, u64, Moment)| {
+            self.reported[usize::from(relay)] >= position || floor >= position || expiry <= now
         };
         now >= Moment::ZERO + MAX_LEASE && self.leases.iter().all(harmless)
     }
@@ -78,58 +77,49 @@ impl SlowNode {
     }
 }
 
-/// Grants what is asked for, and has each floor rise sooner by the next of these times.
-struct RaisingFloors(Vec<Duration>);
-
-impl Policy for RaisingFloors {
-    type Account = ();
-
-    fn decide(&mut self, _: Moment, _: CacheName, it: &LeaseRequest, _: Cache<'_, ()>) -> Decision {
-        let sooner_if_behind = self.0.pop().unwrap_or_default();
-        Decision { length: Ok(it.length), sooner_if_behind, warning: false }
-    }
+pub(crate) fn report(relay: u8, applied: Mark) -> Report {
+    Report { incarnation: Incarnation([relay; 16]), nonce: 0, applied, census: Census::default() }
 }
 
-fn compare_vouches(steps: Vec<Step>, policy: impl Policy) {
-    let log = log_of(MAX_STEPS, 7);
+pub(crate) fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
+    let (report, origin) = (report(relay, applied), Some(history.origin()));
+    ToNode::Request(RelayRequest { report, id: RequestId::default(), follows: 0, origin, length })
+}
+
+fn compare_vouches(steps: Vec<Step>) {
+    let log = log_of(3, MAX_STEPS, 7);
     let mut now = Moment::ZERO;
-    let mut caches = [0; CACHES as usize];
-    let mut grantor = Grantor::with_policy(now, policy);
+    let mut relays = [0; RELAYS as usize];
+    let mut grantor = Grantor::new(now, node(0));
     let mut model = SlowNode::default();
+    let who = |relay: u8| RelayId::Node(node(relay.into()));
     grantor.confirm_read_index(Position(1));
     for step in steps {
-        let mut mark_of = |cache: u8| {
-            model.reported[usize::from(cache)] = caches[usize::from(cache)];
-            log[caches[usize::from(cache)] as usize].history.mark()
-        };
+        let mark_of = |relay: u8| log[relays[usize::from(relay)] as usize].history.mark();
         match step {
             Step::Wait(span) => now = now + span,
             Step::NodeApplies => {
                 model.applied.push(now);
                 grantor.advance(now, log[model.applied.len()].history.clone());
             }
-            Step::CacheApplies(cache) => caches[usize::from(cache)] += 1,
-            Step::Request(cache, length) => {
-                let request = request(cache, mark_of(cache), length);
-                let reply = grantor.request(now, server("ward"), request);
-                if let Ok(floor) = reply.floor {
-                    assert!((length.get() * 5 / 7..=length.get()).contains(&reply.length.get()));
-                    let low_for = reply.floor_rises_after.unwrap_or(reply.length);
-                    assert!(low_for <= reply.length);
-                    assert_eq!(floor.position.0, model.floor(now, low_for));
-                    model.leases.push((cache, floor.position.0, now + low_for.get()));
-                    // It adds nothing unless the floor rises.
-                    let high = model.applied.len() as u64;
-                    assert_eq!(reply.latest.position.0, high);
-                    model.leases.push((cache, high, now + reply.length.get()));
+            Step::RelayAdvances(relay) => relays[usize::from(relay)] += 1,
+            Step::Request(relay, length) => {
+                let request = request(relay, &log[1].history, mark_of(relay), length);
+                let Some(grant) = grantor.hear(now, who(relay), None, &request) else { continue };
+                model.reported[usize::from(relay)] = relays[usize::from(relay)];
+                if let Some(lease) = grant.lease {
+                    assert!((length * 15 / 16..=length).contains(&lease.length));
+                    assert_eq!(lease.floor.position.0, model.floor(now, length));
+                    model.leases.push((relay, lease.floor.position.0, now + lease.length));
                 }
             }
-            Step::Report(cache) => {
-                grantor.report(now, Report::Applied(Incarnation([cache; 16]), mark_of(cache)));
+            Step::Report(relay) => {
+                grantor.hear(now, who(relay), None, &ToNode::Report(report(relay, mark_of(relay))));
+                model.reported[usize::from(relay)] = relays[usize::from(relay)];
             }
-            Step::Leave(cache) => {
-                grantor.report(now, Report::Left(Incarnation([cache; 16])));
-                model.leases.retain(|&(holder, ..)| holder != cache);
+            Step::Leave(relay) => {
+                grantor.hear(now, who(relay), None, &ToNode::Left(Incarnation([relay; 16]), 0));
+                model.leases.retain(|&(holder, ..)| holder != relay);
             }
             Step::Survey => grantor.survey(now),
         }
@@ -167,7 +157,7 @@ fn news() -> impl Strategy<Value = News> {
 }
 
 fn compare_in_force(all_news: Vec<News>) {
-    let log = log_of(4 * MAX_STEPS, 7);
+    let log = log_of(3, 4 * MAX_STEPS, 7);
     let mut collector = Collector::default();
     let mut rosters = Rosters::default();
     let mut every_roster = vec![BTreeSet::from([0, 1, 2])];
@@ -209,15 +199,7 @@ proptest! {
 
     #[test]
     fn a_node_vouches_for_exactly_what_n3_allows(steps in vec(step(), 0..MAX_STEPS)) {
-        compare_vouches(steps, Suppression::default());
-    }
-
-    #[test]
-    fn so_it_does_when_floors_rise(
-        steps in vec(step(), 0..MAX_STEPS),
-        sooner in vec((0..2_100u64).prop_map(Duration::from_millis), MAX_STEPS),
-    ) {
-        compare_vouches(steps, RaisingFloors(sooner));
+        compare_vouches(steps);
     }
 
     #[test]

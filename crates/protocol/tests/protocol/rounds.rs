@@ -1,243 +1,227 @@
-//! A cache whose clock may stop: leases that arrive late, rounds and the allowance (K1, C10, C11, N6).
+//! A cache whose clock may stop: leases that arrive late, rounds and the allowance (K1, C10, C11, T9).
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_protocol::cache::{Effect, Reload, Replica};
-use inforce_protocol::{
-    ClockTrust, HOST_SKEW, Incarnation, LeaseLength, LeaseReply, MAX_LEASE, Membership, Position,
-    Range, Renewal, Report, Round, ToFeeder, ToGrantor,
-};
+use inforce_protocol::cache::Settings;
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, HOST_SKEW, Round};
 
-use crate::expiries::ROUNDING_MS;
-use crate::stage::{LEASE, ROUND, Stage, node, request, roster, server};
+use crate::races::{behind_one_relay, deliver_held};
+use crate::world::{At, HOP, PROMPT, World, fixed, ms};
 
-/// Begins a round that checks wait for, and returns the nodes' answers to what it sends.
-fn ask(stage: &mut Stage, number: u64) -> Vec<(usize, LeaseReply)> {
-    ask_with(stage, Round { number, nonce: 1_000 + number })
+const CACHE: At = At::Cache(0);
+
+fn with_clock(clock: ClockTrust) -> Settings {
+    Settings { clock, ..Settings::default() }
 }
 
-fn ask_with(stage: &mut Stage, round: Round) -> Vec<(usize, LeaseReply)> {
-    let earlier = stage.effects.len();
-    stage.tell_cache(|cache, now| cache.begin_round(now, round, true));
-    answers_since(stage, earlier)
+/// A check on `cache` calls for round `number`.
+fn begin(world: &mut World, cache: usize, number: u64, nonce: u64) {
+    world.tell_cache(cache, |replica, now| replica.begin_round(now, Round { number, nonce }, true));
 }
 
-fn answers_since(stage: &Stage, earlier: usize) -> Vec<(usize, LeaseReply)> {
-    let answer = |effect: &Effect| {
-        let &Effect::Tell(name, ToGrantor::Confirm(cache, id)) = effect else { return None };
-        let number = (0..3).find(|&it| node(it) == name)?;
-        Some((number, stage.nodes[number].confirm(stage.now, cache, id)))
-    };
-    stage.effects[earlier..].iter().filter_map(answer).collect()
-}
-
-fn confirmed(stage: &Stage) -> u64 {
-    let last = stage.effects.iter().rev().find_map(|effect| match effect {
-        Effect::SetConfirmed(round) => Some(*round),
-        _ => None,
-    });
-    last.unwrap_or(0)
-}
-
-fn leased() -> Stage {
-    let mut stage = Stage::new();
-    stage.renew();
-    stage
+/// How long a check on cache 0 waits for round `number`.
+fn round_trip(world: &mut World, number: u64) -> Duration {
+    let began = world.now;
+    begin(world, 0, number, number);
+    while world.caches[0].confirmed < number {
+        world.run(HOP);
+        assert!(world.now < began + ms(5_000), "round {number} is never confirmed");
+    }
+    world.now.since(began)
 }
 
 #[test]
-fn leases_that_have_ended_before_they_are_usable_still_move_the_deadline() {
-    let mut stage = Stage::new();
-    let sent = stage.now;
-    let write = stage.commit();
-    assert_eq!(stage.in_force(), write);
-    let replies = stage.grant();
-    stage.deliver(replies);
-
-    stage.wait(LEASE);
-    let next_write = stage.commit();
-    assert_eq!(stage.in_force(), next_write);
-    stage.tell_cache(|cache, now| (0..3).for_each(|it| cache.connected(now, node(it))));
-    stage.renew();
-    stage.feed(stage.range(1, 2));
-    assert!(stage.effects.contains(&Effect::SetDeadline(sent + LeaseLength::DEFAULT.usable())));
-    assert_eq!(stage.check(), None);
+fn a_lease_that_has_ended_before_it_is_usable_still_moves_the_deadline() {
+    let (mut world, _) = behind_one_relay(3, true, Settings::default());
+    world.hold(|_, to, _| to == CACHE);
+    world.run(ms(900));
+    let deadline = world.caches[0].deadline;
+    let (from, to, grant) =
+        world.held.remove(world.held.iter().position(|it| it.1 == CACHE).unwrap());
+    world.deliver(from, to, grant);
+    assert!((deadline + ms(1)..world.now).contains(&world.caches[0].deadline));
 }
 
 #[test]
-fn a_round_takes_a_whole_majority_however_good_the_older_leases_are() {
-    let mut stage = leased();
-    let replies = ask(&mut stage, 1);
-    stage.deliver(vec![replies[0], replies[0]]);
-    assert_eq!(confirmed(&stage), 0);
-    stage.deliver(vec![replies[2]]);
-    assert_eq!(confirmed(&stage), 1);
+fn a_steady_relay_confirms_a_round_at_once_and_any_other_after_one_round_trip_to_the_nodes() {
+    for (trusts_clock, most) in [(true, 2 * HOP), (false, ms(20) + ms(3))] {
+        let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
+        let site = world.add_site(2, ms(20));
+        world.add_cache(with_clock(ClockTrust::None), &site);
+        world.settle();
+        for number in 1..200 {
+            let took = round_trip(&mut world, number);
+            assert!(took <= most, "{took:?}");
+            world.run(Duration::from_micros(13 * number));
+        }
+    }
 }
 
-/// The clock stands still throughout, so that only the numbers tell the requests apart.
+#[test]
+fn the_rounds_of_200_caches_share_their_relays_requests_to_the_nodes() {
+    let mut world = World::with(3, false, DEFAULT_LONGEST_LEASE);
+    (0..200).for_each(|_| _ = world.add_cache(with_clock(ClockTrust::None), &[]));
+    world.settle_for(ms(500));
+    let before = world.received[&At::Node(0)];
+    let mut began = [(0, world.now); 200];
+    let end = world.now + ms(100);
+    while world.now < end {
+        for (cache, (round, at)) in began.iter_mut().enumerate() {
+            assert!(world.now.since(*at) < ms(1), "a round has taken 1 ms");
+            if world.caches[cache].confirmed >= *round {
+                (*round, *at) = (*round + 1, world.now);
+                begin(&mut world, cache, *round, *round);
+            }
+        }
+        world.run(HOP / 2);
+    }
+    let rounds: u64 = began.iter().map(|(round, _)| round).sum();
+    let requests = world.received[&At::Node(0)] - before;
+    assert!(requests * 15 < rounds, "{requests} requests for {rounds} rounds");
+}
+
+#[test]
+fn no_round_waits_long_for_a_relay_or_a_node_that_has_died() {
+    for (trusts_clock, lease) in
+        [(true, None), (false, None), (true, Some(2_000)), (false, Some(2_000))]
+    {
+        for victim in 0..3 {
+            let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
+            let fixed = lease.and_then(|it| fixed(ms(it)).fixed);
+            world.add_cache(Settings { fixed, ..with_clock(ClockTrust::None) }, &[]);
+            world.settle();
+            world.freeze_machine(victim);
+            let longest = (1..2_000).map(|number| round_trip(&mut world, number)).max().unwrap();
+            assert!(longest <= ms(30), "{longest:?}");
+        }
+    }
+}
+
 #[test]
 fn replies_to_requests_from_before_a_round_do_not_confirm_it() {
-    let mut stage = Stage::new();
-    let renewals = stage.grant();
-    let first = ask(&mut stage, 1);
-    assert_eq!(ask(&mut stage, 2), []);
-
-    let earlier = stage.effects.len();
-    stage.deliver([renewals, first].concat());
-    assert_eq!(confirmed(&stage), 1);
-    stage.deliver(answers_since(&stage, earlier));
-    assert_eq!(confirmed(&stage), 2);
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    world.hold(|_, to, _| to == CACHE);
+    world.run(ms(200));
+    world.hold(|from, _, _| from == CACHE);
+    begin(&mut world, 0, 1, 1);
+    assert!(deliver_held(&mut world, |_, to, _| to == CACHE) > 0);
+    assert_eq!(world.caches[0].confirmed, 0);
 }
 
 #[test]
 fn a_round_after_a_write_is_confirmed_only_once_the_write_is_applied() {
-    let mut stage = leased();
-    let write = stage.commit();
-    stage.wait(LEASE);
-    assert_eq!(stage.in_force(), write);
-    let replies = ask(&mut stage, 1);
-    stage.deliver(replies);
-    assert_eq!(confirmed(&stage), 0);
-    stage.feed(stage.range(1, 2));
-    assert_eq!(confirmed(&stage), 1);
+    for trusts_clock in [true, false] {
+        let (mut world, _) = behind_one_relay(3, trusts_clock, with_clock(ClockTrust::None));
+        world.hold(|_, to, it| to == CACHE && it.is_range());
+        world.write();
+        begin(&mut world, 0, 1, 1);
+        world.run(ms(10));
+        assert_eq!(world.caches[0].confirmed, 0);
+        deliver_held(&mut world, |_, to, _| to == CACHE);
+        assert_eq!(world.caches[0].confirmed, 1);
+    }
+}
+
+/// T1, T9: it cannot know that no write has come into force meanwhile.
+#[test]
+fn a_relay_that_has_no_leases_confirms_nothing() {
+    for trusts_clock in [true, false] {
+        let (mut world, _) = behind_one_relay(3, trusts_clock, with_clock(ClockTrust::None));
+        world.hold(|from, _, _| matches!(from, At::Node(0 | 1)));
+        world.run(if trusts_clock { ms(700) } else { ms(2) });
+        begin(&mut world, 0, 1, 1);
+        world.run(ms(500));
+        assert_eq!(world.caches[0].confirmed, 0);
+    }
 }
 
 #[test]
 fn a_reverted_cache_takes_no_reply_to_its_first_run() {
-    let replies = ask_with(&mut leased(), Round { number: 1, nonce: 7 });
-    let mut reverted = leased();
-    let again = ask_with(&mut reverted, Round { number: 1, nonce: 8 });
-    assert_eq!(again[0].1.id.number, replies[0].1.id.number);
-    reverted.deliver(replies);
-    assert_eq!(confirmed(&reverted), 0);
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    let image = world.caches[0].clone();
+    world.hold(|_, to, _| to == CACHE);
+    begin(&mut world, 0, 1, 11);
+    world.run(ms(1));
+    world.caches[0] = image;
+    world.hold(|from, _, _| from == CACHE);
+    begin(&mut world, 0, 1, 22);
+    assert!(deliver_held(&mut world, |_, to, _| to == CACHE) > 0);
+    assert_eq!(world.caches[0].confirmed, 0);
 }
 
 #[test]
-fn a_new_roster_and_a_hold_end_the_confirmation_before_they_are_reported() {
-    let strangers = Membership { roster: roster(3..6), ..Membership::default() };
-    let held = Membership { roster: roster(0..3), held: true, ..Membership::default() };
-    for membership in [strangers, held] {
-        let mut stage = leased();
-        let replies = ask(&mut stage, 1);
-        stage.deliver(replies);
-        stage.feed(Range { membership: Some(Arc::new(membership)), ..stage.range(1, 2) });
-        assert_eq!(confirmed(&stage), 0);
-        assert!(matches!(stage.effects.last(), Some(Effect::Report(_))));
-    }
+fn a_hold_ends_the_confirmation() {
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    round_trip(&mut world, 1);
+    world.describe(|it| it.held = true);
+    world.run(ms(5));
+    assert_eq!(world.caches[0].confirmed, 0);
 }
 
 #[test]
-fn an_empty_lease_moves_no_deadline_and_delays_no_write() {
-    let mut stage = leased();
-    stage.wait(LEASE);
-    let replies = ask(&mut stage, 1);
-    stage.deliver(replies);
-    assert_eq!((confirmed(&stage), stage.check()), (1, None));
-    let write = stage.commit();
-    assert_eq!(stage.in_force(), write);
-}
-
-#[test]
-fn a_silent_node_holds_up_no_round_and_is_asked_only_once() {
-    let mut stage = leased();
-    for round in 1..=5 {
-        assert!(stage.cache.can_begin_round(stage.now));
-        let replies = ask(&mut stage, round);
-        assert!(!stage.cache.can_begin_round(stage.now));
-        assert_eq!(replies.len(), if round == 1 { 3 } else { 2 });
-        stage.deliver(replies[..2].to_vec());
-        assert_eq!(confirmed(&stage), round);
-    }
+fn a_confirmation_delays_no_write() {
+    let (mut world, relay) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    world.hold(|from, _, _| from == CACHE);
+    world.run(ms(200));
+    world.held.clear();
+    begin(&mut world, 0, 1, 1);
+    world.run(HOP);
+    let (from, to, confirmation) = world.held.pop().unwrap();
+    world.freeze([CACHE]);
+    world.run(ms(400));
+    assert_eq!(to, At::Relay(relay));
+    world.deliver(from, to, confirmation);
+    assert!(world.write() <= ms(1) + PROMPT);
 }
 
 #[test]
 fn a_round_that_nobody_waits_for_costs_no_message_and_renewals_confirm_it() {
-    let mut stage = leased();
-    stage.wait(ROUND);
-    stage.effects.clear();
-    stage.tell_cache(|cache, now| cache.begin_round(now, Round { number: 1, nonce: 7 }, false));
-    assert_eq!(stage.effects, []);
-    stage.renew();
-    assert_eq!(confirmed(&stage), 1);
-}
-
-#[test]
-fn the_replies_that_confirm_a_round_set_the_clock_for_expiries_and_older_ones_do_not() {
-    const NOON: u64 = 1_800_000_000_000;
-    const AFTER_THE_PAUSE: u64 = NOON + 3_600_000;
-    let mut stage = Stage::new();
-    stage.nodes.iter_mut().for_each(|it| it.set_wall_clock(stage.now, NOON));
-    stage.tell_cache(Replica::tick);
-    let older = stage.grant();
-    stage.nodes.iter_mut().for_each(|it| it.set_wall_clock(stage.now, AFTER_THE_PAUSE));
-    let replies = ask(&mut stage, 1);
-    stage.deliver([replies, older].concat());
-
-    let clocks = stage.effects.iter().enumerate().filter_map(|(nth, effect)| match effect {
-        Effect::SetOverdue(clock) => Some((nth, clock.unix_ms(stage.now) - ROUNDING_MS)),
-        _ => None,
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    world.hold(|from, _, _| from == CACHE);
+    world.tell_cache(0, |replica, now| {
+        replica.begin_round(now, Round { number: 1, nonce: 1 }, false)
     });
-    let [(nth, shown)] = Vec::from_iter(clocks)[..] else { panic!("{:?}", stage.effects) };
-    assert_eq!(shown, AFTER_THE_PAUSE);
-    assert!(stage.effects[nth..].contains(&Effect::SetConfirmed(1)));
+    world.run(HOP);
+    assert!(world.held.iter().all(|it| it.0 != CACHE));
+    world.holds = None;
+    world.run(ms(250));
+    assert_eq!(world.caches[0].confirmed, 1);
 }
 
 #[test]
-fn a_cache_that_was_reverted_to_before_it_left_starts_again() {
-    let mut stage = leased();
-    stage.nodes.iter_mut().for_each(|it| it.report(stage.now, Report::Left(Incarnation([0; 16]))));
-    stage.wait(ROUND);
-    stage.renew();
-    assert_eq!(stage.effects.last(), Some(&Effect::Reload(Reload::Reverted)));
+fn a_cache_that_was_reverted_to_before_it_left_answers_again() {
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::None));
+    let image = world.caches[0].clone();
+    world.tell_cache(0, |replica, _| replica.leave());
+    world.run(ms(10));
+    world.caches[0] = image;
+    assert!(round_trip(&mut world, 1) < ms(1_000));
 }
 
 #[test]
-fn a_renamed_cache_keeps_no_lease_and_is_waited_for_whatever_it_reported_before_a_revert() {
-    let mut stage = Stage::new();
-    let late_replies = stage.grant();
-    stage.deliver(late_replies.clone());
-    let undone = Report::Applied(Incarnation([0; 16]), stage.log[2].history.mark());
-    stage.nodes.iter_mut().for_each(|it| it.report(stage.now, undone));
-
-    let name = Incarnation([1; 16]);
-    stage.tell_cache(|cache, now| assert_eq!(cache.rename(now, name), Incarnation([0; 16])));
-    let Some(Effect::Follow(_, ToFeeder::Follow { incarnation, .. })) = stage.effects.last() else {
-        panic!("{:?}", stage.effects)
-    };
-    assert_eq!(*incarnation, name);
-    stage.deliver(late_replies);
-    assert_eq!(stage.check(), None);
-
-    stage.tell_cache(|cache, now| (0..3).for_each(|it| cache.connected(now, node(it))));
-    stage.renew();
-    stage.commit();
-    assert_eq!((stage.in_force(), stage.check()), (Position(1), Some(Position(1))));
+fn a_renamed_cache_keeps_no_lease_and_takes_none_that_was_on_its_way() {
+    let (mut world, _) = behind_one_relay(3, true, with_clock(ClockTrust::Host));
+    world.hold(|_, to, _| to == CACHE);
+    world.run(ms(150));
+    let name = world.new_name();
+    world.tell_cache(0, |replica, now| replica.rename(now, name));
+    assert!(deliver_held(&mut world, |_, to, _| to == CACHE) > 0);
+    assert_eq!(world.check(0), None);
+    world.holds = None;
+    world.run(ms(50));
+    assert!(world.check(0).is_some());
 }
 
-/// How long a write waits for a guest that goes by its host's clock, renews often and falls silent.
-fn wait_for_guest(length: LeaseLength, renewal: Renewal) -> (LeaseLength, Duration) {
-    let mut stage = Stage::new();
-    let mut asked = request(1, stage.log[1].history.mark(), length);
-    asked.health.clock = ClockTrust::Host;
-    asked.health.renewal = renewal;
-    let granted = (0..30).map(|nth| stage.nodes[nth % 3].request(stage.now, server("vm"), asked));
-    let granted = granted.map(|reply| reply.length).max().unwrap();
-    let began = stage.now;
-    stage.commit();
-    while stage.in_force() < Position(2) {
-        stage.wait(Duration::from_millis(1));
+#[test]
+fn a_relay_waits_out_the_skew_between_hosts_too() {
+    for trusts_clock in [true, false] {
+        let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
+        world.add_cache(with_clock(ClockTrust::Host), &[]);
+        world.settle();
+        assert!(world.keep_writing(ms(7), ms(1_000)) <= PROMPT);
+        assert_eq!(world.longest_lapse([0]), Duration::ZERO);
+        world.freeze([CACHE]);
+        world.write();
+        assert!(world.now >= world.caches[0].deadline + HOST_SKEW);
     }
-    (granted, stage.now.since(began))
-}
-
-#[test]
-fn a_node_waits_out_the_skew_between_hosts_too_and_never_more_than_the_longest_lease() {
-    let usual = LeaseLength::DEFAULT;
-    let allowance = ClockTrust::Host.allowance();
-    assert!(allowance * 88 >= HOST_SKEW * 100, "the host's clock may run at 88% of the node's");
-    assert_eq!(allowance, Duration::from_millis(60));
-    assert_eq!(wait_for_guest(usual, Renewal::Relayed), (usual, usual.get() + allowance));
-    let shortened = LeaseLength::clamped(MAX_LEASE - allowance);
-    assert_eq!(wait_for_guest(LeaseLength::MAX, Renewal::Fixed), (shortened, MAX_LEASE));
 }

@@ -390,8 +390,7 @@ impl Process {
     fn fetch(&self, env: &mut Env, machine: &Machine, server: ServerId, wanted: Wanted) {
         let nodes = Vec::from_iter(self.dials.links().map(|(node, _)| node));
         if self.head.is_some() && !nodes.is_empty() {
-            let node =
-                if let RelayAt::Node(own) = machine.at { own } else { env.dice.pick(&nodes) };
+            let node = env.dice.pick(&nodes);
             env.tell_node(machine.at.party(), node, ToNode::Fetch(machine.at, server, wanted));
         }
     }

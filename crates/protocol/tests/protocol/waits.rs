@@ -1,0 +1,186 @@
+//! What a write waits for, beside servers that are healthy, silent, slow or flapping (P1 to P3).
+
+use std::time::Duration;
+
+use inforce_protocol::cache::{Replica, Settings};
+use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD, MAX_LEASE, Standing};
+
+use crate::world::{At, BURST, PROMPT, World, fixed, ms};
+
+const SHORTEST: Duration = ms(25);
+
+/// Three nodes, whose relays serve this many caches.
+pub(crate) fn fleet(caches: usize) -> World {
+    let mut world = World::new(3);
+    world.add_caches(caches, &[]);
+    world.settle();
+    world
+}
+
+#[test]
+fn a_lone_write_waits_for_no_timer_whenever_it_comes() {
+    for trusts_clock in [true, false] {
+        let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
+        world.add_caches(8, &[]);
+        world.settle();
+        for pause in 0..300 {
+            world.run(Duration::from_micros(600 + 37 * pause));
+            assert!(world.write() <= PROMPT);
+        }
+        assert_eq!(world.longest_lapse(0..8), Duration::ZERO);
+        assert_eq!((world.in_force.census.caches, world.in_force.census.fenced), (8, 0));
+    }
+}
+
+#[test]
+fn caches_spread_over_the_relays_by_themselves() {
+    let world = fleet(300);
+    for relay in 0..3 {
+        let share = (0..300).filter(|&cache| world.home(cache) == relay).count();
+        assert!((75..=125).contains(&share), "relay {relay} has {share}");
+    }
+}
+
+#[test]
+fn a_silent_cache_delays_one_write_by_25_ms_and_answers_again_as_soon_as_it_has_caught_up() {
+    for phase in 0..10 {
+        let mut world = fleet(4);
+        world.run(ms(phase));
+        world.freeze([At::Cache(0)]);
+        let wait = world.write();
+        assert!((ms(14)..=SHORTEST + ms(10) + PROMPT).contains(&wait), "{wait:?}");
+        assert_eq!((world.in_force.census.caches, world.in_force.census.fenced), (3, 1));
+        assert!(world.keep_writing(ms(5), ms(3_000)) <= PROMPT);
+        assert_eq!(world.longest_lapse(1..4), Duration::ZERO);
+        world.release();
+        world.run(ms(12));
+        assert_eq!(world.check(0), Some(world.in_force.position));
+    }
+}
+
+#[test]
+fn a_cache_that_leaves_delays_nothing() {
+    let mut world = fleet(2);
+    world.tell_cache(0, |replica, _| replica.leave());
+    assert!(world.write() <= PROMPT);
+    assert_eq!((world.in_force.census.caches, world.in_force.census.fenced), (1, 0));
+}
+
+#[test]
+fn a_fixed_lease_is_what_was_asked_for_and_status_names_whom_a_write_waits_for() {
+    let mut world = World::new(3);
+    (0..3).for_each(|_| _ = world.add_cache(fixed(ms(500)), &[]));
+    world.settle();
+    world.freeze([At::Cache(1)]);
+    let position = world.commit(1);
+    world.run(ms(100));
+    let standings = Vec::from_iter(world.views().iter().map(|it| (it.standing, it.lease)));
+    assert_eq!(
+        standings,
+        [Standing::Current, Standing::Delaying, Standing::Current].map(|it| (it, ms(500)))
+    );
+    let wait = world.wait_for(position);
+    assert!((ms(350)..=ms(600) + PROMPT).contains(&wait), "{wait:?}");
+}
+
+#[test]
+fn a_lapse_that_checks_wait_out_is_not_shown_as_refusing_and_a_lasting_one_is() {
+    let mut world = fleet(2);
+    world.freeze([At::Cache(0)]);
+    world.run(GRACE_PERIOD / 2);
+    assert_eq!((world.views()[0].standing, world.views()[0].refusing), (Standing::Lapsed, false));
+    world.run(GRACE_PERIOD);
+    assert!(world.views()[0].refusing && !world.views()[1].refusing);
+}
+
+#[test]
+fn a_lease_follows_its_own_holders_delays_and_then_forgets_them() {
+    let mut world = fleet(2);
+    let stall = |world: &mut World, span| {
+        world.freeze([At::Cache(0)]);
+        world.run(span);
+        world.release();
+        world.run(ms(503));
+        world.longest_lapse([0])
+    };
+    assert!(stall(&mut world, ms(30)) > Duration::ZERO);
+    let lapses = (0..10).filter(|_| !stall(&mut world, ms(30)).is_zero()).count();
+    assert_eq!(lapses, 0);
+    let lease = |world: &World, cache: usize| Replica::lease(&world.caches[cache].replica);
+    assert!((ms(50)..=ms(80)).contains(&lease(&world, 0)), "{:?}", lease(&world, 0));
+    assert_eq!(lease(&world, 1), SHORTEST);
+    world.run(ms(20_000));
+    assert_eq!(lease(&world, 0), SHORTEST);
+    // No lease would have covered this one.
+    stall(&mut world, ms(3_000));
+    assert_eq!(lease(&world, 0), SHORTEST);
+}
+
+#[test]
+fn however_a_server_flaps_no_write_waits_for_more_than_one_short_lease() {
+    for (pause, good) in [(20, 20), (60, 100), (90, 300), (200, 50), (450, 3_000), (3_000, 500)] {
+        let mut world = fleet(4);
+        for _ in 0..6 {
+            world.freeze([At::Cache(0)]);
+            let position = world.commit(1);
+            world.run(ms(pause));
+            world.release();
+            let wait = world.wait_for(position).max(world.keep_writing(ms(10), ms(good)));
+            let most = if pause > 150 { SHORTEST + ms(10) } else { DEFAULT_LONGEST_LEASE };
+            assert!(wait <= most + PROMPT, "{wait:?} for pauses of {pause} ms");
+            assert!(world.check(0).is_some(), "it is kept out after a pause of {pause} ms");
+        }
+        assert_eq!(world.longest_lapse(1..4), Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_slow_server_soon_delays_no_write_and_its_own_checks_wait_instead() {
+    for settings in [Settings::default(), fixed(ms(500))] {
+        let mut world = World::new(3);
+        (0..4).for_each(|_| _ = world.add_cache(settings, &[]));
+        world.settle();
+        world.caches[0].apply_takes = ms(200);
+        let lease = settings.fixed.map_or(SHORTEST, |it| it.get());
+        assert!(world.keep_writing(ms(10), ms(1_000)) <= lease + ms(60));
+        assert!(world.keep_writing(ms(10), ms(3_000)) <= PROMPT);
+        assert!(world.longest_lapse([0]) < GRACE_PERIOD);
+        assert_eq!(world.longest_lapse(1..4), Duration::ZERO);
+        assert!(world.views().iter().all(|it| !it.refusing));
+    }
+}
+
+#[test]
+fn when_every_server_is_slow_the_writes_wait_and_no_check_does() {
+    let mut world = fleet(6);
+    world.caches.iter_mut().for_each(|cache| cache.apply_takes = ms(200));
+    assert!(world.keep_writing(ms(10), ms(3_000)) >= ms(200));
+    assert_eq!(world.longest_lapse(0..6), Duration::ZERO);
+}
+
+#[test]
+fn a_server_that_is_the_slowest_through_a_burst_has_the_time_that_its_size_calls_for() {
+    let mut world = fleet(6);
+    world.caches[0].apply_takes = ms(600);
+    let burst = world.commit(BURST);
+    assert!(world.wait_for(burst) >= ms(600));
+    assert_eq!(world.longest_lapse(0..6), Duration::ZERO);
+}
+
+#[test]
+fn a_lone_server_that_renews_and_never_applies_delays_a_write_by_2_s_at_most() {
+    let mut world = fleet(1);
+    world.caches[0].apply_takes = ms(60_000);
+    let wait = world.write();
+    assert!((ms(1_500)..=MAX_LEASE).contains(&wait), "{wait:?}");
+}
+
+#[test]
+fn a_cache_that_is_heard_and_hears_nothing_delays_writes_by_one_lease() {
+    for peers in [0, 3] {
+        let mut world = fleet(1 + peers);
+        world.hold(|_, to, _| to == At::Cache(0));
+        let wait = world.keep_writing(ms(10), ms(4_000));
+        assert!(wait <= SHORTEST + ms(60), "{wait:?} beside {peers} others");
+    }
+}
