@@ -130,7 +130,10 @@ impl Contact {
     /// That answer was a renewal. Returns how much later it came than the distance explains.
     pub(crate) fn renewed(&mut self, now: Moment, sent: Moment, grant: &Grant) -> Option<Duration> {
         self.next_turn = grant.next_turn.min(REDIAL_AFTER);
-        let expected = self.next_grant.replace(sent + grant.held + self.next_turn)?;
+        // After an empty lease, the relay or the cache has some catching up to do.
+        let is_empty = grant.lease.is_none_or(|lease| lease.length <= grant.held);
+        let next = (!is_empty).then(|| sent + grant.held + self.next_turn);
+        let expected = std::mem::replace(&mut self.next_grant, next)?;
         let distance = self.distance.get();
         Some(now.since(expected + distance + distance.min(super::home::ASK_EVERY)))
     }

@@ -27,13 +27,15 @@ pub(crate) struct Flow {
     timing: Option<(Position, Moment, Sending)>,
     /// The quickest report, which is taken to be the network's part of every report.
     quickest: Option<Duration>,
+    /// What the cache has said of its distance, which serves until then.
+    pub(crate) distance: Duration,
 }
 
 impl Flow {
     /// When more ranges may go. Even a cache that seems stuck is sent some now and then, since the last
     /// may have been lost.
     pub(crate) fn free_at(&self, now: Moment, round: Duration) -> Moment {
-        let expected = self.quickest.unwrap_or_default() + round / 2;
+        let expected = self.quickest.unwrap_or(self.distance) + round / 2;
         let is_overdue = self.timing.is_some_and(|(_, sent, _)| now.since(sent) > expected);
         if is_overdue { self.sent_at + LONGEST_ROUND } else { now }
     }

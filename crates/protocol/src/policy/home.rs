@@ -88,6 +88,7 @@ struct Stay {
     /// Until then a transfer excuses late grants.
     flowing_until: Moment,
     followed_at: Moment,
+
     was_empty: bool,
     asked_round: u64,
     /// The oldest round that it was asked to confirm and has not, and since when it has sent no lease.
@@ -318,7 +319,7 @@ impl Homes {
         self.review_at = now + REVIEW_EVERY;
         self.review_site(now);
         let home = self.stay.as_ref().map(|stay| stay.contact);
-        let best = self.best(now, cache);
+        let best = self.best(now, cache, is_overdue || has_stalled);
         let is_busy = self.stay.as_ref().is_some_and(|stay| now < stay.flowing_until)
             && self.home().is_some_and(|home| home.is_well(now) && now >= home.compacted_until);
         if is_overdue || has_stalled || best != home && !is_busy {
@@ -348,7 +349,8 @@ impl Homes {
         self.site_ill_at.take_if(|at| now >= *at + KEEP_NODES_FOR && !is_away);
     }
 
-    fn best(&self, now: Moment, cache: Situation) -> Option<usize> {
+    /// A home that works is kept, unless a better one has been well for a while.
+    fn best(&self, now: Moment, cache: Situation, has_failed: bool) -> Option<usize> {
         let site = || self.contacts.iter().filter(|it| !it.is_node() && it.is_connected);
         let is_long_outage = now >= cache.deadline + RELAYS_FIRST_FOR && site().next().is_some();
         let is_site_coming = site().any(|it| {
@@ -361,11 +363,18 @@ impl Homes {
         };
         let well = self.contacts.iter().filter(|it| it.is_well(now));
         let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();
-        let order = |(_, it): &(usize, &Contact)| {
+        let home = self.stay.as_ref().map(|stay| stay.contact);
+        let order = |&(index, it): &(usize, &Contact)| {
+            let trust = if home == Some(index) {
+                (has_failed, has_failed)
+            } else {
+                (false, now < it.shunned_until)
+            };
             let fitness = (it.is_silent(now), it.readiness.max(Readiness::Reluctant));
             let is_far = it.distance.get() > 2 * nearest + NEARBY;
             let is_elsewhere = self.has_site && it.is_node();
-            (fitness, it.shunned_until.max(now), is_elsewhere, is_far, it.readiness, it.rank)
+            let shunned_until = if trust.1 { it.shunned_until } else { now };
+            (fitness, trust, is_elsewhere, is_far, it.readiness, shunned_until, it.rank)
         };
         let eligible = self.contacts.iter().enumerate().filter(|(_, it)| is_eligible(it));
         eligible.min_by_key(order).map(|(index, _)| index)
@@ -392,6 +401,7 @@ impl Homes {
             fed_at: now,
             flowing_until: Moment::ZERO,
             followed_at: now,
+
             was_empty: false,
             asked_round: 0,
             confirming: None,

@@ -32,7 +32,7 @@ const LONGEST_SPELL: Duration = Duration::from_millis(500);
 /// What a relay's lease leaves for a stall on its way to the nodes, until it has seen a longer one.
 const RELAY_SLACK: Duration = Duration::from_millis(40);
 
-/// The lowest or the highest of the values in the last one or two spells.
+/// The lowest or the highest of the values in the last one or two spells that had any.
 #[derive(Clone, Copy, Debug, Default)]
 struct Recent {
     values: [Option<Duration>; 2],
@@ -48,7 +48,7 @@ impl Recent {
         pick: fn(Duration, Duration) -> Duration,
     ) {
         if now >= self.since + spell {
-            self.values = [None, self.values[0].filter(|_| now < self.since + 2 * spell)];
+            self.values = [None, self.values[0]];
             self.since = now;
         }
         self.values[0] = Some(self.values[0].map_or(value, |best| pick(best, value)));
@@ -114,6 +114,11 @@ impl Lateness {
 /// The shortest lease that lasts from one grant to the next, for a cache at this `distance`.
 pub(crate) fn least_for_cache(distance: Duration) -> Duration {
     with_usable(distance.saturating_mul(2)).saturating_add(HEARTBEAT)
+}
+
+/// A little more than the distance of a cache that needs at `least` this much.
+pub(crate) fn distance_of_cache(least: Duration) -> Duration {
+    least.min(MAX_LEASE).saturating_sub(HEARTBEAT) / 2
 }
 
 /// What a cache asks for.

@@ -98,9 +98,10 @@ impl Sources {
         (feed.is_compacted, feed.asked) = (true, None);
     }
 
-    /// Whether every node that could feed the relay has said so.
-    pub(crate) fn are_all_compacted(&self) -> bool {
-        self.feeds.values().any(|feed| feed.is_compacted) && self.usable(true).next().is_none()
+    /// Whether every node has said so that could take the relay beyond `position`.
+    pub(crate) fn are_all_compacted(&self, position: Position) -> bool {
+        self.feeds.values().any(|feed| feed.is_compacted)
+            && self.usable(true).all(|(_, feed)| feed.has <= Some(position))
     }
 
     pub(crate) fn next_review(&self) -> Option<Moment> {

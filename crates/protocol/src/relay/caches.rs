@@ -40,7 +40,7 @@ pub(super) struct Cache {
     pub(super) lease: Duration,
     /// The floor of a grant that it has yet to reach, and when that was.
     pub(super) lacks: Option<(Position, Moment)>,
-    /// When it was last granted a lease that it has since been able to use.
+    /// When it last had a lease that it could use within the grace period.
     served_at: Moment,
     pub(super) agent_status: AgentStatus,
 }
@@ -140,7 +140,7 @@ impl Caches {
         (about.heard_at, about.health, about.is_home) = (now, request.health, is_home);
         about.agent_status.hear(now, &request.health);
         if let Some((_, granted_at)) = about.lacks.take_if(|it| it.0 <= request.applied.position) {
-            about.served_at = granted_at;
+            about.served_at = if now < granted_at + GRACE_PERIOD { now } else { about.served_at };
         }
         self.answering += u64::from(!request.health.refusing);
         if about.is_ours() && !std::mem::replace(&mut about.is_listed, true) {
@@ -171,15 +171,17 @@ impl Caches {
         census
     }
 
-    /// P1: how far each server has got that was heard lately. Its caches have one vote between them.
-    pub(super) fn votes(&mut self, now: Moment) -> Vec<(Reverse<Position>, u32)> {
+    /// P1: how far half of the servers have got that were heard lately, and how many those are. A server's
+    /// caches have one vote between them.
+    pub(super) fn vote(&mut self, now: Moment) -> (Reverse<Position>, u32) {
         let rows = self.homes.iter().map(|&number| &self.book[number]);
         let voters = rows.filter(|row| row.about.is_home && !row.is_silent(now));
         self.votes.clear();
         self.votes.extend(voters.map(|row| (row.about.server, Reverse(row.account.applied()))));
         self.votes.sort_unstable();
         let servers = self.votes.chunk_by(|a, b| a.0 == b.0);
-        servers.map(|caches| (caches[caches.len() / 2].1, 1)).collect()
+        let mut votes = Vec::from_iter(servers.map(|caches| (caches[caches.len() / 2].1, 1)));
+        (weighted_median(&mut votes).unwrap_or_default(), votes.len() as u32)
     }
 
     pub(super) fn digest(&self, now: Moment, round: Duration) -> Digest {

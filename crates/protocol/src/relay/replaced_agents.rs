@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::caches::CacheRow;
+use crate::policy::tuning::LATELY;
 use crate::{Health, Moment};
 
 /// Where an incarnation stands among its server's agents.
@@ -41,11 +42,14 @@ pub(super) fn mark_replaced(now: Moment, rows: &mut [&mut CacheRow]) {
             && row.is_silent(now)
     };
     let mut missing = Vec::from_iter((0..rows.len()).filter(|&it| is_missing(rows[it])));
-    // Oldest first, so that an agent which is itself replaced has already replaced its predecessor.
-    missing.sort_unstable_by_key(|&it| rows[it].about.heard_at);
-    let Some(earliest) = missing.first().map(|&it| rows[it].about.heard_at) else { return };
+    // Every relay must choose alike, although each has last heard them at other times.
+    missing.sort_unstable_by_key(|&it| rows[it].key);
+    let Some(earliest) = missing.iter().map(|&it| rows[it].about.heard_at).min() else { return };
     let arrivals = rows.iter().enumerate().filter_map(|(index, it)| match it.about.agent_status {
-        AgentStatus::Arrived(at) if at > earliest => Some(((it.key.0, at), index)),
+        // By then, all those that it might replace are missing.
+        AgentStatus::Arrived(at) if at > earliest && now > at + LATELY => {
+            Some(((it.key.0, at), index))
+        }
         _ => None,
     });
     let mut arrivals = BTreeMap::from_iter(arrivals);
@@ -54,7 +58,9 @@ pub(super) fn mark_replaced(now: Moment, rows: &mut [&mut CacheRow]) {
         let mut later = arrivals.range((Excluded((server, rows[old].about.heard_at)), Unbounded));
         if let Some((&arrival, &new)) = later.next().filter(|((name, _), _)| *name == server) {
             arrivals.remove(&arrival);
-            rows[new].about.agent_status = AgentStatus::Settled;
+            if rows[new].about.agent_status != AgentStatus::Replaced {
+                rows[new].about.agent_status = AgentStatus::Settled;
+            }
             rows[old].about.agent_status = AgentStatus::Replaced;
         }
     }

@@ -7,6 +7,7 @@
 
 mod granting;
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,11 +20,13 @@ use super::{Clocks, Step, Upstream};
 use crate::policy::Overrule;
 use crate::policy::due::Due;
 use crate::policy::flow::Flow;
-use crate::policy::length::{Limits, Longest};
+use crate::policy::length::{Limits, Longest, distance_of_cache};
 use crate::policy::pacer::Pacer;
 use crate::policy::tuning::{LEFT_FOR, RELAY_PROBES_EVERY};
 use crate::timeline::Timeline;
-use crate::{CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay};
+use crate::{
+    CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay, Want,
+};
 
 /// How often a table counts how far its servers have got, while a write waits for some of them (P1).
 const COUNT_EVERY: Duration = Duration::from_millis(10);
@@ -134,6 +137,9 @@ impl Table {
         entry.account.report(applied, &self.history);
         if let Some(subscription) = &mut link.subscription {
             subscription.flow.report(now, &mut self.pacer, applied.position);
+            if let Want::Lease { least, .. } = request.want {
+                subscription.flow.distance = distance_of_cache(least);
+            }
         }
         if known.is_some_and(|last| id < last.id) {
             return;
@@ -158,13 +164,19 @@ impl Table {
         while let Some(link) = self.turns.pop(Queue::Heard) {
             self.attend(now, link, round);
         }
-        let is_waited_for = self.caches.book.vouched() < self.history.position();
-        if is_waited_for && now.raw >= self.counted_at + COUNT_EVERY {
-            self.counted_at = now.raw;
-            self.due.count(&mut self.caches.votes(now.raw));
-        }
         self.fill_slot(now.raw);
+        let is_waited_for = self.caches.book.vouched() < self.history.position();
+        let is_counting = is_waited_for && now.raw >= self.counted_at + COUNT_EVERY;
+        if is_counting {
+            self.counted_at = now.raw;
+            self.slot.vote = self.caches.vote(now.raw);
+        } else if !is_waited_for {
+            self.slot.vote = (Reverse(self.history.position()), self.slot.digest.servers);
+        }
         upstream.slots[self.index] = self.slot.clone();
+        if is_counting {
+            self.due.count(&mut Vec::from_iter(upstream.slots.iter().map(|slot| slot.vote)));
+        }
     }
 
     /// When to sync next, by the raw clock, unless something happens before.

@@ -6,6 +6,7 @@
 
 mod asking;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub(super) struct Slot {
     /// A table that has no caches to serve has no vouch. It grants nothing until it has synced again.
     pub(super) vouch: Option<Position>,
     pub(super) census: Headcount,
+    /// P1: how far half of its servers have got, and how many it has.
+    pub(super) vote: (Reverse<Position>, u32),
     pub(super) followers: u32,
     /// The longest lease that it has lately had to grant.
     pub(super) longest: Duration,
@@ -320,7 +323,7 @@ impl Upstream {
     }
 
     fn follow_the_log(&mut self, now: Moment) {
-        if self.sources.are_all_compacted() {
+        if self.head().is_some_and(|head| self.sources.are_all_compacted(head.history.position())) {
             self.drop_head();
         }
         let Self { sources, news, effects, .. } = self;

@@ -105,8 +105,11 @@ fn a_site_that_returns_fetches_its_backlog_through_its_relays_and_not_once_for_e
     world.settle();
     let is_inside = |it| !matches!(it, At::Node(_) | At::Relay(0..3));
     world.hold(move |from, to, _| is_inside(from) != is_inside(to));
-    assert!(world.keep_writing(ms(10), ms(10_000)) <= ms(400));
+    let wait = world.keep_writing(ms(10), ms(10_000));
+    assert!(wait <= ms(400), "{wait:?}");
     assert_eq!((world.in_force.census.caches, world.in_force.census.fenced), (0, 4));
+    // The links that were made before the cut have been replaced.
+    world.held.retain(|(.., it)| matches!(it, Message::Dialed));
     world.release();
     world.hold(|from, to, it| {
         matches!((from, to), (At::Relay(0..3), At::Cache(_))) && it.is_range()

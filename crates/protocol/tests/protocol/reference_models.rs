@@ -77,11 +77,11 @@ impl SlowNode {
     }
 }
 
-pub(crate) fn report(relay: u8, applied: Mark) -> Report {
-    Report { incarnation: Incarnation([relay; 16]), nonce: 0, applied, census: Census::default() }
+fn report(relay: u8, applied: Mark) -> Report {
+    Report { incarnation: Incarnation([relay; 16]), nonce: 0, applied, census: Default::default() }
 }
 
-pub(crate) fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
+fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
     let (report, origin) = (report(relay, applied), Some(history.origin()));
     ToNode::Request(RelayRequest { report, id: RequestId::default(), follows: 0, origin, length })
 }

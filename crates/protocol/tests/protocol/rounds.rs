@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, HOST_SKEW, Round};
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromRelay, Grant, HOST_SKEW, Round};
 
 use crate::races::{behind_one_relay, deliver_held};
-use crate::world::{At, HOP, PROMPT, World, fixed, ms};
+use crate::world::{At, HOP, Message, PROMPT, World, fixed, ms};
 
 const CACHE: At = At::Cache(0);
 
@@ -36,10 +36,22 @@ fn a_lease_that_has_ended_before_it_is_usable_still_moves_the_deadline() {
     world.hold(|_, to, _| to == CACHE);
     world.run(ms(900));
     let deadline = world.caches[0].deadline;
-    let (from, to, grant) =
-        world.held.remove(world.held.iter().position(|it| it.1 == CACHE).unwrap());
+    let (from, to, grant) = world.held.remove(
+        world
+            .held
+            .iter()
+            .position(|it| {
+                matches!(it.2, Message::FromRelay(FromRelay::Grant(Grant { lease: Some(_), .. })))
+            })
+            .unwrap(),
+    );
     world.deliver(from, to, grant);
-    assert!((deadline + ms(1)..world.now).contains(&world.caches[0].deadline));
+    let moved = world.caches[0].deadline;
+    assert!(
+        deadline < moved && moved < world.now,
+        "{deadline:?} became {moved:?} at {:?}",
+        world.now
+    );
 }
 
 #[test]

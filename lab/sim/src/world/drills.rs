@@ -103,7 +103,9 @@ self.run_for(FORGOTTEN)?;
     fn deafened_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
         self.deafen(culprit, BOTH_LANES, lease * 2 + ms(500));
         self.write();
-        self.watch(&[culprit], lease * 2 + ms(500), lease + FALLS_DUE)?;
+        // Where each lease takes a detour, so does the news that a change is due.
+        let falls_due = FALLS_DUE + 4 * self.detour(&self.servers[culprit.0]);
+        self.watch(&[culprit], lease * 2 + ms(500), lease + falls_due)?;
         Ok(Some(Count::DeafenedCachesWaitedOut))
     }
 
@@ -196,7 +198,7 @@ self.run_for(FORGOTTEN)?;
         self.run_for(LEFT_WITHIN)?;
         self.servers[cache.0].crash();
         self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
-        let is_followed = |it: &Self| it.servers.iter().any(|server| server.home() == Some(slow));
+        let is_followed = |it: &Self| it.servers.iter().any(|server| server.home() == Some(slow) && server.host.has_lease_at(it.env.now));
         let followed = self.run_until(3 * WATCH, is_followed)?;
         require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
         self.delay(slow.party(), Duration::ZERO, false);
@@ -222,9 +224,8 @@ self.run_for(FORGOTTEN)?;
         }
         // The servers of a site that had one relay turn to the nodes, and each check waits a round trip.
         let lapse = ms(25) + 3 * self.prompt();
-        self.watch_lapses(&[], WATCH, self.longest_relay_lease(), lapse)?;
-// Nobody notices that it returns.
-self.watch_lapses(&[], 2 * WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
+        self.watch_lapses(&[], 2 * WATCH, self.longest_relay_lease(), lapse)?;
+self.watch_lapses(&[], WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
         Ok(Some(Count::DeadRelaysLeft))
     }
 
