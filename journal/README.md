@@ -18,21 +18,22 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 
 | page | decision | status |
 | --- | --- | --- |
-| [Leases from a majority](majority-leases.md) | A cache needs leases from a majority of the nodes, and the leader has no special part. | stands |
+| [Leases from a majority](majority-leases.md) | A cache needs leases from a majority of the nodes, and the leader has no special part. | stands, for relays, as changed by [the lease tree](lease-tree.md) |
+| [The lease tree](lease-tree.md) | Only relays hold leases from the nodes, and a cache holds a short one from a relay. Nobody is suppressed. | stands |
 | [A fixed lease of 500 ms](lease-length.md) | The default lease was fixed at 500 ms. | replaced by [short leases](short-leases.md) and [one control loop](one-control-loop.md) |
-| [One control loop](one-control-loop.md) | Subscribers take turns, and the feeder sets the length of a lease from its round. | stands |
+| [One control loop](one-control-loop.md) | Subscribers take turns, and the feeder sets the length of a lease from its round. | partly replaced by [the lease tree](lease-tree.md) |
 | [Short leases](short-leases.md) | Renewals travel with the feed of changes, so a lease can be as short as 100 ms. | partly replaced by [one control loop](one-control-loop.md) |
 | [Keeping `--lease`](fixed-leases.md) | A fixed lease stays as an option, and is not the default. | stands |
-| [Renewing in turn](renewing-in-turn.md) | A cache that asks the nodes directly asks one at a time. | stands |
+| [Renewing in turn](renewing-in-turn.md) | A cache that asks the nodes directly asks one at a time. | replaced by [the lease tree](lease-tree.md) |
 | [Pacing](pacing.md) | A feeder sent each range to all its subscribers at once, and then paused. | replaced by [one control loop](one-control-loop.md) |
 | [Overload](overload.md) | Caches asked overloaded nodes less often, and the nodes slowed their feeds and writers. | partly replaced by [one control loop](one-control-loop.md) |
-| [Reports](reports.md) | A cache reports only to its feeder, which passes reports on in bulk. | stands |
+| [Reports](reports.md) | A cache reports only to its feeder, which passes reports on in bulk. | replaced by [the lease tree](lease-tree.md) |
 | [Bursts](bursts.md) | Changes travel as sorted ids, and a large range is applied on a spare thread, which lets others go first. | stands |
 | [The cost of waking a cache](waking.md) | Vouches have a thread of their own, and each wake-up of a cache is made cheaper. | stands |
 | [Packet loss](packet-loss.md) | Links retransmit after 20 ms, and a slow dial is raced by a second. | stands |
 | [History by eras](history-by-eras.md) | The log's running hash moves on only when the log's author changes. | stands |
 | [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | replaced |
-| [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
+| [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | built, in [the lease tree](lease-tree.md) |
 | [The relay's runtime](relay-runtime.md) | A thread with its own epoll gives the turns, whichever thread has news sends it on, and each server gets one share of the bandwidth. | stands |
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | checked, and not built |
 
@@ -41,8 +42,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | page | decision | status |
 | --- | --- | --- |
 | [Which caches are late](fencing.md) | A cache is late only compared with its peers. | partly replaced by [suppression in proportion](suppression.md) |
-| [Suppression in proportion](suppression.md) | An outage is charged what it cost the writers. | stands |
-| [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | stands |
+| [Suppression in proportion](suppression.md) | An outage is charged what it cost the writers. | replaced by [the lease tree](lease-tree.md) |
+| [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | partly replaced by [the lease tree](lease-tree.md) |
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |

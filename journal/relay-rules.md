@@ -2,7 +2,7 @@
 
 **Decision.** A relay that trusts its clock follows T1 to T8 below. One that trusts no clock also needs T9 to T11, of which the last two were not in the plan.
 
-**Status: checked in [a model](../lab/models/src/relays.rs), and not built.**
+**Status: checked in [a model](../lab/models/src/relays.rs), and built as [the lease tree](lease-tree.md), with T9 to T11.**
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Suppression in proportion
 
 **Decision.** A server's outage is charged for as long as it made writes wait. Outages add up only if they are so close together that withholding the
-server's leases would have spared the writers the next one. [docs/policy.md](../docs/policy.md#why-a-server-is-fenced-or-suppressed) has the rules.
+server's leases would have spared the writers the next one. docs/policy.md has the rules.
 
 **Status: stands.** It replaces the flap damping of [fencing.md](fencing.md), whose definition of lateness still holds.
 

@@ -81,8 +81,8 @@ A million seeds have not been run. A seed of all three scenes takes about 160 ms
 | `foundings` | `be08a0ac` | 0 to 43,499 | none failed. The next batch stopped at 45805. |
 | `pauses` | with the allowance of 60 ms | 100,000 to 122,999 | none failed |
 
-## Still open
+## The emptied node
 
-Seed 45805 of `foundings` gives a stale answer. An old node loses its disk, and a cache carries it the record of the restore. Until that node has caught up it has no history of its own,
-so it shows the record to nobody. The other old nodes return meanwhile, and serve a cache that reaches no new node. Both could reach a holder of the record, so the judge does not excuse them.
-To show every record would let one stray disk stop all servers, so there is no fix yet. The test is `known_issue_an_emptied_old_node_passes_no_record_on_until_it_has_caught_up`.
+Seed 45805 of `foundings` gave a stale answer. An old node loses its disk, and a cache carries it the record of the restore. Until that node had caught up it had no history of its own,
+so it showed the record to nobody. The other old nodes returned meanwhile, and served a cache that reached no new node.
+To show every record would let one stray disk stop all servers. Since [the lease tree](lease-tree.md), whoever asks names its history, and is shown only the records that replace that one.

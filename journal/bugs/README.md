@@ -266,7 +266,7 @@ A promise about time or recovery was broken.
 | [A `revoke_all` of a subject in millions of groups holds the log for too long](offboarding_from_millions_of_groups.md) | **open** |
 | [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |
 | [With a bare majority, a clock that the log shows to be wrong still delays expiries and renewals](clock_before_the_log_counts.md) | mended |
-| [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | **open** |
+| [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | mended |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |
 | [Two faults were enough to get a server suppressed](two_faults_suppress.md) | mended |
 | [A node that had missed an election suppressed servers that had never failed](thawed_node_suppresses_servers.md) | mended |
@@ -279,7 +279,7 @@ A promise about time or recovery was broken.
 | [One hostile server can keep healthy ones from loading or catching up](one_server_fills_a_nodes_link.md) | fixed |
 | [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | fixed |
 | [A new agent went back to other servers after one had spoilt its first download](spoilt_first_download_is_shared_again.md) | mended |
-| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
+| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | mended |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |

@@ -1,6 +1,6 @@
 # A burst to 9,600 caches on a slow network has held writes for over 2 s
 
-State: open.
+State: mended by [the lease tree](../lease-tree.md), in which each relay sends the burst to its own caches. The tests are `a_burst_to_9600_caches_on_a_slow_network_holds_a_write_for_well_under_2_s` and `a_burst_that_takes_a_relay_2_s_holds_a_write_for_less`, in virtual time. The rest of this page is from before.
 
 **How it showed.** With [9,600 caches](../runs/release-0.1.md#on-106-machines), a burst of 20,000 revocations took up to 2.2 s, and small writes waited as long, against promise 5. That was measured before `2b091fcb`, and not since.
 The refusals of the same runs were [another bug](tcp_timeouts_suppress.md).

@@ -4,7 +4,7 @@ State: mended.
 
 **How it showed.** In 2 of [9 runs with 1,200 agents](../runs/release-0.1.md#the-two-builds-in-turns), healthy servers refused 1,709 and 4,875 of 120 million checks, against promise 16.
 
-**Cause.** The refusals are almost surely [suppressions](../../docs/policy.md#why-a-server-is-fenced-or-suppressed) of single servers. Each server made 1,667 checks a second, and the first 1 s of a lapse is the grace period.
+**Cause.** The refusals are almost surely [suppressions](../suppression.md) of single servers. Each server made 1,667 checks a second, and the first 1 s of a lapse is the grace period.
 So a suppression of 2 s, for lateness, refuses about 1,700 checks, and one of 4 s, for outages, about 4,900. The four runs of both builds that refused anything refused 1,709, 3,412, 4,875 and 9,749, which is one or two of either.
 The record of one run names a suppressed cache, on a machine with 1,309 TCP timeouts. The other three are inferred.
 

@@ -56,7 +56,7 @@ pub struct Head {
 }
 
 /// The net effect of a stretch of the log. It takes a copy at any position within the stretch to
-/// its end, so one encoding serves every cache, whichever feeder or snapshot it came from.
+/// its end, so one encoding serves every cache, whichever relay or snapshot it came from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
     /// The stretch.

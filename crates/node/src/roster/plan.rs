@@ -1,7 +1,7 @@
 //! Decides the next step of a roster change or a drain, from a view of the cluster (R3).
 //!
 //! Nothing is remembered between steps, so any node can take over at any point. None of this bears
-//! on a right answer, which R1 and R2 see to. It is what keeps checks from being refused, and
+//! on a right answer, which R1 and T4 see to. It is what keeps checks from being refused, and
 //! the audit trail from leaving with a node.
 
 use std::collections::{BTreeMap, BTreeSet};

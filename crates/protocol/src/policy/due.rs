@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use super::weighted_median;
 use crate::timeline::Timeline;
-use crate::{MAX_LEASE, Moment, Position};
+use crate::{GRACE_PERIOD, MAX_LEASE, Moment, Position};
 
 /// That gives a burst of 20,000 revocations about 640 ms.
 const BYTES_A_SECOND: u64 = 125_000;
+
+const LEASE_IN_A_BURST: Duration = Duration::from_millis(500);
 
 /// What has fallen due at one grantor, and when.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,7 @@ pub(crate) struct Due {
     by_size: Timeline,
     /// When the slowest holder that is waited for will have all that has been weighed.
     taken_in_at: Moment,
+    weighed: Position,
     by_peers: Position,
     demanded: Timeline,
     floor: Position,
@@ -31,6 +34,7 @@ impl Due {
         let takes = Duration::from_micros(bytes.saturating_mul(1_000_000) / BYTES_A_SECOND);
         self.taken_in_at = (self.taken_in_at.max(now) + takes).min(now + MAX_LEASE);
         self.by_size.raise(now, self.taken_in_at, upto);
+        self.weighed = upto;
     }
 
     /// Each vote is how far some servers have got, and how many they are.
@@ -46,7 +50,18 @@ impl Due {
             self.floor = self.floor.max(due).max(least);
             self.demanded.raise(now, now, self.floor);
         }
+        // What the holders have taken in sooner keeps no later entry from falling due.
+        if self.floor >= self.weighed && self.taken_in_at > now {
+            self.taken_in_at = now;
+            self.by_size = Timeline::default();
+        }
         self.floor
+    }
+
+    /// The least length of a lease while a very large range is on its way. If a lease lapsed, the range could
+    /// come into force, and the holder's checks would have to wait for all of it.
+    pub(crate) fn least_lease(&self, now: Moment) -> Duration {
+        self.taken_in_at.since(now + GRACE_PERIOD).min(LEASE_IN_A_BURST)
     }
 
     /// P2: whether a holder that has `applied` this much lacks what was due a whole `lease` ago.

@@ -365,16 +365,13 @@ impl Homes {
         let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();
         let home = self.stay.as_ref().map(|stay| stay.contact);
         let order = |&(index, it): &(usize, &Contact)| {
-            let trust = if home == Some(index) {
-                (has_failed, has_failed)
-            } else {
-                (false, now < it.shunned_until)
-            };
+            let is_home = home == Some(index);
+            let has_failed = (is_home && has_failed, it.lacks_log);
+            let shunned_until = if is_home { now } else { it.shunned_until.max(now) };
             let fitness = (it.is_silent(now), it.readiness.max(Readiness::Reluctant));
             let is_far = it.distance.get() > 2 * nearest + NEARBY;
             let is_elsewhere = self.has_site && it.is_node();
-            let shunned_until = if trust.1 { it.shunned_until } else { now };
-            (fitness, trust, is_elsewhere, is_far, it.readiness, shunned_until, it.rank)
+            (fitness, has_failed, is_elsewhere, is_far, shunned_until, it.readiness, it.rank)
         };
         let eligible = self.contacts.iter().enumerate().filter(|(_, it)| is_eligible(it));
         eligible.min_by_key(order).map(|(index, _)| index)

@@ -196,3 +196,18 @@ fn a_relay_that_starts_again_from_a_new_head_never_reports_for_what_it_granted_b
     assert!(world.relays[site[0]].upstream.head().is_some());
     assert!(world.write() >= ms(400));
 }
+
+#[test]
+fn a_stall_of_a_distant_sites_last_relay_keeps_its_caches_at_the_nodes_no_longer_than_it_lasts() {
+    let mut world = World::new(3);
+    let site = world.add_site(1, ms(85));
+    world.add_caches(3, &site);
+    world.add_caches(6, &[]);
+    world.settle();
+    world.freeze([At::Relay(site[0])]);
+    world.run(ms(60));
+    world.release();
+    world.settle_for(ms(400));
+    world.keep_writing(ms(10), ms(3_000));
+    assert_eq!(world.longest_lapse(0..3), Duration::ZERO);
+}

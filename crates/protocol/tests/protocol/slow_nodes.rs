@@ -13,8 +13,9 @@ use crate::world::{ms, node};
 fn a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers() {
     let mut world = fleet(30);
     world.tell_relay(0, |upstream, _| upstream.set_slow(true));
+    world.add_caches(30, &[]);
     world.run(ms(20));
-    assert!((0..30).all(|cache| world.home(cache) != 0));
+    assert!((0..60).all(|cache| world.home(cache) != 0));
     world.freeze([1, 2].map(crate::world::At::Relay));
     world.run(ms(500));
     assert!((0..30).all(|cache| world.home(cache) == 0 && world.check(cache).is_some()));

@@ -184,3 +184,23 @@ fn a_cache_that_is_heard_and_hears_nothing_delays_writes_by_one_lease() {
         assert!(wait <= SHORTEST + ms(60), "{wait:?} beside {peers} others");
     }
 }
+
+#[test]
+fn a_stall_in_the_midst_of_the_largest_range_makes_no_check_wait_for_the_rest() {
+    for trusts_clock in [true, false] {
+        let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
+        world.add_caches(1, &[]);
+        world.settle();
+        world.caches[0].apply_takes = ms(1_200);
+        let largest = world.commit(100 * BURST);
+        world.run(ms(100));
+        world.freeze([At::Cache(0)]);
+        world.run(ms(200));
+        world.release();
+        world.wait_for(largest);
+        assert_eq!(world.longest_lapse([0]), Duration::ZERO);
+        world.caches[0].apply_takes = Duration::ZERO;
+        world.run(ms(600));
+        assert_eq!(world.caches[0].replica.lease(), SHORTEST);
+    }
+}

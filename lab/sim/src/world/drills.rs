@@ -40,8 +40,8 @@ type Outcome = Result<Option<Count>, crate::Violation>;
 impl<M: Model> World<M> {
     pub(super) fn drill(&mut self, drill: Drill) -> Verdict {
         // Nobody is to load again for being a few seconds behind.
-self.env.window = usize::MAX;
-self.run_for(FORGOTTEN)?;
+        self.env.window = usize::MAX;
+        self.run_for(FORGOTTEN)?;
         self.become_well(READMISSION)?;
         self.env.weather.write_gap = ms(80);
         self.run_for(Weather::CALM.write_gap)?;
@@ -198,7 +198,11 @@ self.run_for(FORGOTTEN)?;
         self.run_for(LEFT_WITHIN)?;
         self.servers[cache.0].crash();
         self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
-        let is_followed = |it: &Self| it.servers.iter().any(|server| server.home() == Some(slow) && server.host.has_lease_at(it.env.now));
+        let is_followed = |it: &Self| {
+            it.servers
+                .iter()
+                .any(|server| server.home() == Some(slow) && server.host.has_lease_at(it.env.now))
+        };
         let followed = self.run_until(3 * WATCH, is_followed)?;
         require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
         self.delay(slow.party(), Duration::ZERO, false);
@@ -225,7 +229,7 @@ self.run_for(FORGOTTEN)?;
         // The servers of a site that had one relay turn to the nodes, and each check waits a round trip.
         let lapse = ms(25) + 3 * self.prompt();
         self.watch_lapses(&[], 2 * WATCH, self.longest_relay_lease(), lapse)?;
-self.watch_lapses(&[], WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
+        self.watch_lapses(&[], WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
         Ok(Some(Count::DeadRelaysLeft))
     }
 

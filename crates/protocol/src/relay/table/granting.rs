@@ -45,10 +45,14 @@ impl Table {
         let mut terms = Terms { length: Duration::ZERO, floor: Position::ZERO };
         if let Want::Lease { length, least, .. } = asked.want {
             let allowed = self.limits.length(length, least, asked.health.has_fixed_lease);
+            let tolerated = self.limits.tolerated_lag(allowed, least);
+            let is_adaptive = !asked.health.has_fixed_lease;
+            let allowed =
+                if is_adaptive { allowed.max(self.due.least_lease(now.raw)) } else { allowed };
             let about = &mut self.caches.book[last.row].about;
             (about.asked, about.lease) = (length, allowed);
             // Such a lease must also last for the time that its request is held, and cannot be added to.
-            let is_held_within = !self.trusts_clock && !asked.health.has_fixed_lease;
+            let is_held_within = !self.trusts_clock && is_adaptive;
             let held = if is_held_within {
                 self.limits.next_turn(allowed) + self.news.round_trip
             } else {
@@ -56,7 +60,6 @@ impl Table {
             };
             let needed = (allowed + held + asked.health.clock.allowance()).min(MAX_CACHE_LEASE);
             self.longest.note(now.raw, needed);
-            let tolerated = self.limits.tolerated_lag(allowed, least);
             if !self.due.is_behind(asked.arrived, last.applied, tolerated) {
                 terms.length = needed;
             }
