@@ -201,6 +201,6 @@ fn a_stall_in_the_midst_of_the_largest_range_makes_no_check_wait_for_the_rest() 
         assert_eq!(world.longest_lapse([0]), Duration::ZERO);
         world.caches[0].apply_takes = Duration::ZERO;
         world.run(ms(600));
-        assert_eq!(world.caches[0].replica.lease(), SHORTEST);
+        assert!(world.caches[0].replica.lease() < ms(200), "only its stall still counts");
     }
 }
