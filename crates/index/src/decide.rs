@@ -75,6 +75,10 @@ fn relates(
     if *spent > MAX_SPENT {
         return Err(Unanswerable::TooComplex.into());
     }
+    if let Some(parents) = scope.parents() {
+        *spent += parents.len();
+        return allows_under(state, question, parents);
+    }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
     let tuple = tuple.or_else(|_| parse_known(state, question))?;
     if state.has_departures() {
@@ -82,6 +86,17 @@ fn relates(
         return relate::check_and_count(&view, scope, tuple, &mut (), spent);
     }
     relate::check_and_count(&state, scope, tuple, &mut (), spent)
+}
+
+/// Whether a question about grants is allowed, if its resource also has these `parents`.
+#[inline(never)]
+fn allows_under(state: State, question: &Question, parents: &[String]) -> Result<bool, Stop> {
+    for resource in [question.resource].into_iter().chain(parents.iter().map(String::as_str)) {
+        if allows(state, &Question::new(question.subject, question.action, resource), &mut 0)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 #[cold]

@@ -71,6 +71,7 @@ pub use region::custody::check_place;
 pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
 pub use region::place::{close_abandoned, is_abandoned};
+pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]
 pub use scheduling::{UsualPriority, prefer_long_slices};
 pub use snapshot::{no_room_for, read_snapshot};

@@ -7,12 +7,14 @@
 //! 3. Plain [`groups`] are collected once, upwards from the user, and intersected. A [`sieve`] does
 //!    as much for other relations that only list users.
 //! 4. A tuple that is found counts only as far as its [`conditions`] hold, and it is no tombstone.
+//! 5. A step that needs a supplied link, which the check did not bring, fails as a condition can.
 //!
-//! It does not recurse, and allocates only for a condition, for contextual tuples, or for a circuit
+//! It does not recurse, and allocates only for a condition, for tuples that are given, or for a circuit
 //! of hundreds of gates. It reads only through a [`Source`], and tells a [`Recorder`] what it does.
 
 mod circuit;
 mod conditions;
+pub(crate) mod filter;
 mod groups;
 mod machine;
 mod overlay;
@@ -25,7 +27,7 @@ mod truth;
 mod visited;
 
 pub use inforce_model::Unanswerable;
-use inforce_model::{ContextualTuple, Given, Step, Tuple};
+use inforce_model::{Given, Step, Tuple};
 
 pub use self::circuit::GateId;
 use self::conditions::Conditions;
@@ -51,7 +53,7 @@ pub struct Scope<'a> {
     pub store: &'a str,
     /// The id of one of its models. By default, the newest.
     pub model: Option<&'a str>,
-    /// The check's context and its contextual tuples.
+    /// The check's context, contextual tuples and links.
     pub given: Option<&'a Given>,
 }
 
@@ -61,9 +63,23 @@ impl<'a> Scope<'a> {
         Self { store, model: None, given: None }
     }
 
+    /// No store, but grants: the resource has the `parents` that are `given`, of which there must
+    /// be some.
+    pub const fn of_grants(given: &'a Given) -> Self {
+        Self { store: "", model: None, given: Some(given) }
+    }
+
+    /// Those parents, if this is such a scope.
     #[inline]
-    fn contextual_tuples(self) -> &'a [ContextualTuple] {
-        self.given.map_or(&[], |given| &given.contextual_tuples)
+    pub fn parents(self) -> Option<&'a [String]> {
+        let parents = &self.given.filter(|_| self.store.is_empty())?.parents;
+        (!parents.is_empty()).then_some(parents)
+    }
+
+    /// What is given, if that has tuples or links.
+    #[inline]
+    fn overlaid(self) -> Option<&'a Given> {
+        self.given.filter(|it| !it.contextual_tuples.is_empty() || !it.links.is_empty())
     }
 }
 
@@ -165,11 +181,11 @@ pub(crate) fn check_and_count<S: Source>(
     recorder: &mut impl Recorder,
     spent: &mut usize,
 ) -> Result<bool, Stop> {
-    if scope.contextual_tuples().is_empty() {
-        evaluate(source, scope, question, recorder, spent)
-    } else {
-        evaluate(&Overlay::new(source, scope)?, scope, question, recorder, spent)
-    }
+    let Some(given) = scope.overlaid() else {
+        return evaluate(source, scope, question, recorder, spent);
+    };
+    *spent += given.links.len();
+    evaluate(&Overlay::new(source, scope)?, scope, question, recorder, spent)
 }
 
 /// Apart, so that the stack holds one machine and not one for each kind of source.

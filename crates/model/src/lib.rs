@@ -7,6 +7,7 @@
 #[cfg(feature = "compiler")]
 mod compiler;
 mod condition;
+pub mod filter;
 mod given;
 mod known;
 mod step;
@@ -22,8 +23,9 @@ pub use condition::{Condition, Kind, Parameter, Type};
 #[cfg(feature = "json")]
 pub use given::canonical_json;
 pub use given::{
-    Context, ContextualTuple, Given, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, TupleCondition,
+    Context, ContextualTuple, Given, Links, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, MAX_LINKS,
+    TupleCondition,
 };
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD, spellings};
-pub use unanswerable::{MAX_DEPTH, Unanswerable};
+pub use unanswerable::{ColumnFault, MAX_DEPTH, Unanswerable};

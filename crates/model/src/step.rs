@@ -48,6 +48,19 @@ impl Step {
         self
     }
 
+    /// The label whose tuples it reads for a user of this `kind`, if it reads any.
+    pub const fn label_for(self, user_kind: u32) -> Option<u32> {
+        match self {
+            Self::Direct { label, kind } | Self::Wildcard { label, kind } if kind == user_kind => {
+                Some(label)
+            }
+            Self::Userset { label, .. } | Self::Groups { label, .. } | Self::From { label, .. } => {
+                Some(label)
+            }
+            _ => None,
+        }
+    }
+
     /// Where its operands end, if it is an operator.
     #[inline]
     pub const fn end(self) -> Option<u32> {

@@ -1,6 +1,7 @@
 //! Why a check under a model can have no answer, and the limits that it must stay within.
 
-use crate::{Malformed, Parameter};
+use crate::filter::{MAX_COLUMNS, MAX_IDS, MAX_READS};
+use crate::{MAX_LINKS, Malformed, Parameter};
 
 /// A check may not follow this many usersets and links in a row. It is OpenFGA's default too.
 pub const MAX_DEPTH: u8 = 25;
@@ -39,6 +40,45 @@ pub enum Unanswerable {
         "the check meets a condition, and this program was built without the feature `conditions`"
     )]
     NoConditions,
+    #[error(
+        "this depends on `{0}`, which the application supplies: give its link, or a column for each kind of its users"
+    )]
+    MissingLink(Parameter),
+    #[error(
+        "the link `{0}` is misspelled, or names a wildcard or what the model would not admit, or there are over {MAX_LINKS} links"
+    )]
+    InvalidLink(Parameter),
+    #[error("the column `{0}` {1}")]
+    InvalidColumn(Parameter, ColumnFault),
+    #[error(
+        "the filter needs over {MAX_IDS} ids or {MAX_READS} reads, and none is cut short; a column for the rows' parent would shorten it"
+    )]
+    FilterTooLarge,
+}
+
+/// What is wrong with a column of a filter's question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages explain them")]
+pub enum ColumnFault {
+    #[error(
+        "must be one of at most {MAX_COLUMNS}, named by up to 63 letters, digits and underscores, and not `id`"
+    )]
+    Name,
+    #[error(
+        "must `link` a relation of its object that takes tuples, and that no contextual tuple has"
+    )]
+    Link,
+    #[error("links a relation that admits a wildcard or demands a condition")]
+    NotPlain,
+    #[error(
+        "needs as its `kind` one of the kinds of user that its relation admits, or for grants a prefix"
+    )]
+    Kind,
+    #[error("must go `via` another column, which is not `many` and does not lead back to it")]
+    Via,
+    /// A neighbour says no more than this.
+    #[error("does not fit the model")]
+    Unknown,
 }
 
 impl Unanswerable {
@@ -53,13 +93,16 @@ impl Unanswerable {
             Self::NoModel => "no_model",
             Self::UnknownRelation => "unknown_relation",
             Self::UnknownUser => "unknown_user",
-            Self::TooComplex => "too_complex",
+            Self::TooComplex | Self::FilterTooLarge => "too_complex",
             Self::MissingParameter(_) => "missing_parameter",
             Self::MistypedParameter(_) => "mistyped_parameter",
             Self::UndeclaredParameter(_) => "undeclared_parameter",
             Self::ConditionFailed => "condition_failed",
             Self::InvalidTuple => "invalid_tuple",
             Self::NoConditions => "no_conditions",
+            Self::MissingLink(_) => "missing_link",
+            Self::InvalidLink(_) => "invalid_link",
+            Self::InvalidColumn(..) => "invalid_column",
         }
     }
 
@@ -68,6 +111,9 @@ impl Unanswerable {
         match self {
             Self::MissingParameter(it)
             | Self::MistypedParameter(it)
+            | Self::MissingLink(it)
+            | Self::InvalidLink(it)
+            | Self::InvalidColumn(it, _)
             | Self::UndeclaredParameter(it) => {
                 format!("{} {it}", self.code())
             }
@@ -94,6 +140,9 @@ impl Unanswerable {
             Self::ConditionFailed,
             Self::InvalidTuple,
             Self::NoConditions,
+            Self::MissingLink(Parameter::new(parameter)),
+            Self::InvalidLink(Parameter::new(parameter)),
+            Self::InvalidColumn(Parameter::new(parameter), ColumnFault::Unknown),
         ];
         all.into_iter().find(|it| it.code() == code)
     }

@@ -70,7 +70,28 @@ impl<'a> Conditions<'a> {
         if self.model.uses.conditions { self.judge(source, tuple) } else { Ok(Truth::Yes) }
     }
 
-    /// Why a condition was last [`Truth::Failed`].
+    /// Whether the store has any supplied label.
+    #[inline]
+    pub(super) fn may_lack_links(&self) -> bool {
+        self.model.uses.supplied_links
+    }
+
+    /// Whether `label` is supplied, and the check has not brought its tuples on `object`.
+    #[inline(never)]
+    pub(super) fn lacks(
+        &mut self,
+        source: &impl Source,
+        label: Id,
+        object: Id,
+    ) -> Result<bool, Damaged> {
+        let lacks = !source.has_links(label, object) && plan::is_supplied(source, label)?;
+        if lacks {
+            self.failure = Some(plan::missing_link(source, label)?);
+        }
+        Ok(lacks)
+    }
+
+    /// Why a condition or a link was last [`Truth::Failed`].
     pub(super) fn failure(&self) -> Unanswerable {
         self.failure.unwrap_or(Unanswerable::TooComplex)
     }
@@ -138,7 +159,7 @@ pub(super) fn admits(
     Ok(condition.is_some_and(|it| engine::fits(Condition(&it), context)))
 }
 
-fn admits_bare(source: &impl Source, model: Chosen, label: Id) -> Result<bool, Damaged> {
+pub(super) fn admits_bare(source: &impl Source, model: Chosen, label: Id) -> Result<bool, Damaged> {
     Ok(source.find(Space::Action, &plan::demand_name(model.number, label))?.is_none())
 }
 

@@ -28,6 +28,8 @@ pub(super) struct Groups {
     ways_in: ArrayVec<Option<Edge>, MAX_GROUPS>,
     collections: ArrayVec<Collection, MAX_DEFINITIONS>,
     pub(super) reads: usize,
+    /// Whether the store has a supplied label. Only a walk down can notice that its links are missing.
+    may_lack_links: bool,
 }
 
 /// The groups of one definition.
@@ -40,12 +42,13 @@ struct Collection {
 
 impl Groups {
     #[inline]
-    pub(super) fn new() -> Self {
+    pub(super) fn new(may_lack_links: bool) -> Self {
         Self {
             ids: ArrayVec::new(),
             ways_in: ArrayVec::new(),
             collections: ArrayVec::new(),
             reads: 0,
+            may_lack_links,
         }
     }
 
@@ -112,6 +115,9 @@ struct Collector<'a, S> {
 
 impl<S: Source> Collector<'_, S> {
     fn run(mut self, user: Asker<S::Record>, definition: Id) -> Result<bool, Damaged> {
+        if self.groups.may_lack_links && self.is_supplied(definition)? {
+            return Ok(false);
+        }
         let Some(record) = user.record else { return Ok(true) };
         let steps = (definition, self.source.record(Space::Action, definition)?);
         let mut fits = user.kind != definition || self.add(user.id, None);
@@ -143,6 +149,18 @@ impl<S: Source> Collector<'_, S> {
             next += 1;
         }
         Ok(fits)
+    }
+
+    /// A relation's labels are all supplied, or none is. A plain group's first leaf reads one.
+    #[inline(never)]
+    fn is_supplied(&self, definition: Id) -> Result<bool, Damaged> {
+        let steps = (definition, self.source.record(Space::Action, definition)?);
+        match plan::step(self.source, steps, 1)? {
+            Step::Direct { label, .. } | Step::Userset { label, .. } => {
+                plan::is_supplied(self.source, Id(label))
+            }
+            _ => Err(Damaged),
+        }
     }
 
     fn add_all(&mut self, record: S::Record, mut from: Edge) -> Result<bool, Damaged> {

@@ -102,6 +102,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     ) -> Self {
         Self {
             source,
+            groups: Groups::new(conditions.may_lack_links()),
             conditions,
             user,
             circuit: Circuit::new(recorder),
@@ -110,7 +111,6 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             leads: SmallVec::new(),
             work: 0,
             followed: 0,
-            groups: Groups::new(),
             sieves: ArrayVec::new(),
             sieveless: None,
             records: Records::new(source),
@@ -267,6 +267,10 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         let height = self.frames.len();
         self.frames[height - 1] =
             Frame { current, next: step.end().unwrap_or(current + 1), ..frame };
+        if self.conditions.may_lack_links() && self.lacks_link(step, goal.object)? {
+            self.found(gate, None, Truth::Failed);
+            return Ok(());
+        }
         let first = |relation, label| Edge::link(relation, goal.object, Id(label));
         let lead = |target| Lead {
             gate,
@@ -310,6 +314,13 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
             }
         }
         Ok(())
+    }
+
+    /// Whether `step` would read tuples of `object` that only the check could have brought.
+    #[inline(never)]
+    fn lacks_link(&mut self, step: Step, object: Id) -> Result<bool, Damaged> {
+        let label = step.label_for(self.user.kind.0);
+        label.map_or(Ok(false), |label| self.conditions.lacks(self.source, Id(label), object))
     }
 
     /// Queues the tuples from `first` on, unless there are none, or the first already decides.
@@ -408,9 +419,15 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     #[cold]
     fn sift(&mut self, target: Id, first: Edge) -> Result<Option<Edge>, Damaged> {
         let mut next = self.records.tuple_from(first)?;
-        let Self { sieves, records, user, work, .. } = self;
+        let Self { source, conditions, sieves, records, user, work, .. } = self;
         if !sieves.is_full() && sieves.iter().all(|it| it.0 != target) {
-            sieves.push((target, Sieve::of(records, target, user.kind)?));
+            let mut sieve = Sieve::of(records, target, user.kind)?;
+            if conditions.may_lack_links()
+                && sieve.as_ref().map_or(Ok(false), |it| it.may_miss(*source))?
+            {
+                sieve = None;
+            }
+            sieves.push((target, sieve));
         }
         let Some((_, Some(sieve))) = sieves.iter().find(|it| it.0 == target) else {
             self.sieveless = Some(target);

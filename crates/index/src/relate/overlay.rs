@@ -1,56 +1,110 @@
-//! A source with the contextual tuples of one check laid over it.
+//! A source with the contextual tuples and the links of one question laid over it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use inforce_model::{ContextualTuple, MAX_CONTEXTUAL_TUPLES, Step, Tuple};
+use inforce_model::{
+    ContextualTuple, MAX_CONTEXTUAL_TUPLES, MAX_LINKS, Object, Parameter, Tuple, WILDCARD,
+};
 
 use super::conditions::{Terms, admits};
 use super::plan::{self, Chosen};
 use super::{Scope, Source, Stop, Unanswerable};
 use crate::{Damaged, Edge, Id, Relation, Space};
 
-/// It has each contextual tuple at its home, in its mirror and in reverse.
+/// It has each tuple that is given at its home, in its mirror and in reverse.
 pub struct Overlay<'a, S> {
     below: &'a S,
-    /// The subjects that only contextual tuples mention. Their ids start at [`Id::LIMIT`].
+    /// The subjects that only those tuples mention. Their ids start at [`Id::LIMIT`].
     strangers: Vec<String>,
     added: BTreeMap<Edge, Option<Terms>>,
     edges: BTreeSet<Edge>,
+    /// The labels and objects whose stored tuples give way to links.
+    linked: BTreeSet<(Id, Id)>,
 }
 
 impl<'a, S: Source> Overlay<'a, S> {
-    /// Fails unless the model would admit every contextual tuple of `scope` in a write.
+    /// Fails unless the model would admit every contextual tuple and link of `scope` in a write.
     pub fn new(below: &'a S, scope: Scope<'_>) -> Result<Self, Stop> {
         let mut overlay = Self {
             below,
             strangers: Default::default(),
             added: Default::default(),
             edges: Default::default(),
+            linked: Default::default(),
         };
         let model = plan::choose(below, scope)?;
-        let tuples = scope.contextual_tuples();
-        if tuples.len() > MAX_CONTEXTUAL_TUPLES {
+        let Some(given) = scope.given else { return Ok(overlay) };
+        if given.contextual_tuples.len() > MAX_CONTEXTUAL_TUPLES {
             return Err(Unanswerable::InvalidTuple.into());
         }
         let store = plan::store_id(below, model)?;
-        for tuple in tuples {
-            overlay.add(&store, model, tuple)?.ok_or(Unanswerable::InvalidTuple)?;
+        for tuple in &given.contextual_tuples {
+            overlay.add_contextual(&store, model, tuple)?.ok_or(Unanswerable::InvalidTuple)?;
+        }
+        let are_few = given.links.len() <= MAX_LINKS;
+        for (relation, users) in given.links.iter() {
+            let linked = if are_few { overlay.link(&store, model, relation, users)? } else { None };
+            linked.ok_or_else(|| Unanswerable::InvalidLink(Parameter::new(relation)))?;
         }
         Ok(overlay)
     }
 
-    fn add(
+    fn add_contextual(
         &mut self,
         store: &str,
         model: Chosen,
         ContextualTuple { user, relation, object, condition }: &ContextualTuple,
     ) -> Result<Option<()>, Damaged> {
         let Ok(tuple) = Tuple::parse(user, relation, object) else { return Ok(None) };
-        let Some(label) = self.label(store, model, tuple)? else { return Ok(None) };
+        let labels = self.labels(model, tuple.object, relation)?;
+        let Some(label) = self.label(store, tuple, &labels)? else { return Ok(None) };
         // A space in the name would pass the rest of it off as the context.
         let is_misnamed = condition.as_ref().is_some_and(|it| it.name.contains(' '));
-        let terms = condition.as_ref().map(|it| Terms::new(&it.name, &it.context));
-        if is_misnamed || !admits(self.below, model, label, terms.as_ref())? {
+        if is_misnamed || (model.uses.supplied_links && plan::is_supplied(self.below, label)?) {
+            return Ok(None);
+        }
+        self.add(
+            model,
+            tuple,
+            label,
+            condition.as_ref().map(|it| Terms::new(&it.name, &it.context)),
+        )
+    }
+
+    /// Makes `users` all that there are in `spelled`, which is `type:id#relation`.
+    fn link(
+        &mut self,
+        store: &str,
+        model: Chosen,
+        spelled: &str,
+        users: &[String],
+    ) -> Result<Option<()>, Damaged> {
+        let Some((name, relation)) = spelled.rsplit_once('#') else { return Ok(None) };
+        let Some(object) = Object::parse(name).filter(|it| it.id != WILDCARD) else {
+            return Ok(None);
+        };
+        let labels = self.labels(model, object, relation)?;
+        let id = self.id(&object.subject())?;
+        self.linked.extend(labels.iter().map(|&label| (label, id)));
+        for user in users {
+            let is_known =
+                |name: &str| matches!(self.below.find(Space::Subject, name), Ok(Some(_)));
+            let tuple = Tuple::parse_known([user, relation, name], &is_known).ok();
+            let Some(tuple) = tuple.filter(|it| !it.user.is_wildcard()) else { return Ok(None) };
+            let Some(label) = self.label(store, tuple, &labels)? else { return Ok(None) };
+            let Some(()) = self.add(model, tuple, label, None)? else { return Ok(None) };
+        }
+        Ok((!labels.is_empty()).then_some(()))
+    }
+
+    fn add(
+        &mut self,
+        model: Chosen,
+        tuple: Tuple<'_>,
+        label: Id,
+        terms: Option<Terms>,
+    ) -> Result<Option<()>, Damaged> {
+        if !admits(self.below, model, label, terms.as_ref())? {
             return Ok(None);
         }
         let (relation, [from, to]) = Relation::home_of(tuple);
@@ -60,23 +114,22 @@ impl<'a, S: Source> Overlay<'a, S> {
         Ok(self.added.insert(edge, terms.clone()).is_none_or(|other| other == terms).then_some(()))
     }
 
-    /// The tuple's label, if a step of its relation reads it.
-    fn label(&self, store: &str, model: Chosen, tuple: Tuple<'_>) -> Result<Option<Id>, Damaged> {
+    /// The labels that `model` admits in one relation of `object`.
+    fn labels(
+        &self,
+        model: Chosen,
+        object: Object<'_>,
+        relation: &str,
+    ) -> Result<Vec<Id>, Damaged> {
+        let definition = plan::definition(self.below, model.number, object.kind, Some(relation))?;
+        let steps = definition.map(|it| plan::assignments(self.below, it)).transpose()?;
+        Ok(steps.into_iter().flatten().map(|(label, _)| label).collect())
+    }
+
+    /// The tuple's label, if it is one of those that are `admitted`.
+    fn label(&self, store: &str, tuple: Tuple<'_>, admitted: &[Id]) -> Result<Option<Id>, Damaged> {
         let label = self.below.find(Space::Action, &plan::label_name(store, &tuple.label()))?;
-        let relation = Some(tuple.relation);
-        let definition = plan::definition(self.below, model.number, tuple.object.kind, relation)?;
-        let (Some((wanted, _)), Some(definition)) = (label, definition) else { return Ok(None) };
-        for nth in 1..plan::step(self.below, definition, 0)?.end().ok_or(Damaged)? {
-            if let Step::Direct { label, .. }
-            | Step::Wildcard { label, .. }
-            | Step::Userset { label, .. }
-            | Step::Groups { label, .. } = plan::step(self.below, definition, nth)?
-                && Id(label) == wanted
-            {
-                return Ok(Some(wanted));
-            }
-        }
-        Ok(None)
+        Ok(label.map(|it| it.0).filter(|label| admitted.contains(label)))
     }
 
     fn id(&mut self, name: &str) -> Result<Id, Damaged> {
@@ -85,26 +138,48 @@ impl<'a, S: Source> Overlay<'a, S> {
             Id(Id::LIMIT + self.strangers.len() as u32 - 1)
         }))
     }
+
+    /// The next stored edge that does not give way to links.
+    fn seek_below(&self, record: S::Record, mut first: Edge) -> Result<Option<Edge>, Damaged> {
+        while let Some(edge) = self.below.seek(record, first)? {
+            let is_at_object = matches!(edge.relation, Relation::Usersets | Relation::Links);
+            let object = if is_at_object { edge.from } else { edge.action };
+            if !edge.relation.holds_tuples() || !self.has_links(edge.to, object) {
+                return Ok(Some(edge));
+            }
+            first = if is_at_object {
+                Edge::link(edge.relation, object, Id(edge.to.0 + 1))
+            } else {
+                Edge { action: Id(object.0 + 1), ..edge }
+            };
+        }
+        Ok(None)
+    }
 }
 
+/// A record below, or else a stranger's place.
+type Record<S> = Result<<S as Source>::Record, usize>;
+
 impl<S: Source> Source for Overlay<'_, S> {
-    /// A stranger has no record below.
-    type Record = Option<S::Record>;
+    type Record = Record<S>;
 
     fn find(&self, space: Space, name: &str) -> Result<Option<(Id, Self::Record)>, Damaged> {
         let stranger = || {
             let place = self.strangers.iter().position(|it| space == Space::Subject && it == name);
-            place.map(|place| (Id(Id::LIMIT + place as u32), None))
+            place.map(|place| (Id(Id::LIMIT + place as u32), Err(place)))
         };
-        Ok(self.below.find(space, name)?.map(|(id, record)| (id, Some(record))).or_else(stranger))
+        Ok(self.below.find(space, name)?.map(|(id, record)| (id, Ok(record))).or_else(stranger))
     }
 
     fn record(&self, space: Space, id: Id) -> Result<Self::Record, Damaged> {
-        (id.0 < Id::LIMIT).then(|| self.below.record(space, id)).transpose()
+        match id.0.checked_sub(Id::LIMIT) {
+            Some(place) => Ok(Err(place as usize)),
+            None => self.below.record(space, id).map(Ok),
+        }
     }
 
     fn seek(&self, record: Self::Record, first: Edge) -> Result<Option<Edge>, Damaged> {
-        let stored = record.map(|record| self.below.seek(record, first)).transpose()?.flatten();
+        let stored = record.map_or(Ok(None), |record| self.seek_below(record, first))?;
         let in_set = |it: &&Edge| (it.relation, it.from) == (first.relation, first.from);
         let added = self.edges.range(first..).next().filter(in_set);
         Ok(stored.into_iter().chain(added.copied()).min())
@@ -112,7 +187,12 @@ impl<S: Source> Source for Overlay<'_, S> {
 
     fn copy_name(&self, record: Self::Record, to: &mut Vec<u8>) {
         to.clear();
-        record.inspect(|&record| self.below.copy_name(record, to));
+        match record {
+            Ok(record) => self.below.copy_name(record, to),
+            Err(place) => {
+                to.extend(self.strangers.get(place).into_iter().flat_map(|it| it.bytes()))
+            }
+        }
     }
 
     fn terms(&self, tuple: Edge) -> Result<Option<Terms>, Damaged> {
@@ -120,17 +200,21 @@ impl<S: Source> Source for Overlay<'_, S> {
     }
 
     fn is_tombstone(&self, home: Self::Record, tuple: Edge) -> Result<bool, Damaged> {
-        let stored = home.filter(|_| !self.added.contains_key(&tuple));
+        let stored = home.ok().filter(|_| !self.added.contains_key(&tuple));
         stored.map_or(Ok(false), |home| self.below.is_tombstone(home, tuple))
     }
 
     fn displaced(&self, tuple: Edge) -> Result<Option<Option<Terms>>, Damaged> {
         let record = self.added.get(&tuple).map(|_| self.record(Space::Subject, tuple.from));
-        match record.transpose()?.flatten() {
-            Some(record) if self.below.seek(record, tuple)? == Some(tuple) => {
+        match record.transpose()? {
+            Some(Ok(record)) if self.below.seek(record, tuple)? == Some(tuple) => {
                 self.below.terms(tuple).map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    fn has_links(&self, label: Id, object: Id) -> bool {
+        self.linked.contains(&(label, object))
     }
 }

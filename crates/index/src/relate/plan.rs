@@ -18,7 +18,7 @@
 //! and they are erased at leisure.
 
 use arrayvec::ArrayString;
-use inforce_model::Step;
+use inforce_model::{Parameter, Step};
 
 use super::{Scope, Source, Stop, Unanswerable, text};
 use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
@@ -148,11 +148,53 @@ pub fn condition(
     text::read(source, &condition_name(model, label, name))
 }
 
-pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
+/// Whether questions must bring the tuples of `label`.
+pub(super) fn is_supplied(source: &impl Source, label: Id) -> Result<bool, Damaged> {
+    let mark = Edge::supplied(label);
+    Ok(source.seek(source.record(Space::Action, label)?, mark)? == Some(mark))
+}
+
+/// The error of a question that needs the tuples of `label`, and has not brought them.
+#[cold]
+pub(super) fn missing_link(source: &impl Source, label: Id) -> Result<Unanswerable, Damaged> {
+    let name = name_of(source, label)?;
+    let relation = name.split_once(':').and_then(|(_, label)| label.split_once('@'));
+    Ok(Unanswerable::MissingLink(Parameter::new(relation.ok_or(Damaged)?.0)))
+}
+
+/// The `type` or `type#relation` that a definition is.
+pub(super) fn name_of_definition(source: &impl Source, definition: Id) -> Result<String, Damaged> {
+    let prefix = definition_name(ModelNumber(0), "").len();
+    name_of(source, definition)?.get(prefix..).map(str::to_owned).ok_or(Damaged)
+}
+
+/// The steps of a definition that read its own tuples: one for each kind of user that it admits.
+pub(super) fn assignments<S: Source>(
+    source: &S,
+    definition: (Id, S::Record),
+) -> Result<Vec<(Id, Step)>, Damaged> {
+    let mut found = Vec::new();
+    for nth in 1..step(source, definition, 0)?.end().ok_or(Damaged)? {
+        if let step @ (Step::Direct { label, .. }
+        | Step::Wildcard { label, .. }
+        | Step::Userset { label, .. }
+        | Step::Groups { label, .. }) = step(source, definition, nth)?
+            && found.iter().all(|&(known, _)| known != Id(label))
+        {
+            found.push((Id(label), step));
+        }
+    }
+    Ok(found)
+}
+
+fn name_of(source: &impl Source, record: Id) -> Result<String, Damaged> {
     let mut name = Vec::new();
-    source.copy_name(source.record(Space::Action, model.store)?, &mut name);
-    let id = name.strip_prefix(STORE.as_bytes()).and_then(|id| str::from_utf8(id).ok());
-    id.map(str::to_owned).ok_or(Damaged)
+    source.copy_name(source.record(Space::Action, record)?, &mut name);
+    String::from_utf8(name).map_err(|_| Damaged)
+}
+
+pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
+    name_of(source, model.store)?.strip_prefix(STORE).map(str::to_owned).ok_or(Damaged)
 }
 
 #[inline]

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use inforce_model::Step;
 
 use super::records::Records;
-use super::{Asker, Source};
+use super::{Asker, Source, plan};
 use crate::{Damaged, Edge, Id, Relation};
 
 /// A relation that reads more labels or takes more steps has no sieve.
@@ -48,6 +48,11 @@ impl Sieve {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the user's own record may not tell, since one of the labels is supplied.
+    pub(super) fn may_miss(&self, source: &impl Source) -> Result<bool, Damaged> {
+        self.0.iter().try_fold(false, |any, &label| Ok(any || plan::is_supplied(source, label)?))
     }
 
     /// The seeks that [`first_from`](Self::first_from) takes.

@@ -43,6 +43,11 @@ pub trait Source {
         Ok(None)
     }
 
+    /// Whether the check has brought all the tuples of `label` on `object` as links.
+    fn has_links(&self, _label: Id, _object: Id) -> bool {
+        false
+    }
+
     /// The two edges of entry `nth` of a record of the [`plan`].
     fn plan_keys(&self, record: (Id, Self::Record), nth: u32) -> Result<[Edge; 2], Damaged>
     where

@@ -1,5 +1,6 @@
 //! Reads a context's JSON, within limits that make it safe to read again anywhere.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use serde::de::Error;
@@ -7,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
-use super::{Context, Given, MAX_CONTEXT_BYTES};
+use super::{Context, Given, Links, MAX_CONTEXT_BYTES};
 
 /// Parsing takes many times the memory of the text, so white space has a limit too.
 const MAX_SENT_BYTES: usize = 4 * MAX_CONTEXT_BYTES;
@@ -65,6 +66,30 @@ impl Serialize for Context {
 impl<'de> Deserialize<'de> for Context {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Box::<RawValue>::deserialize(from)?.get().parse().map_err(Error::custom)
+    }
+}
+
+/// A relation's users, as a column would give them.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a link is a user, a list of users, or null")]
+enum Users {
+    AtMostOne(Option<String>),
+    Many(Vec<String>),
+}
+
+impl<'de> Deserialize<'de> for Links {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let json = Box::<RawValue>::deserialize(from)?;
+        if json.get().len() > MAX_SENT_BYTES {
+            return Err(Error::custom(format!("links may take {MAX_SENT_BYTES} bytes of JSON")));
+        }
+        let links: Option<BTreeMap<String, Users>> =
+            serde_json::from_str(json.get()).map_err(Error::custom)?;
+        let links = links.into_iter().flatten().map(|(relation, users)| match users {
+            Users::AtMostOne(user) => (relation, Vec::from_iter(user)),
+            Users::Many(users) => (relation, users),
+        });
+        Ok(Self(links.collect()))
     }
 }
 

@@ -1,0 +1,159 @@
+//! Plans a filter: evaluates a model for one user, and stops at the application's columns.
+//!
+//! 1. [`unfold`] goes down from the relation, and turns its operators into `and` and `or`, with every
+//!    negation at a leaf. A leaf says that the row's id, or one of its [`columns`], is in some set.
+//! 2. The [`network`] has a gate for each such set, and for each operator that those depend on.
+//! 3. [`fill`] walks up from the user, and finds on which objects each gate is sure or possible. A
+//!    leaf that selects rows takes the sure ones, and one that excludes rows takes both.
+//! 4. The [`tree`] merges the lists of each column, and spells their ids.
+//!
+//! The first two read no tuple, so a column that is missing is an error for every user alike.
+//! [`grants`] need only the last.
+
+mod columns;
+mod fill;
+mod grants;
+mod network;
+mod tree;
+mod unfold;
+
+use inforce_model::filter::{Columns, Filter, ID, MAX_COLUMNS, MAX_READS, is_column_name};
+use inforce_model::{ColumnFault, Object, Parameter, User, WILDCARD};
+
+use self::columns::Places;
+use self::network::Network;
+use super::{Overlay, Scope, Source, Stop, Unanswerable, plan, suspension};
+use crate::edge::IdLimits;
+use crate::layout::state::State;
+use crate::{Damaged, Edge, Id, Space, View};
+
+/// The id of a user who has no record.
+const STRANGER: Id = Id(u32::MAX);
+
+/// On which rows of one type may this subject do this action?
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FilterQuestion<'a> {
+    /// Who asks.
+    pub subject: &'a str,
+    /// What they want to do.
+    pub action: &'a str,
+    /// The type of the rows. For grants, the prefix that makes a resource of a row's id.
+    pub kind: &'a str,
+    /// What the rows have besides their ids.
+    pub columns: &'a Columns,
+    /// With a scope, a model answers, and the subject and the action are a user and a relation.
+    pub scope: Option<Scope<'a>>,
+}
+
+impl FilterQuestion<'_> {
+    /// The filter, or why this state has none.
+    pub(crate) fn answer(&self, state: State<'_>) -> Result<Result<Filter, Unanswerable>, Damaged> {
+        let planned = if state.has_departures() {
+            self.plan(&View::new(state, IdLimits::default(), true))
+        } else {
+            self.plan(&state)
+        };
+        match planned {
+            Ok(filter) => Ok(Ok(filter)),
+            Err(Stop::Unanswerable(why)) => Ok(Err(why)),
+            Err(Stop::Damaged) => Err(Damaged),
+        }
+    }
+
+    fn plan(&self, source: &impl Source) -> Result<Filter, Stop> {
+        let is_misnamed = |&(nth, name): &(usize, &String)| {
+            nth >= MAX_COLUMNS || name == ID || !is_column_name(name)
+        };
+        if let Some((_, name)) = self.columns.keys().enumerate().find(is_misnamed) {
+            return Err(invalid(name, ColumnFault::Name));
+        }
+        match self.scope {
+            None => grants::plan(source, self),
+            Some(scope) if scope.overlaid().is_none() => self.plan_in(source, scope),
+            Some(scope) => self.plan_in(&Overlay::new(source, scope)?, scope),
+        }
+    }
+
+    fn plan_in<S: Source>(&self, source: &S, scope: Scope<'_>) -> Result<Filter, Stop> {
+        let is_known = |name: &str| !matches!(source.find(Space::Subject, name), Ok(None));
+        let user = User::parse_known(self.subject, &is_known).map_err(Unanswerable::from)?;
+        let model = plan::choose(source, scope)?;
+        let root = plan::definition(source, model.number, self.kind, Some(self.action))?;
+        let root = root.ok_or(Unanswerable::UnknownRelation)?.0;
+        let kind = plan::definition(source, model.number, user.object.kind, user.relation)?;
+        let kind = kind.ok_or(Unanswerable::UnknownUser)?.0;
+
+        let places = Places::of(source, model, self)?;
+        let mut budget = Budget::new();
+        let mut network = Network::new(source, model, user, kind);
+        let shape = unfold::shape(&mut network, &places, root, &mut budget)?;
+        network.complete(&mut budget)?;
+
+        let find = |object: Object<'_>| source.find(Space::Subject, &object.subject());
+        let holder = find(user.object)?.filter(|_| !user.is_wildcard());
+        if holder.map(|it| suspension(source, it)).transpose()?.flatten().is_some() {
+            return Ok(Filter::Nothing);
+        }
+        let asker = fill::Asker {
+            id: holder.map_or(STRANGER, |it| it.0),
+            wildcard: find(Object { id: WILDCARD, ..user.object })?.map(|it| it.0),
+        };
+        let sets = fill::sets(&network, scope, asker, &mut budget)?;
+        let tree = shape.filled(&sets, &mut budget)?;
+        tree.spelled(&|place, ids| {
+            let place = &places[place];
+            let mut names = Vec::with_capacity(ids.len());
+            names.extend(
+                ids.last().filter(|&&id| id == STRANGER).map(|_| user.object.id.to_owned()),
+            );
+            each_name(source, Space::Subject, &ids[..ids.len() - names.len()], |name| {
+                names.push(Object::of_subject(&place.kind, name).id.to_owned());
+            })?;
+            Ok((place.name, names))
+        })
+    }
+}
+
+/// What is left of [`MAX_READS`]. It also ends a walk through a region that is being reused.
+struct Budget(usize);
+
+impl Budget {
+    const fn new() -> Self {
+        Self(MAX_READS)
+    }
+
+    #[inline]
+    fn spend(&mut self, reads: usize) -> Result<(), Stop> {
+        self.0 = self.0.checked_sub(reads).ok_or(Unanswerable::FilterTooLarge)?;
+        Ok(())
+    }
+}
+
+fn invalid(column: &str, fault: ColumnFault) -> Stop {
+    Unanswerable::InvalidColumn(Parameter::new(column), fault).into()
+}
+
+/// The edge of the same set that would come right after `edge`.
+const fn after(edge: Edge) -> Edge {
+    Edge { action: Id(edge.action.0 + 1), ..edge }
+}
+
+/// Visits the name of each of `ids`, a few of which wait for their cache misses together.
+fn each_name(
+    source: &impl Source,
+    space: Space,
+    ids: &[Id],
+    mut visit: impl FnMut(&str),
+) -> Result<(), Damaged> {
+    let mut name = Vec::new();
+    for some in ids.chunks(16) {
+        if space == Space::Subject {
+            source.prefetch_subjects(some);
+        }
+        for &id in some {
+            source.copy_name(source.record(space, id)?, &mut name);
+            visit(str::from_utf8(&name).map_err(|_| Damaged)?);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! Renders a filter as Cerbos's query planner would, for that project's adapters.
+
+use serde_json::{Value, json};
+
+use super::table::Layout;
+use super::{BadTable, Columns, Filter, ID, IdType, Table};
+
+/// JavaScript would round a larger number to some other row's id.
+const MAX_EXACT: u64 = (1 << 53) - 1;
+
+impl Filter {
+    /// The `filter` of a `PlanResources` reply. Of the `table`, it reads only the types.
+    pub fn cerbos(&self, columns: &Columns, table: &Table) -> Result<Value, BadTable> {
+        let layout = Layout::new(columns, table)?;
+        Ok(match self {
+            Self::Nothing => json!({"kind": "KIND_ALWAYS_DENIED"}),
+            _ => json!({"kind": "KIND_CONDITIONAL", "condition": condition(self, layout)?}),
+        })
+    }
+}
+
+fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
+    let all = |parts: &[Filter]| parts.iter().map(|it| condition(it, layout)).collect();
+    let (column, ids) = match filter {
+        Filter::Nothing => return Ok(json!({"value": false})),
+        Filter::And(parts) => return Result::map(all(parts), |it| expression("and", it)),
+        Filter::Or(parts) => return Result::map(all(parts), |it| expression("or", it)),
+        Filter::In { column, ids } | Filter::NotIn { column, ids } => (column, ids),
+    };
+    let (field, many) = layout.find(column)?;
+    let attribute = if column == ID { "" } else { "attr." };
+    let variable = json!({"variable": format!("request.resource.{attribute}{column}")});
+    let values = ids.iter().filter(|id| field.id_type.can_spell(id)).map(|id| {
+        let number = id.parse::<i64>().ok().filter(|it| it.unsigned_abs() <= MAX_EXACT);
+        number.filter(|_| field.id_type == IdType::Integer).map_or_else(|| json!(id), Value::from)
+    });
+    let values = json!({"value": Value::from_iter(values)});
+    let is_listed =
+        expression(if many { "hasIntersection" } else { "in" }, vec![variable.clone(), values]);
+    if matches!(filter, Filter::In { .. }) {
+        return Ok(is_listed);
+    }
+    let is_unlisted = expression("not", vec![is_listed]);
+    let is_null = expression("eq", vec![variable, json!({"value": null})]);
+    Ok(if many || column == ID {
+        is_unlisted
+    } else {
+        expression("or", vec![is_null, is_unlisted])
+    })
+}
+
+fn expression(operator: &str, operands: Vec<Value>) -> Value {
+    json!({"expression": {"operator": operator, "operands": Value::Array(operands)}})
+}

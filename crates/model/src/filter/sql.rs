@@ -1,0 +1,231 @@
+//! Renders a filter as a condition for SQL's `WHERE`. No id is ever part of its text.
+//!
+//! Each list of ids is one parameter, since PostgreSQL takes only 65,535. A value matches an id only
+//! if it is spelled so byte for byte, whatever its column's collation or affinity. An index serves
+//! only the database's own comparison, so a list that selects rows is tested both ways.
+
+use std::fmt::Write;
+use std::str::FromStr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::table::Layout;
+use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
+
+/// A database's SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialect {
+    /// Each parameter is a [`Parameter::Array`].
+    Postgresql,
+    /// Each parameter is a [`Parameter::Json`].
+    Sqlite,
+}
+
+/// How a driver marks a parameter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placeholder {
+    /// `$1`, `$2` and so on, from this number.
+    Numbered(u16),
+    /// `?`.
+    QuestionMark,
+    /// `%s`.
+    Percent,
+}
+
+impl FromStr for Placeholder {
+    type Err = BadTable;
+
+    fn from_str(first: &str) -> Result<Self, BadTable> {
+        match first {
+            "?" => Ok(Self::QuestionMark),
+            "%s" => Ok(Self::Percent),
+            _ => (first.strip_prefix('$').and_then(|number| number.parse().ok()))
+                .filter(|&number| number > 0)
+                .map(Self::Numbered)
+                .ok_or(BadTable::Placeholder),
+        }
+    }
+}
+
+/// A condition in parentheses, and the values of its placeholders.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "json", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Sql {
+    /// The condition.
+    pub text: String,
+    /// In the order of the placeholders.
+    pub params: Vec<Parameter>,
+}
+
+/// A list of ids, in the form that a database binds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "json", derive(serde::Serialize, serde::Deserialize), serde(untagged))]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema), schema(as = SqlParameter))]
+pub enum Parameter {
+    /// To be bound as `text[]`, whatever the column's type.
+    Array(Vec<String>),
+    /// The same in JSON, to be bound as one string.
+    Json(String),
+}
+
+impl Filter {
+    /// The condition for a `table` with the `columns` that the filter was planned for. By default
+    /// the placeholders are `$1` for PostgreSQL, and `?` for SQLite.
+    pub fn sql(
+        &self,
+        dialect: Dialect,
+        columns: &Columns,
+        table: &Table,
+        placeholder: Option<Placeholder>,
+    ) -> Result<Sql, BadTable> {
+        let layout = Layout::new(columns, table)?;
+        for name in columns.keys().map(String::as_str).chain([ID]) {
+            // Joining the values into the outer query would let one of them escape another's block.
+            match layout.find(name)? {
+                (Field { from: None, .. }, true) => return Err(BadTable::NeedsFrom(name.into())),
+                (Field { from: None, belongs: None, .. }, false) | (_, true) => {}
+                (_, false) => return Err(BadTable::NotMany(name.into())),
+            }
+        }
+        let placeholder = placeholder.unwrap_or(match dialect {
+            Dialect::Postgresql => Placeholder::Numbered(1),
+            Dialect::Sqlite => Placeholder::QuestionMark,
+        });
+        let mut writer = Writer { dialect, layout, placeholder, sql: Sql::default() };
+        writer.write(self)?;
+        if dialect == Dialect::Postgresql && *self != Self::Nothing {
+            writer.make_unique();
+        }
+        Ok(writer.sql)
+    }
+}
+
+struct Writer<'a> {
+    dialect: Dialect,
+    layout: Layout<'a>,
+    placeholder: Placeholder,
+    sql: Sql,
+}
+
+impl Writer<'_> {
+    fn write(&mut self, filter: &Filter) -> Result<(), BadTable> {
+        self.sql.text.push('(');
+        match filter {
+            Filter::Nothing => self.sql.text.push_str("1 = 0"),
+            Filter::And(parts) => self.join(parts, " AND ")?,
+            Filter::Or(parts) => self.join(parts, " OR ")?,
+            Filter::In { column, ids } => self.list(column, ids, true)?,
+            Filter::NotIn { column, ids } => self.list(column, ids, false)?,
+        }
+        self.sql.text.push(')');
+        Ok(())
+    }
+
+    fn join(&mut self, parts: &[Filter], operator: &str) -> Result<(), BadTable> {
+        parts.iter().enumerate().try_for_each(|(nth, part)| {
+            self.sql.text.push_str(if nth == 0 { "" } else { operator });
+            self.write(part)
+        })
+    }
+
+    fn list(&mut self, column: &str, ids: &[String], selects: bool) -> Result<(), BadTable> {
+        let (Field { sql, id_type, from, belongs }, _) = self.layout.find(column)?;
+        let value = match (sql, self.dialect) {
+            (Some(sql), _) => format!("({sql})"),
+            (None, Dialect::Postgresql) => format!("\"{column}\""),
+            // SQLite takes a name in double quotes for a string, if no column has it.
+            (None, Dialect::Sqlite) => format!("`{column}`"),
+        };
+        if let Some(from) = from {
+            let not = if selects { "" } else { "NOT " };
+            _ = write!(self.sql.text, "{not}EXISTS (SELECT 1 FROM {from} WHERE ");
+            belongs.iter().for_each(|it| _ = write!(self.sql.text, "({it}) AND "));
+        }
+        for symbol in self.dialect.test(*id_type, selects || from.is_some()).chars() {
+            match symbol {
+                '@' => self.sql.text.push_str(&value),
+                '?' => self.bind(*id_type, ids),
+                _ => self.sql.text.push(symbol),
+            }
+        }
+        self.sql.text.extend(from.as_ref().map(|_| ')'));
+        Ok(())
+    }
+
+    fn bind(&mut self, id_type: IdType, ids: &[String]) {
+        let Sql { text, params } = &mut self.sql;
+        match self.placeholder {
+            Placeholder::Numbered(first) => {
+                _ = write!(text, "${}", usize::from(first) + params.len())
+            }
+            Placeholder::QuestionMark => text.push('?'),
+            Placeholder::Percent => text.push_str("%s"),
+        }
+        let mut ids = Vec::from_iter(ids.iter().filter(|id| id_type.can_spell(id)).cloned());
+        params.push(match self.dialect {
+            Dialect::Postgresql => Parameter::Array(ids),
+            Dialect::Sqlite => {
+                if id_type == IdType::Uuid {
+                    // Django and SQLAlchemy store one there without its hyphens.
+                    ids.extend(Vec::from_iter(ids.iter().map(|id| id.replace('-', ""))));
+                }
+                Parameter::Json(json_array(&ids))
+            }
+        });
+    }
+
+    /// Drivers prepare a statement that they see again, and PostgreSQL may then keep one plan for
+    /// somebody who sees 5 rows and somebody who sees them all. See journal/filters.md.
+    fn make_unique(&mut self) {
+        static RENDERED: AtomicU64 = AtomicU64::new(0);
+        self.sql.text.insert_str(1, &format!("/* {} */ ", RENDERED.fetch_add(1, Relaxed)));
+    }
+}
+
+impl Dialect {
+    /// Whether the value `@` is among the ids `?` or, unless it `selects`, whether it is not.
+    /// NULL is among none, where a plain `NOT IN` would drop its row.
+    fn test(self, id_type: IdType, selects: bool) -> &'static str {
+        use IdType::{Integer, Text, Uuid};
+        match (self, id_type, selects) {
+            // `COALESCE` keeps the planner from counting the same list twice in its estimate.
+            (Self::Postgresql, Text, true) => {
+                "@ = ANY(CAST(? AS text[])) AND COALESCE(@ COLLATE \"C\" = ANY(CAST(? AS text[])), FALSE)"
+            }
+            (Self::Postgresql, Text, false) => {
+                "@ IS NULL OR @ COLLATE \"C\" <> ALL(CAST(? AS text[]))"
+            }
+            (Self::Postgresql, Integer, true) => "@ = ANY(CAST(CAST(? AS text[]) AS bigint[]))",
+            (Self::Postgresql, Integer, false) => {
+                "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS bigint[]))"
+            }
+            (Self::Postgresql, Uuid, true) => "@ = ANY(CAST(CAST(? AS text[]) AS uuid[]))",
+            (Self::Postgresql, Uuid, false) => {
+                "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS uuid[]))"
+            }
+            (Self::Sqlite, _, true) => {
+                "@ IN (SELECT value FROM json_each(?)) \
+                 AND CAST(@ AS TEXT) COLLATE BINARY IN (SELECT value FROM json_each(?))"
+            }
+            (Self::Sqlite, _, false) => {
+                "@ IS NULL OR CAST(@ AS TEXT) COLLATE BINARY NOT IN (SELECT value FROM json_each(?))"
+            }
+        }
+    }
+}
+
+/// A worker that reads no JSON has no library to write it either.
+fn json_array(ids: &[String]) -> String {
+    let mut json = String::from("[");
+    for (nth, id) in ids.iter().enumerate() {
+        json.push_str(if nth == 0 { "\"" } else { ",\"" });
+        for symbol in id.chars() {
+            match symbol {
+                '"' | '\\' | ..' ' => _ = write!(json, "\\u{:04x}", u32::from(symbol)),
+                _ => json.push(symbol),
+            }
+        }
+        json.push('"');
+    }
+    json + "]"
+}
