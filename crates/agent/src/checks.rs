@@ -20,13 +20,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::api::{Api, Caller, Shared};
 
 pub(crate) const CHECK: &str = "check";
-const FALLBACK: &str = "fallback";
+pub(crate) const FALLBACK: &str = "fallback";
 
-const MAX_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(30);
 
 /// How long a waiting check sleeps before it looks again: while a renewal is expected, and later.
 const GRACE_POLL: Duration = Duration::from_millis(1);
-const POLL: Duration = Duration::from_millis(16);
+pub(crate) const POLL: Duration = Duration::from_millis(16);
 
 /// Check whether a subject may do an action to a resource
 #[utoipa::path(
@@ -63,11 +63,8 @@ pub(crate) async fn many(
     // The worker that falls back records the check. No header may hide a request altogether.
     let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { CHECK };
     let mut reply = api.decide(event, &request).await?;
-    if event == FALLBACK
-        && let Some(record) = &api.progress.borrow().record
-        && record.history == reply.token.origin
-    {
-        reply.replaces = record.replaces.iter().map(ToString::to_string).collect();
+    if event == FALLBACK {
+        reply.replaces = api.replaced_by(reply.token);
     }
     Ok(Json(reply))
 }
@@ -77,11 +74,17 @@ fn reply_at(token: Token, decisions: Vec<Verdict>, unanswerable: Option<String>)
 }
 
 impl Api {
+    /// The histories that the one of `token` has replaced, for a worker that falls back.
+    pub(crate) fn replaced_by(&self, token: Token) -> Vec<String> {
+        let progress = self.progress.borrow();
+        let record = progress.record.iter().filter(|it| it.history == token.origin);
+        record.flat_map(|it| &it.replaces).map(ToString::to_string).collect()
+    }
+
     /// Answers every check at one position, or none. `event` names them in the decision log.
     async fn decide(&self, event: &str, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
-        let given = Vec::from_iter(request.checks.iter().map(given));
-        let questions = request.checks.iter().zip(&given).map(question);
-        let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
+        let given: Vec<_> = request.checks.iter().map(Check::given).collect::<Result<_, _>>()?;
+        let questions = Vec::from_iter(request.checks.iter().zip(&given).map(question));
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked =
@@ -218,21 +221,12 @@ impl Api {
     }
 }
 
-pub(crate) fn given(check: &Check) -> Given {
-    Given { context: check.context.clone(), contextual_tuples: check.contextual_tuples.clone() }
-}
-
+/// A check, with what [it gives](Check::given).
 pub(crate) fn question<'a>(
     (Check { subject, action, resource, store, model, .. }, given): (&'a Check, &'a Given),
-) -> Result<Question<'a>, Problem> {
-    let model = model.as_deref();
-    let given = Some(given).filter(|it| !it.is_empty());
-    if (model.is_some() || given.is_some()) && store.is_none() {
-        let detail = "`model`, `context` and `contextual_tuples` need a `store`";
-        return Err(Problem::bad_request(detail));
-    }
-    let scope = store.as_deref().map(|store| Scope { store, model, given });
-    Ok(Question { subject, action, resource, scope })
+) -> Question<'a> {
+    let scope = Scope::of_request(store.as_deref(), model.as_deref(), given);
+    Question { subject, action, resource, scope }
 }
 
 pub(crate) fn problem(error: CheckError) -> Problem {

@@ -11,6 +11,7 @@ mod door;
 mod forward_auth;
 mod health;
 mod openfga;
+mod plans;
 mod probe_report;
 mod routes;
 mod threads;

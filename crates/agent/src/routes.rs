@@ -11,7 +11,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::api::Api;
-use crate::{authzen, checks, forward_auth, health, openfga};
+use crate::{authzen, checks, forward_auth, health, openfga, plans};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -41,6 +41,7 @@ fn router() -> Router<Arc<Api>> {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(checks::one))
         .routes(routes!(checks::many))
+        .routes(routes!(plans::plan))
         .routes(routes!(forward_auth::forward_auth))
         .route(forward_auth::PATH, any(forward_auth::forward_auth))
         .routes(routes!(forward_auth::forward_auth_in_store))

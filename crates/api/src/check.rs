@@ -1,11 +1,11 @@
 //! `POST /v1/check` and `POST /v1/checks` on an agent.
 
-use inforce_model::{Context, ContextualTuple, MAX_CONTEXTUAL_TUPLES};
+use inforce_model::{Context, ContextualTuple, Given, Links, MAX_CONTEXTUAL_TUPLES, MAX_LINKS};
 use inforce_protocol::{Position, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Grant, Name, bounded};
+use crate::{Grant, Name, Problem, bounded};
 
 /// The most checks in one request.
 pub const MAX_CHECKS: usize = 1_000;
@@ -35,6 +35,15 @@ pub struct CheckRequest {
     #[serde(deserialize_with = "bounded::list::<MAX_CONTEXTUAL_TUPLES, _, _>")]
     #[schema(max_items = 100)]
     pub contextual_tuples: Vec<ContextualTuple>,
+    /// What the application's rows say, such as `{"chart:17#ward": ["ward:4"]}`. A key that is only
+    /// a relation is one of the resource's.
+    #[serde(default, skip_serializing_if = "Links::is_empty")]
+    pub links: Links,
+    /// Without a store: parents that the resource has, besides any stored ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "bounded::list::<MAX_LINKS, _, _>")]
+    #[schema(max_items = 1_000)]
+    pub parents: Vec<Name>,
     /// A write's token: the check is refused unless it reflects that write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -55,6 +64,8 @@ impl From<Grant> for CheckRequest {
             model: None,
             context: Context::default(),
             contextual_tuples: Vec::new(),
+            links: Links::default(),
+            parents: Vec::new(),
             at_least: None,
             wait_ms: None,
         }
@@ -86,6 +97,40 @@ pub struct Check {
     #[serde(deserialize_with = "bounded::list::<MAX_CONTEXTUAL_TUPLES, _, _>")]
     #[schema(max_items = 100)]
     pub contextual_tuples: Vec<ContextualTuple>,
+    /// What the application's rows say, such as `{"chart:17#ward": ["ward:4"]}`. A key that is only
+    /// a relation is one of the resource's.
+    #[serde(default, skip_serializing_if = "Links::is_empty")]
+    pub links: Links,
+    /// Without a store: parents that the resource has, besides any stored ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "bounded::list::<MAX_LINKS, _, _>")]
+    #[schema(max_items = 1_000)]
+    pub parents: Vec<Name>,
+}
+
+impl Check {
+    /// What it asserts, if that goes with its having a store or none.
+    pub fn given(&self) -> Result<Given, Problem> {
+        let given = Given {
+            context: self.context.clone(),
+            contextual_tuples: self.contextual_tuples.clone(),
+            links: self.links.about(&self.resource),
+            parents: self.parents.iter().map(ToString::to_string).collect(),
+        };
+        fit(self.store.is_some(), self.model.is_some(), &given).map(|()| given)
+    }
+}
+
+/// Refuses what would be ignored.
+pub(crate) fn fit(has_store: bool, has_model: bool, given: &Given) -> Result<(), Problem> {
+    let detail = if has_store && !given.parents.is_empty() {
+        "`parents` are for grants; a store takes `links`"
+    } else if !has_store && (has_model || given.needs_store()) {
+        "`model`, `context`, `contextual_tuples` and `links` need a `store`"
+    } else {
+        return Ok(());
+    };
+    Err(Problem::bad_request(detail))
 }
 
 impl From<CheckRequest> for Check {
@@ -98,9 +143,11 @@ impl From<CheckRequest> for Check {
             model,
             context,
             contextual_tuples,
+            links,
+            parents,
             ..
         } = request;
-        Self { subject, action, resource, store, model, context, contextual_tuples }
+        Self { subject, action, resource, store, model, context, contextual_tuples, links, parents }
     }
 }
 

@@ -20,6 +20,7 @@ mod model_diff;
 mod name;
 mod page;
 mod paths;
+mod plan;
 mod problem;
 mod profile;
 mod query;
@@ -49,7 +50,7 @@ pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
-pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
+pub use inforce_model::{Context, ContextualTuple, Given, Links, TupleCondition};
 pub use jiff::Timestamp;
 pub use model_diff::{
     Affected, AffectedCheck, ModelDiff, ModelDiffRequest, Orphans, RelationChange, RelationDiff,
@@ -57,6 +58,7 @@ pub use model_diff::{
 pub use name::{BadText, Name, Reason, RequestId, StoreName};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize, RowKey};
 pub use paths::{Link, MAX_PATHS, Paths, Provenance};
+pub use plan::{PlanFormat, PlanReply, PlanRequest, Rendered};
 pub use problem::{Outcome, Problem, ProblemKind};
 pub use profile::{
     Impact, ImpactRequest, MAX_REACH_COUNTED, Profile, ProfileKind, ProfileQuery, Reach,

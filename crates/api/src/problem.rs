@@ -66,6 +66,8 @@ pub enum ProblemKind {
     TooComplex,
     /// The state has reached its ceiling, or the sender has used their share of it.
     NoRoom,
+    /// The answer depends on a supplied relation, and the question has not brought its link.
+    MissingLink,
     /// A fault in the server, or a kind that this version does not know.
     #[serde(other)]
     Internal,
@@ -91,6 +93,7 @@ impl ProblemKind {
             Self::NotAGroup => (409, "Not a group"),
             Self::InvalidModel => (400, "Invalid model"),
             Self::InvalidTuple => (400, "Invalid tuple"),
+            Self::MissingLink => (400, "Missing link"),
             Self::Conflict => (409, "Conflict"),
             Self::TooComplex => (422, "Check too complex"),
             Self::Gone => (410, "No longer kept"),
@@ -160,7 +163,8 @@ impl From<Unanswerable> for Problem {
         let kind = match why {
             Unanswerable::NoStore | Unanswerable::NoModel => ProblemKind::NotFound,
             Unanswerable::AmbiguousStore => ProblemKind::Conflict,
-            Unanswerable::TooComplex => ProblemKind::TooComplex,
+            Unanswerable::TooComplex | Unanswerable::FilterTooLarge => ProblemKind::TooComplex,
+            Unanswerable::MissingLink(_) => ProblemKind::MissingLink,
             _ => ProblemKind::BadRequest,
         };
         Self::new(kind, why)

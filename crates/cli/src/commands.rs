@@ -18,6 +18,7 @@ mod export;
 mod import;
 mod init;
 mod node;
+mod plan;
 mod probe;
 mod query;
 mod release;
@@ -48,6 +49,7 @@ pub(crate) enum Command {
     Import(import::Args),
     Export(export::Args),
     Check(check::Args),
+    Plan(plan::Args),
     #[command(flatten)]
     Ask(query::Command),
     #[command(subcommand)]
@@ -101,6 +103,7 @@ impl Command {
             Self::BreakGlass(command) => block_on(break_glass::run(command, output))?,
             Self::Status(args) => return block_on(status::run(args, output)),
             Self::Check(args) => return check::run(args, output),
+            Self::Plan(args) => return plan::run(args, output),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Setup(args) => setup::run(args, output)?,

@@ -69,6 +69,16 @@ impl<'a> Scope<'a> {
         Self { store: "", model: None, given: Some(given) }
     }
 
+    /// That of a request which may name a `store`, and whose `given` goes with that.
+    pub fn of_request(
+        store: Option<&'a str>,
+        model: Option<&'a str>,
+        given: &'a Given,
+    ) -> Option<Self> {
+        let given = Some(given).filter(|it| !it.is_empty());
+        store.map(|store| Self { store, model, given }).or(given.map(Self::of_grants))
+    }
+
     /// Those parents, if this is such a scope.
     #[inline]
     pub fn parents(self) -> Option<&'a [String]> {

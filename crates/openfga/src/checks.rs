@@ -20,7 +20,7 @@ pub struct OwnedScope {
 
 impl OwnedScope {
     pub(crate) fn new(model: Option<Ulid>, context: Context, tuples: Vec<TupleKey>) -> Self {
-        Self { model, given: Given { context, contextual_tuples: tuples } }
+        Self { model, given: Given { context, contextual_tuples: tuples, ..Given::default() } }
     }
 
     /// The same as a [`Scope`] of `store`.

@@ -1,5 +1,6 @@
 //! A worker's handle on its server's cache, which outlives any one agent.
 
+mod plans;
 mod refused;
 
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use arc_swap::ArcSwapOption;
 use inforce_index::{Began, Question, Reader, Reason, is_abandoned};
 use inforce_protocol::{GRACE_PERIOD, Position, Token};
 
+use crate::call::{Call, Checks};
 use crate::decisions::Decisions;
 use crate::demand::{Answered, Decision, Demand, Via, Wait};
 use crate::error::{CheckError, Refusal, unless_refused, validate};
@@ -195,15 +197,25 @@ impl Cache {
         may_block: bool,
     ) -> Result<Answered, CheckError> {
         let valid = questions.iter().try_for_each(validate).map_err(CheckError::from);
-        let answered =
-            valid.and_then(|()| match self.answer(questions, allowed, demand.at_least, began) {
-                Ok(reply) => reply.answered(Via::Cache),
-                Err(refusal) if may_block => {
-                    self.persist(questions, allowed, demand, began, refusal)
-                }
-                Err(refusal) => Err(refusal.into()),
-            });
+        let call = &mut Checks { questions, allowed };
+        let answered = valid.and_then(|()| self.pursue(call, demand, began, may_block));
         answered.inspect_err(|_| allowed.fill(false))
+    }
+
+    /// Asks the local cache and, if that refuses and the call `may_block`, keeps trying.
+    #[inline]
+    fn pursue(
+        &self,
+        call: &mut impl Call,
+        demand: Demand,
+        began: &mut Began,
+        may_block: bool,
+    ) -> Result<Answered, CheckError> {
+        match self.answer(call, demand.at_least, began) {
+            Ok(reply) => reply.answered(Via::Cache),
+            Err(refusal) if may_block => self.persist(call, demand, began, refusal),
+            Err(refusal) => Err(refusal.into()),
+        }
     }
 
     /// Makes one attempt on the local cache, and records nothing. This is how an agent serves a
@@ -214,7 +226,7 @@ impl Cache {
         allowed: &mut [bool],
         began: &mut Began,
     ) -> Result<Reply, Refusal> {
-        self.answer(questions, allowed, None, began)
+        self.answer(&mut Checks { questions, allowed }, None, began)
     }
 
     /// The local cache's position as a token if it has a lease, or else the refusal. It never
@@ -230,16 +242,14 @@ impl Cache {
     #[inline(always)]
     fn answer(
         &self,
-        questions: &[Question],
-        allowed: &mut [bool],
+        call: &mut impl Call,
         at_least: Option<Token>,
         began: &mut Began,
     ) -> Result<Reply, Refusal> {
         let source = self.source.load();
-        Source::ask(&source, questions, allowed, at_least, began).or_else(|refusal| {
-            let outcome = self.reconsider(&source, refusal, |source| {
-                Source::ask(source, questions, allowed, at_least, began)
-            });
+        Source::ask(&source, call, at_least, began).or_else(|refusal| {
+            let outcome = self
+                .reconsider(&source, refusal, |source| Source::ask(source, call, at_least, began));
             // The check waits for something else than a lease, and must notice if that lapses too.
             if outcome.is_err_and(Refusal::is_under_lease) {
                 *began = Began::default();
@@ -328,15 +338,14 @@ impl Source {
     /// The handle reads a region only here, so that the compiler inlines the whole read.
     fn ask(
         source: &Option<Arc<Self>>,
-        questions: &[Question],
-        allowed: &mut [bool],
+        call: &mut impl Call,
         at_least: Option<Token>,
         began: &mut Began,
     ) -> Result<Reply, Refusal> {
         let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
         let level = floor.level();
         // "No such store" from before a token would be as stale as a denial.
-        let (position, unanswerable) = unless_refused(reader.attempt(questions, allowed, began))?;
+        let (position, unanswerable) = unless_refused(call.read(reader, began))?;
         Ok(Reply { token: floor.admit(position, level, at_least)?, unanswerable })
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use inforce_model::filter::Filter;
 use inforce_protocol::{Position, Token};
 
 /// What a check may ask for beyond being current.
@@ -39,6 +40,17 @@ pub struct Decision {
     /// The position of the state that gave the answer.
     pub position: Position,
     /// How the answer was obtained.
+    pub via: Via,
+}
+
+/// The answer to a [`FilterQuestion`](crate::FilterQuestion).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Which rows the subject may act on.
+    pub filter: Filter,
+    /// The state that gave it.
+    pub token: Token,
+    /// How it was obtained.
     pub via: Via,
 }
 

@@ -1,4 +1,4 @@
-//! Neighbours that are agents, asked through `POST /v1/checks`.
+//! Neighbours that are agents, asked through `POST /v1/checks` and `POST /v1/plan`.
 
 use std::error::Error;
 use std::net::IpAddr;
@@ -8,7 +8,8 @@ use std::time::Duration;
 use std::{fs, io, process};
 
 use arc_swap::ArcSwapOption;
-use inforce_index::Question;
+use inforce_index::{FilterQuestion, Question};
+use inforce_model::filter::Filter;
 use inforce_protocol::{FoundingRecord, Origin, Token};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,12 +19,14 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
-use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Unanswerable};
+use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Scope, Unanswerable};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
 
 const MAX_REPLY_BYTES: u64 = 64 << 10;
+/// The most ids that a filter can have fit, at 160 bytes each.
+const MAX_FILTER_BYTES: u64 = 16 << 20;
 const MAX_IDLE_CONNECTIONS: usize = 16;
 /// For each direction of each connection. A longer message passes through in pieces.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -61,12 +64,13 @@ impl Cache {
         let config = config(fallback)?;
         let bearer = fallback.token.as_deref().map(bearer).transpose()?;
         let agents = fallback.urls.iter().map(|url| {
-            let uri = endpoint(url)?;
+            let checks = Route { uri: endpoint(url, "checks")?, max_reply_bytes: MAX_REPLY_BYTES };
+            let plans = Route { uri: endpoint(url, "plan")?, max_reply_bytes: MAX_FILTER_BYTES };
             let config = config.clone();
             let bearer = bearer.clone();
             let pool = ArcSwapOption::empty();
             let record = ArcSwapOption::empty();
-            Ok(Box::new(Agent { uri, config, bearer, pool, record }) as _)
+            Ok(Box::new(Agent { checks, plans, config, bearer, pool, record }) as _)
         });
         Ok(self.with_neighbours(agents.collect::<Result<_, _>>()?))
     }
@@ -113,13 +117,13 @@ fn bearer(token: &str) -> Result<HeaderValue, BadFallback> {
     Ok(value)
 }
 
-fn endpoint(url: &str) -> Result<Uri, BadFallback> {
+fn endpoint(url: &str, route: &str) -> Result<Uri, BadFallback> {
     let is_secure = |uri: &Uri| {
         let loopback =
             uri.host() == Some("localhost") || ip(uri).is_some_and(|ip| ip.is_loopback());
         uri.scheme_str() == Some("https") || uri.scheme_str() == Some("http") && loopback
     };
-    let uri = format!("{}/v1/checks", url.trim_end_matches('/')).parse().ok();
+    let uri = format!("{}/v1/{route}", url.trim_end_matches('/')).parse().ok();
     uri.filter(is_secure).ok_or_else(|| BadFallback::Url(url.to_owned()))
 }
 
@@ -128,12 +132,18 @@ fn ip(uri: &Uri) -> Option<IpAddr> {
 }
 
 struct Agent {
-    uri: Uri,
+    checks: Route,
+    plans: Route,
     config: Config,
     bearer: Option<HeaderValue>,
     pool: ArcSwapOption<Pool>,
     /// That of the history from which it answered last.
     record: ArcSwapOption<FoundingRecord>,
+}
+
+struct Route {
+    uri: Uri,
+    max_reply_bytes: u64,
 }
 
 /// The open connections to one agent.
@@ -145,7 +155,9 @@ struct Pool {
 
 #[derive(Deserialize)]
 struct Answers {
+    #[serde(default)]
     decisions: Vec<Verdict>,
+    filter: Option<Filter>,
     token: Token,
     unanswerable: Option<String>,
     #[serde(default)]
@@ -161,19 +173,27 @@ enum Verdict {
 
 impl Neighbour for Agent {
     fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, NoReply> {
-        let reply = self.post(questions).map_err(|error| {
-            if error.downcast_ref() == Some(&Refusal::ExpiryOverdue) {
-                return NoReply::ExpiryOverdue;
-            }
-            if error.is::<ureq::Error>() {
-                // The other connections are as suspect, and so is the address.
-                self.pool.store(None);
-            }
-            NoReply::Failed(format!("{}: {error}", self.uri))
-        })?;
-        allowed.iter_mut().zip(reply.decisions).for_each(|(slot, it)| *slot = it == Verdict::Allow);
-        let known = |code: String| Unanswerable::of_code(&code).ok_or(NoReply::Failed(code));
-        Ok(Reply { token: reply.token, unanswerable: reply.unanswerable.map(known).transpose()? })
+        let check = |&Question { subject, action, resource, scope }: &Question| {
+            spelled(scope, [("subject", subject), ("action", action), ("resource", resource)])
+        };
+        let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
+        let is_whole = |it: &Answers| it.decisions.len() == questions.len();
+        let (reply, answers) = self.exchange(&self.checks, &body, is_whole)?;
+        allowed
+            .iter_mut()
+            .zip(answers.decisions)
+            .for_each(|(slot, it)| *slot = it == Verdict::Allow);
+        Ok(reply)
+    }
+
+    fn plan(&self, question: &FilterQuestion, filter: &mut Filter) -> Result<Reply, NoReply> {
+        let &FilterQuestion { subject, action, kind, columns, scope } = question;
+        let mut body = spelled(scope, [("subject", subject), ("action", action), ("type", kind)]);
+        body["columns"] = json!(columns);
+        body["wait_ms"] = 0.into();
+        let (reply, answers) = self.exchange(&self.plans, &body, |it| it.filter.is_some())?;
+        *filter = answers.filter.unwrap_or_default();
+        Ok(reply)
     }
 
     fn says_replaces(&self, history: Origin, earlier: Origin) -> bool {
@@ -182,28 +202,55 @@ impl Neighbour for Agent {
     }
 }
 
+/// A question as the agent's routes take it.
+fn spelled(scope: Option<Scope<'_>>, names: [(&str, &str); 3]) -> Value {
+    let mut question = json!(scope.and_then(|it| it.given));
+    for (key, name) in names {
+        question[key] = Value::from(name);
+    }
+    if let Some(scope) = scope.filter(|it| it.parents().is_none()) {
+        question["store"] = scope.store.into();
+        question["model"] = scope.model.into();
+    }
+    question
+}
+
 impl Agent {
-    fn post(&self, questions: &[Question]) -> Result<Answers, Box<dyn Error>> {
-        let check = |it: &Question| {
-            let Question { subject, action, resource, scope } = it;
-            let mut check = json!(scope.and_then(|it| it.given));
-            for (key, name) in [("subject", subject), ("action", action), ("resource", resource)] {
-                check[key] = Value::from(*name);
+    /// Sends `body`, and gives a reply that either `is_whole`, or says why there is no answer.
+    fn exchange(
+        &self,
+        route: &Route,
+        body: &Value,
+        is_whole: impl Fn(&Answers) -> bool,
+    ) -> Result<(Reply, Answers), NoReply> {
+        let mut answers = self.post(route, body, is_whole).map_err(|error| {
+            if error.downcast_ref() == Some(&Refusal::ExpiryOverdue) {
+                return NoReply::ExpiryOverdue;
             }
-            if let Some(scope) = scope {
-                check["store"] = scope.store.into();
-                check["model"] = scope.model.into();
+            if error.is::<ureq::Error>() {
+                // The other connections are as suspect, and so is the address.
+                self.pool.store(None);
             }
-            check
-        };
-        let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
-        let request = self.pool().client.post(&self.uri).content_type("application/json");
+            NoReply::Failed(format!("{}: {error}", route.uri))
+        })?;
+        let known = |code: String| Unanswerable::of_code(&code).ok_or(NoReply::Failed(code));
+        let unanswerable = answers.unanswerable.take().map(known).transpose()?;
+        Ok((Reply { token: answers.token, unanswerable }, answers))
+    }
+
+    fn post(
+        &self,
+        route: &Route,
+        body: &Value,
+        is_whole: impl Fn(&Answers) -> bool,
+    ) -> Result<Answers, Box<dyn Error>> {
+        let request = self.pool().client.post(&route.uri).content_type("application/json");
         let mut request = request.header(FALLBACK_HEADER, "true");
         if let Some(bearer) = &self.bearer {
             request = request.header(header::AUTHORIZATION, bearer);
         }
         let mut response = request.send(body.to_string())?;
-        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+        let body = response.body_mut().with_config().limit(route.max_reply_bytes).read_to_vec()?;
         if response.status() != 200 {
             let problem: Value = serde_json::from_slice(&body).unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("this is no agent");
@@ -213,7 +260,7 @@ impl Agent {
             return Err(format!("{}: {detail}", response.status()).into());
         }
         let reply: Answers = serde_json::from_slice(&body)?;
-        if reply.decisions.len() != questions.len() && reply.unanswerable.is_none() {
+        if !is_whole(&reply) && reply.unanswerable.is_none() {
             return Err("the reply does not match the questions".into());
         }
         let replaces = reply.replaces.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;

@@ -18,8 +18,11 @@
 //! On a virtual machine that trusts no clock, each check waits for a round trip to the nodes.
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 //! With the feature `conditions`, a model's conditions are evaluated. That allocates.
+//!
+//! To list or search, [`Cache::plan`] gives a [`filter`] for the application's own query.
 
 mod cache;
+mod call;
 mod decisions;
 mod demand;
 mod error;
@@ -34,14 +37,14 @@ mod private;
 
 pub use cache::Cache;
 pub use decisions::Decisions;
-pub use demand::{Answered, Decision, Demand, Via, Wait};
+pub use demand::{Answered, Decision, Demand, Plan, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 #[cfg(feature = "fallback")]
 pub use fallback::{BadFallback, Fallback};
 pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
-pub use inforce_index::{Began, MAX_NAME_BYTES, OpenError, Question, Reason};
-pub use inforce_model::{Context, ContextualTuple, Given, TupleCondition};
+pub use inforce_index::{Began, FilterQuestion, MAX_NAME_BYTES, OpenError, Question, Reason};
+pub use inforce_model::{Context, ContextualTuple, Given, Links, TupleCondition, filter};
 pub use inforce_protocol::{
     ClockSetting, ClockTrust, GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token,
 };

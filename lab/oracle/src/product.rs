@@ -1,6 +1,7 @@
 //! The product under test: a node's state machine, and a cache that is fed its deltas.
 
 mod jobs;
+mod filters;
 mod node;
 mod wire;
 
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 pub(crate) use self::jobs::Staged;
+pub(crate) use self::filters::Planned;
 use self::node::Node;
 pub(crate) use self::wire::context;
 use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
@@ -242,12 +244,17 @@ impl Product {
         }
     }
 
-    /// Asks the cache when its clock has come to the node's, and no expiry has been committed yet.
-    pub(crate) fn check_overdue(&self, checks: impl Iterator<Item = Check>) -> Vec<Overdue> {
+    /// A reader of the cache, whose clock has come to the node's.
+    fn reader_now(&self) -> Reader {
         let gate = self.cache.gate();
         gate.set_deadline(boottime() + Duration::from_secs(3_600));
         gate.set_overdue(WallTime::showing(self.node.machine.now_ms, boottime()));
-        let reader = self.cache.reader();
+        self.cache.reader()
+    }
+
+    /// Asks the cache at the node's time, when no expiry has been committed yet.
+    pub(crate) fn check_overdue(&self, checks: impl Iterator<Item = Check>) -> Vec<Overdue> {
+        let reader = self.reader_now();
         let ask = |check, context| {
             let answer = match self.read_from(&reader, check, context) {
                 Ok(allowed) => Some(Ok(allowed)),

@@ -7,6 +7,7 @@ mod audit;
 mod checks;
 mod copies;
 mod explanations;
+mod filters;
 mod invariants;
 mod lists;
 mod openfga;
@@ -25,7 +26,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::coverage::Coverage;
 use crate::names::{Name, Relation, Tuple};
-use crate::product::{Overdue, Product};
+use crate::product::{Overdue, Planned, Product};
 use crate::step::Step;
 use crate::trial::Moment;
 use crate::world::Check;
@@ -44,9 +45,11 @@ pub(crate) fn judge(
     mut scene: Scene<'_>,
     receipt: Option<&Receipt>,
     overdue: &[Overdue],
+    overdue_plans: &[Planned],
 ) -> Result<()> {
     scene.checks().context("a check")?;
     scene.overdue_checks(overdue).context("a check while expiries are overdue")?;
+    overdue_plans.iter().try_for_each(|it| scene.filter(it)).context("a filter while they are")?;
     scene.copies().context("a copy")?;
     scene.tuple_effects().context("the trail's effects on tuples")?;
     scene.tuples().context("the list of tuples")?;
@@ -63,6 +66,7 @@ pub(crate) fn judge(
     let subject = scene.either_spelling(check.subject());
     let resource = scene.either_spelling(check.resource());
     scene.explain(check).with_context(|| format!("explain {check}"))?;
+    scene.filters(check).context("a filter")?;
     scene.permissions(subject).with_context(|| format!("permissions {subject}"))?;
     scene.holders(resource).with_context(|| format!("holders {resource}"))?;
     scene.openfga_lists(check).with_context(|| format!("OpenFGA's lists around {check}"))?;

@@ -115,6 +115,7 @@ impl Trial {
         let mut next = world.clone();
         let mut receipt = None;
         let mut overdue = Vec::new();
+        let mut overdue_plans = Vec::new();
         let is_applied = match *step {
             Step::Write(ref request) => {
                 receipt = match committed {
@@ -134,6 +135,7 @@ impl Trial {
             Step::OffboardAndBury(name, new) => self.offboard_and_bury(name, new, &mut next)?,
             Step::Wait => {
                 overdue = self.product.check_overdue(world.checks());
+                overdue_plans.extend(world.checks().step_by(3).map(|it| self.product.plan(it)));
                 true
             }
             Step::Restart => self.product.restart().map(|()| true)?,
@@ -166,7 +168,7 @@ impl Trial {
             position,
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
-        statements::judge(scene, receipt.as_ref(), &overdue)
+        statements::judge(scene, receipt.as_ref(), &overdue, &overdue_plans)
     }
 
     fn note_stages(&mut self) {

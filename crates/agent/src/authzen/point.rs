@@ -8,7 +8,7 @@ use inforce_api::{Check, Name, Problem, ProblemKind, StoreName, Verdict};
 use inforce_http::authzen::expect_json;
 
 use crate::api::Api;
-use crate::checks::{given, problem, question};
+use crate::checks::{problem, question};
 
 /// Pins a request to one of the store's models.
 const MODEL_HEADER: &str = "openfga-authorization-model-id";
@@ -90,9 +90,8 @@ async fn of_store(
     api: &Api,
     checks: Vec<Result<Check, Problem>>,
 ) -> Result<Vec<Decision>, Problem> {
-    let given = Vec::from_iter(checks.iter().flatten().map(given));
-    let questions = checks.iter().flatten().zip(&given).map(question);
-    let questions: Vec<_> = questions.collect::<Result<_, _>>()?;
+    let given: Vec<_> = checks.iter().flatten().map(Check::given).collect::<Result<_, _>>()?;
+    let questions = Vec::from_iter(checks.iter().flatten().zip(&given).map(question));
     let mut outcomes = api.ask_each(&questions).await.map_err(problem)?.into_iter();
     let mut answer = |_| {
         let (decision, position) = outcomes.next().expect("each has one").map_err(problem)?;
@@ -104,7 +103,9 @@ async fn of_store(
 /// An item that has no answer spoils only itself, but a refusal or a missing store spoils them all.
 fn fail_alone(problem: Problem) -> Result<Decision, Problem> {
     match problem.kind {
-        ProblemKind::BadRequest | ProblemKind::TooComplex => Ok(Decision::failed(problem)),
+        ProblemKind::BadRequest | ProblemKind::MissingLink | ProblemKind::TooComplex => {
+            Ok(Decision::failed(problem))
+        }
         _ => Err(problem),
     }
 }

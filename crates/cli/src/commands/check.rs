@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_api::{CheckRequest, ContextualTuple, Given, Grant, Name, StoreName, Ulid};
+use inforce_api::{Check, CheckRequest, ContextualTuple, Grant, Links, Name, StoreName, Ulid};
 use inforce_protocol::{LeaseLength, NodeAddress};
 use inforce_worker::{
     Cache, CheckError, ClockSetting, Decision, Demand, Fallback, Position, PrivateCache,
@@ -20,7 +20,7 @@ use crate::output::{Output, word};
 use crate::times::lease_length;
 
 const DENIED: u8 = 1;
-const NO_ANSWER: u8 = 2;
+pub(super) const NO_ANSWER: u8 = 2;
 
 const PRIVATE: &str = "Where there is no agent";
 
@@ -61,6 +61,13 @@ pub(crate) struct Args {
     #[arg(long = "contextual-tuple", value_name = "TUPLE", value_parser = contextual_tuple)]
     #[arg(requires = "store", conflicts_with = "stdin")]
     contextual_tuples: Vec<ContextualTuple>,
+    /// What the resource's row says, such as ward=ward:4, or ward= for none. Repeat it for each.
+    #[arg(long = "link", value_name = "[OBJECT#]RELATION=USER", value_parser = link)]
+    #[arg(requires = "store", conflicts_with = "stdin")]
+    links: Vec<(String, Option<String>)>,
+    /// Without --store: a parent that the resource has, besides any stored ones. Repeat it for each.
+    #[arg(long = "parent", value_name = "RESOURCE", conflicts_with_all = ["store", "stdin"])]
+    parents: Vec<Name>,
     /// The region that this server's agent keeps.
     #[arg(long, value_name = "PATH")]
     cache: Option<PathBuf>,
@@ -98,7 +105,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "When the cache refuses, or there is none")]
-struct Neighbours {
+pub(super) struct Neighbours {
     /// Another agent to ask: https, except on loopback. Repeat it for each.
     #[arg(long = "fallback", value_name = "URL", value_delimiter = ',')]
     urls: Vec<String>,
@@ -176,8 +183,17 @@ fn contextual_tuple(text: &str) -> Result<ContextualTuple> {
     Ok(ContextualTuple { user, relation, object, condition: None })
 }
 
+/// An object's id may have an equals sign, but no `#`.
+fn link(text: &str) -> Result<(String, Option<String>)> {
+    let names_object = text.split('=').next().is_some_and(|it| it.contains(':'));
+    let relation = text.find('#').filter(|_| names_object).unwrap_or(0);
+    let end = relation + text[relation..].find('=').context("give RELATION=USER")?;
+    let user = Some(&text[end + 1..]).filter(|it| !it.is_empty());
+    Ok((text[..end].to_owned(), user.map(str::to_owned)))
+}
+
 impl Neighbours {
-    fn serve(&self, cache: Cache) -> Result<Cache> {
+    pub(super) fn serve(&self, cache: Cache) -> Result<Cache> {
         let token = self.token_file.as_ref().map(connection::read).transpose()?;
         let urls = self.urls.clone();
         let ca_file = self.ca_file.clone();
@@ -200,7 +216,11 @@ fn ask(cache: &Cache, args: Args, output: Output) -> Result<ExitCode> {
     let context = args.context.unwrap_or_default();
     let contextual_tuples = args.contextual_tuples;
     let names = Grant { subject, action, resource }.into();
-    let answer = worker.answer(CheckRequest { context, contextual_tuples, ..names });
+    let mut links = Links::default();
+    args.links.into_iter().for_each(|(relation, user)| links.add(&relation, user));
+    let parents = args.parents;
+    let answer =
+        worker.answer(CheckRequest { context, contextual_tuples, links, parents, ..names });
     let detail = answer.why.as_ref().map(|why| format!(": {}", why.detail)).unwrap_or_default();
     output.confirm(&answer, word(answer.decision) + &detail);
     Ok(match answer.decision {
@@ -242,19 +262,20 @@ impl Worker<'_> {
     }
 
     fn answer(&mut self, request: CheckRequest) -> Answer {
-        let CheckRequest { ref subject, ref action, ref resource, store, model, .. } = request;
-        let given =
-            Given { context: request.context, contextual_tuples: request.contextual_tuples };
-        let given = Some(&given).filter(|it| !it.is_empty());
-        let scope = store.as_deref().map(Scope::new).or(self.scope);
-        if (model.is_some() || given.is_some()) && scope.is_none() {
-            let detail = "`model`, `context` and `contextual_tuples` need a `store`";
-            return self.fail(Verdict::Error, "bad_request", detail);
-        }
-        let scope = scope.map(|it| Scope { model: model.as_deref().or(it.model), given, ..it });
         let wait = request.wait_ms.map(|ms| Duration::from_millis(ms.into())).or(self.wait);
         let wait = wait.map_or(Wait::Grace, Wait::For);
         let demand = Demand { at_least: request.at_least.or(self.at_least), wait };
+        let mut check = Check::from(request);
+        if let Some(scope) = self.scope.filter(|_| check.store.is_none()) {
+            check.store = scope.store.parse().ok();
+            check.model = check.model.or_else(|| scope.model?.parse().ok());
+        }
+        let given = match check.given() {
+            Ok(given) => given,
+            Err(problem) => return self.fail(Verdict::Error, "bad_request", problem.detail),
+        };
+        let Check { subject, action, resource, store, model, .. } = &check;
+        let scope = Scope::of_request(store.as_deref(), model.as_deref(), &given);
         match self.cache.ask(Question { subject, action, resource, scope }, demand) {
             Ok(Decision { allowed, position, .. }) => {
                 self.answered = position;

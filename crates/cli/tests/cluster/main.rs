@@ -24,6 +24,7 @@ mod disks;
 mod enrolment;
 mod expiry;
 mod fallback;
+mod filters;
 mod formats;
 mod foundings;
 mod guests;

@@ -153,10 +153,13 @@ impl Pager<'_> {
             if resumed.is_none() {
                 return cursor(&[]);
             }
-            self.leave_out(&store, None);
+            self.leave_out(&store, None, TOO_LONG);
             return None;
         };
-        found.too_long.iter().for_each(|relation| self.leave_out(&store, Some(relation)));
+        found.too_long.iter().for_each(|relation| self.leave_out(&store, Some(relation), TOO_LONG));
+        for (relation, why) in lister.lacking_links(about, name, action.map(Name::as_str)) {
+            self.leave_out(&store, Some(relation), &why);
+        }
         let mut keys = found.from(&start).map(|(key, _)| key).filter(|&key| key != start);
         let mut last = &start[..];
         for (key, row) in unpacked(self.pin.view(), keys.by_ref().take(MAX_CANDIDATES)) {
@@ -199,14 +202,14 @@ impl Pager<'_> {
         self.room -= 1;
     }
 
-    /// Says that one relation of a store, or else all of it, was too long to list.
-    fn leave_out(&mut self, store: &StoreName, relation: Option<&str>) {
+    /// Says that one relation of a store, or else all of it, could not be listed whole.
+    fn leave_out(&mut self, store: &StoreName, relation: Option<&str>, why: &str) {
         self.page.left_out.push(LeftOut {
             store: store.clone(),
             subject: None,
             action: relation.and_then(|relation| relation.parse().ok()),
             resource: None,
-            why: TOO_LONG.to_owned(),
+            why: why.to_owned(),
         });
     }
 }

@@ -93,6 +93,7 @@ impl Lister<'_> {
         kind: &str,
     ) -> Result<Vec<String>, ListError> {
         let root = self.definition(kind, Some(relation))?;
+        self.graph.is_whole_below(root)?;
         let user = User::parse_known(user, &|it| self.pin.knows_subject(it))
             .map_err(Unanswerable::from)?;
         let asker = self.definition(user.object.kind, user.relation);
@@ -119,6 +120,7 @@ impl Lister<'_> {
         let kind = self.definition(wanted.kind, wanted.relation)?;
         let object = self.object(object)?;
         let root = self.definition(object.kind, Some(relation))?;
+        self.graph.is_whole_below(root)?;
         let mut ids = UserIds::default();
         for (candidate, sign) in walk::users(&mut self.graph, object, root, kind)? {
             let name = self.graph.name(candidate);
@@ -147,6 +149,7 @@ impl Lister<'_> {
         let labels = (0..).zip(&self.graph.plan.labels);
         let mut users = BTreeSet::new();
         for (place, label) in labels.filter(|(_, label)| label.name.starts_with(&prefix)) {
+            self.graph.is_stored(place)?;
             let named = self.graph.users(place, id);
             for user in named.filter(|&user| !self.graph.is_tombstone(place, user, id)) {
                 let user = self.graph.name(user);

@@ -7,6 +7,7 @@ mod cases;
 mod conditions;
 mod diffs;
 mod emergencies;
+mod filters;
 mod hostile;
 mod lineage;
 mod lists;

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use inforce_api::{Given, Grant};
-use inforce_index::relate::Scope;
-use inforce_index::{Delta, Id, Question, ReadError, Space, Verdict, Writer, boottime};
+use inforce_index::relate::{Scope, Unanswerable};
+use inforce_index::{
+    Began, Delta, FilterQuestion, Id, Question, ReadError, Space, Verdict, Writer, boottime,
+};
 use inforce_ledger::Pin;
+use inforce_model::filter::Filter;
 use inforce_protocol::{Incarnation, Origin, Position, WallTime};
 
 pub(crate) struct Replica(Writer);
@@ -55,6 +58,16 @@ impl Replica {
         let mut allowed = [false];
         self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));
         self.0.reader().check(&[question], &mut allowed).map(|_| allowed[0])
+    }
+
+    pub(crate) fn plan(&self, question: &FilterQuestion) -> Result<Filter, Unanswerable> {
+        let mut filter = Filter::Nothing;
+        self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));
+        match self.0.reader().plan(question, &mut filter, &mut Began::default()) {
+            Ok(_) => Ok(filter),
+            Err(ReadError::Unanswerable(_, why)) => Err(why),
+            Err(other) => panic!("{other}"),
+        }
     }
 
     pub(crate) fn names(&self) -> usize {

@@ -56,13 +56,13 @@ impl<'de> Visitor<'de> for FilterVisitor {
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Filter, A::Error> {
         let Fields { and, or, column, r#in, not_in } =
             Fields::deserialize(MapAccessDeserializer::new(map))?;
-        match (column, [and.len(), or.len(), r#in.len(), not_in.len()]) {
-            (None, [1.., 0, 0, 0]) => Ok(Filter::And(and)),
-            (None, [0, 1.., 0, 0]) => Ok(Filter::Or(or)),
-            (Some(column), [0, 0, 1.., 0]) if r#in.is_sorted() => {
+        match (column, (and.len(), or.len(), r#in.len(), not_in.len())) {
+            (None, (1.., 0, 0, 0)) => Ok(Filter::And(and)),
+            (None, (0, 1.., 0, 0)) => Ok(Filter::Or(or)),
+            (Some(column), (0, 0, 1.., 0)) if r#in.is_sorted() => {
                 Ok(Filter::In { column, ids: r#in })
             }
-            (Some(column), [0, 0, 0, 1..]) if not_in.is_sorted() => {
+            (Some(column), (0, 0, 0, 1..)) if not_in.is_sorted() => {
                 Ok(Filter::NotIn { column, ids: not_in })
             }
             _ => {

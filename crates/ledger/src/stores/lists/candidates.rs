@@ -63,6 +63,25 @@ impl<'a> Lister<'a> {
         Ok(found.too_long.into_iter().map(str::to_owned).collect())
     }
 
+    /// The relations in which only the application's rows could tell what `name` has, and why.
+    pub(crate) fn lacking_links(
+        &self,
+        about: End,
+        name: &str,
+        action: Option<&str>,
+    ) -> BTreeSet<(&'a str, String)> {
+        let is_concerned = |it: &Definition| match about {
+            End::Subject => spellings(name).all(|it| self.pin.lock_out(&it).is_none()),
+            End::Resource => as_object(it.kind, name).is_some(),
+        };
+        let lacking = definitions(self.graph.plan).filter_map(|it| {
+            let relation = it.relation.filter(|&it| action.is_none_or(|only| only == it))?;
+            let why = self.graph.is_whole_below(it.place).err().filter(|_| is_concerned(&it))?;
+            Some((relation, why.spelled()))
+        });
+        lacking.collect()
+    }
+
     /// `asker` says whether the user is `who` itself, or which userset of it.
     fn objects_of(
         &mut self,

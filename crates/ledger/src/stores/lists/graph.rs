@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use inforce_index::relate::{Overlay, Scope, Unanswerable};
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Object, Plan, Tuple};
+use inforce_model::{Object, Parameter, Plan, Tuple};
 
+use super::walk::labels_below;
 use crate::Pin;
 use crate::reads::name_of;
 use crate::stores::queries::unanswerable;
+use crate::stores::supply::relation_of;
 use crate::stores::{Model, home_of};
 
 /// A label, one end of a tuple and the other.
@@ -21,6 +23,7 @@ pub(super) struct Graph<'a> {
     pub(super) plan: &'a Plan,
     /// Where each label's tuples are at home, and its id.
     labels: Vec<(Relation, Id)>,
+    has_supplied: bool,
     /// The names that the index lacks. Their ids count up from [`Id::LIMIT`].
     strangers: Vec<String>,
     contextual_by_user: BTreeSet<Half>,
@@ -40,6 +43,7 @@ impl<'a> Graph<'a> {
             model,
             plan,
             labels,
+            has_supplied: model.label_ids().iter().any(|id| pin.stores.labels[id].is_supplied),
             strangers: Default::default(),
             contextual_by_user: Default::default(),
             contextual_by_object: Default::default(),
@@ -53,6 +57,22 @@ impl<'a> Graph<'a> {
             graph.contextual_by_object.insert((label, object, user));
         }
         Ok(graph)
+    }
+
+    /// Fails if the definition `root` depends on a supplied relation, whose tuples no node has.
+    pub(super) fn is_whole_below(&self, root: u32) -> Result<(), Unanswerable> {
+        if !self.has_supplied {
+            return Ok(());
+        }
+        let labels = BTreeSet::from_iter(labels_below(self.plan, root));
+        labels.into_iter().try_for_each(|label| self.is_stored(label))
+    }
+
+    /// Fails if `label` is supplied.
+    pub(super) fn is_stored(&self, label: u32) -> Result<(), Unanswerable> {
+        let label = &self.pin.stores.labels[&self.labels[label as usize].1.0];
+        let missing = || Unanswerable::MissingLink(Parameter::new(relation_of(&label.name)));
+        if label.is_supplied { Err(missing()) } else { Ok(()) }
     }
 
     pub(super) fn id(&mut self, object: Object<'_>) -> Id {

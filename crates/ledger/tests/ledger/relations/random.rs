@@ -1,5 +1,7 @@
 //! Random histories of models and tuples. Every answer, under every model, must be the naive one.
 
+mod filters;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_api::Ulid;
