@@ -11,6 +11,10 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
                                          milliseconds they took. Each revokes PREFIX<number>
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
+    linked S A R RELATION USER...        a check with these links. With no RELATION they are parents
+    plan TOKEN WAIT_MS S A TYPE FORMAT (NAME LINK KIND VIA MANY)...      the position, and the filter
+                                         as JSON in that FORMAT. Each column is the integer t.NAME,
+                                         or if it is MANY, that of the rows m whose id is t.id
     receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     crowd COUNT S A R                    that many checks with no wait, all at once and in the way
@@ -31,9 +35,9 @@ without exec starts a copy of its driver.
 An OP is grant, revoke, one of the following, or `every` for all of these in order: until (a grant
 that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, define_role S [A, R],
 set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model
-S (JSON), retire_model S, write_tuple, delete_tuple, tuple_until (a tuple that expires in 2100),
-tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards": ["4"]}), or tuple_bare
-(one that may remove the condition that it had).
+S (JSON), retire_model S, supply S, unsupply S, write_tuple, delete_tuple, tuple_until (a tuple that
+expires in 2100), tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards":
+["4"]}), or tuple_bare (one that may remove the condition that it had).
 """
 
 import itertools

@@ -15,6 +15,7 @@ from drivers import driving
 from test_checks import *  # noqa: F403
 from test_decision_log import *  # noqa: F403
 from test_hosts import printed_by
+from test_plans import *  # noqa: F403
 
 # Opening a FIFO holds the pool's only thread.
 NODE_WITH_A_BUSY_POOL = """

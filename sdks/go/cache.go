@@ -159,17 +159,24 @@ func (c *Cache) CheckMany(atLeast Token, questions ...Question) ([]Decision, err
 }
 
 func (c *Cache) ask(atLeast Token, questions []Question, wait C.uint32_t, began *C.inforce_began) ([]Decision, error) {
-	decisions, err := c.call(atLeast, questions, C.INFORCE_NON_BLOCKING, began)
+	return persist(c, wait, began, func(wait C.uint32_t) ([]Decision, error) {
+		return c.call(atLeast, questions, wait, began)
+	})
+}
+
+// persist makes the attempts of one call, and blocks a thread in C only after a refusal.
+func persist[T any](c *Cache, wait C.uint32_t, began *C.inforce_began, attempt func(C.uint32_t) (T, error)) (T, error) {
+	answer, err := attempt(C.INFORCE_NON_BLOCKING)
 	for err != nil && err.(*Error).Reason == "unconfirmed" {
 		c.awaitRoundTrip(began)
-		decisions, err = c.call(atLeast, questions, C.INFORCE_NON_BLOCKING, began)
+		answer, err = attempt(C.INFORCE_NON_BLOCKING)
 	}
 	if !errors.Is(err, ErrNotCurrent) {
-		return decisions, err
+		return answer, err
 	}
 	blocking <- struct{}{}
 	defer func() { <-blocking }()
-	return c.call(atLeast, questions, wait, began)
+	return attempt(wait)
 }
 
 // awaitRoundTrip holds one thread, however many goroutines call it.
@@ -226,14 +233,21 @@ func first(decisions []Decision, err error) (Decision, error) {
 
 // CheckManyWaiting is [Cache.CheckMany], waiting as [Cache.CheckWaiting] does.
 func (c *Cache) CheckManyWaiting(ctx context.Context, atLeast Token, questions ...Question) ([]Decision, error) {
+	return poll(ctx, func(wait C.uint32_t, began *C.inforce_began) ([]Decision, error) {
+		return c.ask(atLeast, questions, wait, began)
+	})
+}
+
+// poll asks again after each refusal, and a last time once ctx is done.
+func poll[T any](ctx context.Context, ask func(C.uint32_t, *C.inforce_began) (T, error)) (T, error) {
 	began := new(C.inforce_began)
 	for again := ctx.Err() == nil; again; again = sleep(ctx, pollInterval) {
-		decisions, err := c.ask(atLeast, questions, C.INFORCE_POLLING, began)
+		answer, err := ask(C.INFORCE_POLLING, began)
 		if !errors.Is(err, ErrNotCurrent) {
-			return decisions, err
+			return answer, err
 		}
 	}
-	return c.ask(atLeast, questions, C.INFORCE_NO_WAIT, began)
+	return ask(C.INFORCE_NO_WAIT, began)
 }
 
 // sleep reports whether it slept to the end.

@@ -55,11 +55,7 @@ func Leave(subject, group string) Change {
 
 // DefineRole makes role stand for exactly these actions.
 func DefineRole(role string, actions ...string) Change {
-	names := make([]exact, len(actions))
-	for i, action := range actions {
-		names[i] = exact(action)
-	}
-	return Change{"op": "define_role", "role": exact(role), "actions": names}
+	return Change{"op": "define_role", "role": exact(role), "actions": exactly(actions)}
 }
 
 // SetParent puts resource under parent, so that grants on the parent reach it.
@@ -90,6 +86,16 @@ func WriteModel(store string, definition json.RawMessage) Change {
 // RetireModel makes checks that pin this older model fail. This must be the only change.
 func RetireModel(store, model string) Change {
 	return Change{"op": "retire_model", "store": exact(store), "model": exact(model)}
+}
+
+// Supply has checks bring the tuples of a relation such as "chart#ward". This must be the only change.
+func Supply(store, relation string) Change {
+	return Change{"op": "supply", "store": exact(store), "relation": exact(relation)}
+}
+
+// Unsupply keeps them in the store again. This must be the only change.
+func Unsupply(store, relation string) Change {
+	return Change{"op": "unsupply", "store": exact(store), "relation": exact(relation)}
 }
 
 // WriteTuple gives user the relation on object.
@@ -148,4 +154,12 @@ func (text exact) MarshalText() ([]byte, error) {
 		return nil, errors.New("a string is not UTF-8")
 	}
 	return []byte(text), nil
+}
+
+func exactly(texts []string) []exact {
+	all := make([]exact, len(texts))
+	for i, text := range texts {
+		all[i] = exact(text)
+	}
+	return all
 }

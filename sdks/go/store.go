@@ -47,12 +47,12 @@ func (c *Cache) Store(store string) *Cache {
 
 // StoreWith is [Cache.Store] with options.
 func (c *Cache) StoreWith(store string, options StoreOptions) (*Cache, error) {
-	given, err := json.Marshal(struct {
+	given, err := encode(struct {
 		Context map[string]any `json:"context,omitempty"`
 		Tuples  []Tuple        `json:"contextual_tuples,omitempty"`
 	}{options.Context, options.ContextualTuples})
 	if err != nil {
-		return nil, &Error{Kind: ErrBadArgument, Reason: "bad_setting", Message: err.Error()}
+		return nil, err
 	}
 	defer runtime.KeepAlive(c)
 	var pinner runtime.Pinner
@@ -60,11 +60,56 @@ func (c *Cache) StoreWith(store string, options StoreOptions) (*Cache, error) {
 	scope := C.inforce_scope{
 		store: pin(&pinner, store),
 		model: pin(&pinner, options.Model),
-		given: pin(&pinner, string(given)),
+		given: pin(&pinner, given),
 	}
 	var failure C.inforce_error
 	if handle := C.inforce_store(c.handle, scope, &failure); handle != nil {
 		return own(handle), nil
 	}
 	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
+}
+
+// Links say which users an object has in some relations, as in {"ward": {"ward:4"}}. An empty list
+// says that it has none. A key such as "patient:9#ward" speaks of another object.
+type Links map[string][]string
+
+// WithLinks returns the same store's handle, which also knows what the row of object says.
+func (c *Cache) WithLinks(object string, links Links) (*Cache, error) {
+	spelled := make(map[string][]exact, len(links))
+	for relation, users := range links {
+		if _, err := encode(exact(relation)); err != nil {
+			return nil, err
+		}
+		spelled[relation] = exactly(users)
+	}
+	return c.about(object, map[string]any{"links": spelled})
+}
+
+// WithParents returns a handle for grants, which answers only about resource. That has these
+// parents, besides any stored ones.
+func (c *Cache) WithParents(resource string, parents ...string) (*Cache, error) {
+	return c.about(resource, map[string]any{"parents": exactly(parents)})
+}
+
+func (c *Cache) about(resource string, row any) (*Cache, error) {
+	text, err := encode(row)
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(c)
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	var failure C.inforce_error
+	if handle := C.inforce_about(c.handle, pin(&pinner, resource), pin(&pinner, text), &failure); handle != nil {
+		return own(handle), nil
+	}
+	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
+}
+
+func encode(value any) (string, error) {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return "", &Error{Kind: ErrBadArgument, Reason: "bad_setting", Message: err.Error()}
+	}
+	return string(text), nil
 }

@@ -108,6 +108,12 @@ typedef struct {
  * it fills in `error` and returns NULL. */
 inforce_cache *inforce_store(const inforce_cache *cache, inforce_scope scope, inforce_error *error);
 
+/* The same handle, which also knows what the application's row says of `resource`. `row` is JSON:
+ * in a store {"links": {"ward": "ward:4"}}, and for grants {"parents": ["ward/4"]}. With parents it
+ * answers only about `resource`. It is closed, and fails, as one from `inforce_store` is. */
+inforce_cache *inforce_about(const inforce_cache *cache, inforce_text resource, inforce_text row,
+                             inforce_error *error);
+
 /* Frees a handle that no thread is using any more. NULL is harmless. */
 void inforce_close(inforce_cache *cache);
 
@@ -162,6 +168,21 @@ INFORCE_MUST_USE static inline bool inforce_allows(const inforce_cache *cache,
         *status = outcome;
     return allowed;
 }
+
+/* Plans a filter for the application's own query, which is as current as a check. `question` is JSON
+ * with the "subject", "action", "type" and "columns" of POST /v1/plan. `*plan` becomes JSON with a
+ * "position", a "token" and a "filter", or NULL after a failure. `began` is NULL for an only attempt. */
+INFORCE_MUST_USE inforce_status inforce_plan(const inforce_cache *cache, inforce_text question,
+                                             const inforce_demand *demand, inforce_began *began,
+                                             char **plan, inforce_error *error);
+
+/* Renders a plan. `rendering` is JSON with the "format", "table" and "placeholder" of POST /v1/plan.
+ * `*rendered` becomes JSON: SQL's "text" and "params", or else the tree. */
+INFORCE_MUST_USE inforce_status inforce_render(inforce_text plan, inforce_text rendering,
+                                               char **rendered, inforce_error *error);
+
+/* Frees what either of those gave. NULL is harmless. */
+void inforce_free_json(char *json);
 
 /* The changes are in force: every check that starts from now on reflects them, or is refused. */
 typedef struct {

@@ -5,6 +5,7 @@
 #[cfg(feature = "admin")]
 mod admin;
 mod fake;
+mod plans;
 mod receipt;
 #[cfg(feature = "admin")]
 mod shared;
@@ -209,15 +210,21 @@ fn check(
     began: &mut Began,
     allowed: &mut [bool],
 ) -> Result<u64, Failure> {
-    let at_least = demand.and_then(|it| it.at_least.given());
-    let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
-    let wait = demand.map_or(GRACE, |it| it.wait_ms);
+    let (at_least, wait) = demanded(demand)?;
     let questions: &mut [Question] = match questions {
         // The usual case allocates nothing.
         [one] => &mut [question(one)?],
         many => &mut many.iter().map(question).collect::<Result<Vec<_>, _>>()?,
     };
     inforce_edge::check(cache, questions, allowed, at_least, wait, began)
+}
+
+/// The token and the way of waiting.
+#[inline]
+fn demanded(demand: Option<&Demand>) -> Result<(Option<&str>, u32), Failure> {
+    let at_least = demand.and_then(|it| it.at_least.given());
+    let at_least = at_least.map(|it| it.get().ok_or_else(Failure::bad_token)).transpose()?;
+    Ok((at_least, demand.map_or(GRACE, |it| it.wait_ms)))
 }
 
 fn question(names: &[Text; 3]) -> Result<Question<'_>, Failure> {

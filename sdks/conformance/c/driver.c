@@ -73,10 +73,71 @@ static void choose(void) {
     printf("done");
 }
 
+static void linked(void) {
+    char *row;
+    size_t length;
+    FILE *json = open_memstream(&row, &length);
+    fprintf(json, words[4].length ? "{\"links\":{\"%s\":[" : "{\"parents\":[%s", words[4].bytes);
+    for (const inforce_text *user = words + 5; user < end; user++)
+        fprintf(json, "\"%s\"%s", user->bytes, user + 1 < end ? "," : "");
+    fputs(words[4].length ? "]}}" : "]}", json);
+    fclose(json);
+    inforce_error error;
+    inforce_decision it;
+    inforce_question question = {words[1], words[2], words[3]};
+    inforce_cache *about = inforce_about(cache, words[3], inforce_text_of(row), &error);
+    inforce_status status = INFORCE_BAD_ARGUMENT;
+    if (about)
+        status = inforce_check(about, question, NULL, &it, &error);
+    if (status == INFORCE_OK)
+        printf("%s %" PRIu64, it.allowed ? "allow" : "deny", it.position);
+    else
+        printf("%s %s", KINDS[status], error.reason);
+    inforce_close(about);
+    free(row);
+}
+
+static void plan(void) {
+    char *question, *rendering, *planned, *rendered = NULL;
+    size_t lengths[2];
+    FILE *asked = open_memstream(&question, &lengths[0]), *table = open_memstream(&rendering, &lengths[1]);
+    fprintf(asked, "{\"subject\":\"%s\",\"action\":\"%s\",\"type\":\"%s\",\"columns\":{", words[3].bytes,
+            words[4].bytes, words[5].bytes);
+    fprintf(table, "{\"format\":\"%s\",\"placeholder\":\"?\",\"table\":{\"id\":{\"sql\":\"t.id\",\"type\":\"integer\"}",
+            words[6].bytes);
+    for (const inforce_text *it = words + 7; it < end; it += 5) {
+        static const char *const KEYS[] = {"link", "kind", "via"};
+        fprintf(asked, "\"%s\":{\"many\":%s", it->bytes, it[4].length ? "true" : "false");
+        for (int key = 0; key < 3; key++)
+            if (it[key + 1].length)
+                fprintf(asked, ",\"%s\":\"%s\"", KEYS[key], it[key + 1].bytes);
+        fputs(it + 5 < end ? "}," : "}", asked);
+        fprintf(table, ",\"%s\":{\"sql\":\"%c.%s\",\"type\":\"integer\"%s}", it->bytes, it[4].length ? 'm' : 't',
+                it->bytes, it[4].length ? ",\"from\":\"m\",\"where\":\"m.id = t.id\"" : "");
+    }
+    fputs("}}", asked);
+    fputs("}}", table);
+    fclose(asked);
+    fclose(table);
+    inforce_demand demand = {words[1].length ? words[1] : inforce_text_of(NULL), number(words[2])};
+    inforce_error error;
+    inforce_status status = inforce_plan(cache, inforce_text_of(question), &demand, NULL, &planned, &error);
+    if (status == INFORCE_OK)
+        status = inforce_render(inforce_text_of(planned), inforce_text_of(rendering), &rendered, &error);
+    if (status == INFORCE_OK)
+        printf("%ld %s", atol(planned + strlen("{\"position\":")), rendered);
+    else
+        printf("%s %s", KINDS[status], error.reason);
+    inforce_free_json(planned);
+    inforce_free_json(rendered);
+    free(question);
+    free(rendering);
+}
+
 #define TUPLE "\"store\":\"$T\",\"user\":\"$S\",\"relation\":\"$A\",\"object\":\"$R\""
 
 /* What follows "op" in each change. `every` begins with "until". No name needs an escape. */
-enum { FIRST_OF_EVERY = 11 };
+enum { FIRST_OF_EVERY = 13 };
 static const char *const CHANGES[][2] = {
     {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
     {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
@@ -84,6 +145,8 @@ static const char *const CHANGES[][2] = {
     {"delete_store", "\"delete_store\",\"store\":\"$T\""},
     {"write_model", "\"write_model\",\"store\":\"$T\",\"definition\":$S"},
     {"retire_model", "\"retire_model\",\"store\":\"$T\",\"model\":\"$S\""},
+    {"supply", "\"supply\",\"store\":\"$T\",\"relation\":\"$S\""},
+    {"unsupply", "\"unsupply\",\"store\":\"$T\",\"relation\":\"$S\""},
     {"write_tuple", "\"write_tuple\"," TUPLE},
     {"tuple_until", "\"write_tuple\"," TUPLE ",\"expires_at\":\"2100-01-01T00:00:00Z\""},
     {"tuple_when", "\"write_tuple\"," TUPLE "," ON_WARD},
@@ -289,6 +352,10 @@ int main(int argc, char **argv) {
             write_changes();
         else if (is(words[0], "store"))
             choose();
+        else if (is(words[0], "linked"))
+            linked();
+        else if (is(words[0], "plan"))
+            plan();
         else if (is(words[0], "receipt"))
             receipt();
         else if (is(words[0], "fake"))

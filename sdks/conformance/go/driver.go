@@ -69,6 +69,10 @@ func run(words []string) string {
 	switch words[0] {
 	case "check", "many":
 		return check(words[0] == "many", inforce.Token(words[1]), milliseconds(words[2]), triples(words[3:]))
+	case "linked":
+		return linked(triples(words[1:4])[0], words[4], words[5:])
+	case "plan":
+		return plan(inforce.Token(words[1]), milliseconds(words[2]), words[3:6], words[6], words[7:])
 	case "store":
 		return choose(words[1], words[2], words[3:])
 	case "write":
@@ -240,6 +244,8 @@ func changes(op, s, a, r string) (made []inforce.Change) {
 		"delete_store": inforce.DeleteStore(store),
 		"write_model":  inforce.WriteModel(store, []byte(s)),
 		"retire_model": inforce.RetireModel(store, s),
+		"supply":       inforce.Supply(store, s),
+		"unsupply":     inforce.Unsupply(store, s),
 		"write_tuple":  inforce.WriteTuple(store, s, a, r),
 		"tuple_until":  inforce.WriteTupleUntil(store, s, a, r, far),
 		"tuple_when":   inforce.WriteTuple(store, s, a, r).When(onWard),

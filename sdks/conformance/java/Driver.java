@@ -83,6 +83,8 @@ final class Driver {
     try {
       return switch (words.get(0)) {
         case "check", "many" -> check(words);
+        case "linked" -> Plans.linked(cache, words);
+        case "plan" -> Plans.plan(cache, words);
         case "store" -> choose(words.get(1), words.get(2), from(words, 3));
         case "write" -> write(words);
         case "burst" -> burst(words);
@@ -208,6 +210,8 @@ final class Driver {
       case "delete_store" -> Change.deleteStore(store);
       case "write_model" -> Change.writeModel(store, s);
       case "retire_model" -> Change.retireModel(store, s);
+      case "supply" -> Change.supply(store, s);
+      case "unsupply" -> Change.unsupply(store, s);
       case "write_tuple" -> Change.writeTuple(store, s, a, r);
       case "tuple_until" -> Change.writeTuple(store, s, a, r, FAR);
       case "tuple_when" -> Change.writeTuple(store, s, a, r).when(ON_WARD);

@@ -26,6 +26,24 @@ const commands = {
     return (await decisions).map(show).join(" ");
   },
 
+  async linked(s, a, r, relation, ...users) {
+    return show(relation ? cache.decide(s, a, r, { links: { [relation]: users } }) : await cache.decideWaiting(s, a, r, { parents: users }));
+  },
+
+  async plan(token, wait, s, a, type, format, ...words) {
+    /** @type {[Record<string, import("inforce").Column>, Record<string, import("inforce").Field>]} */
+    const [columns, table] = [{}, { id: { sql: "t.id", type: "integer" } }];
+    while (words.length > 0) {
+      const [name, link, kind, via, many] = words.splice(0, 5);
+      columns[name] = { link: link || undefined, kind: kind || undefined, via: via || undefined, many: Boolean(many) };
+      table[name] = { type: "integer", ...(many ? { sql: `m.${name}`, from: "m", where: "m.id = t.id" } : { sql: `t.${name}` }) };
+    }
+    const options = { columns, atLeast: token || undefined, waitMs: Number(wait) || undefined };
+    const plan = await (options.waitMs ? cache.planWaiting(s, a, type, options) : cache.plan(s, a, type, options));
+    const sql = () => (format === "sqlite" ? plan.sql("sqlite", table) : plan.sql("postgresql", table, "?"));
+    return `${plan.position} ${JSON.stringify(format === "tree" ? plan.filter : format === "cerbos" ? plan.cerbos(table) : sql())}`;
+  },
+
   store(name, model, ward, user, relation, object) {
     const condition = { name: "on_ward", context: WARDS };
     const given = ward ? { context: { ward }, contextualTuples: [{ user, relation, object, condition }] } : {};
@@ -123,6 +141,7 @@ function changes([op, s, a, r]) {
   if (op === "delete_store") return [change.deleteStore(store)];
   if (op === "write_model") return [change.writeModel(store, JSON.parse(s))];
   if (op === "retire_model") return [change.retireModel(store, s)];
+  if (op === "supply" || op === "unsupply") return [change[op](store, s)];
   if (op === "write_tuple") return [change.writeTuple(store, s, a, r)];
   if (op === "tuple_until") return [change.writeTuple(store, s, a, r, new Date("2100-01-01"))];
   if (op === "tuple_when") return [change.when(change.writeTuple(store, s, a, r), "on_ward", WARDS)];

@@ -71,6 +71,33 @@ def many(token: str, wait_ms: str, *names: str) -> str:
     return " ".join(map(show, decisions))
 
 
+def linked(s: str, a: str, r: str, relation: str, *users: str) -> str:
+    if relation:
+        return show(cache.check(s, a, r, links={relation: users}))
+    return show(asyncio.run(cache.check_async(s, a, r, parents=users)))
+
+
+def plan(token: str, wait_ms: str, s: str, a: str, type: str, format: str, *words: str) -> str:
+    columns: dict[str, inforce.Link | inforce.Parent] = {}
+    table = {"id": inforce.Field("t.id", "integer")}
+    for name, link, kind, via, many in zip(*[iter(words)] * 5):
+        column = inforce.Link(link, kind=kind or None, via=via or None, many=bool(many))
+        columns[name] = column if link else inforce.Parent(kind, many=bool(many))
+        rows = {"from_": "m", "where": "m.id = t.id"} if many else {}
+        table[name] = inforce.Field(f"{'m' if many else 't'}.{name}", "integer", **rows)
+    if wait := int(wait_ms) / 1000:
+        planning = cache.plan_async(s, a, type, columns=columns, at_least=token or None, wait=wait)
+        planned = asyncio.run(planning)
+    else:
+        planned = cache.plan(s, a, type, columns=columns, at_least=token or None)
+    rendered = planned.filter
+    if format == "cerbos":
+        rendered = planned.cerbos(**{name: it.type for name, it in table.items()})
+    elif format != "tree":
+        rendered = planned.sql("sqlite" if format == "sqlite" else "postgresql", "?", **table)._asdict()
+    return f"{planned.position} {json.dumps(rendered)}"
+
+
 def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     writing = admin(urls, bearer, int(timeout_ms) / 1000).write_async(
         batch(words),
@@ -125,6 +152,8 @@ def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
         "create_store": change.create_store(store),
         "delete_store": change.delete_store(store),
         "retire_model": change.retire_model(store, s),
+        "supply": change.supply(store, s),
+        "unsupply": change.unsupply(store, s),
         "write_tuple": change.write_tuple(store, s, a, r),
         "tuple_until": change.write_tuple(store, s, a, r, far),
         "tuple_when": change.when(change.write_tuple(store, s, a, r), "on_ward", WARDS),
@@ -202,6 +231,8 @@ def show(decision: inforce.Decision) -> str:
 COMMANDS: dict[str, Callable[..., str]] = {
     "check": check,
     "many": many,
+    "linked": linked,
+    "plan": plan,
     "store": choose,
     "write": write,
     "burst": burst,

@@ -1,23 +1,36 @@
-//! What a binding holds: a cache, and the store that its checks go to.
+//! What a binding holds: a cache, the store that its checks go to, and what they assert.
 //!
 //! A store's name and options cross from the host once, here, so no check takes an argument for them.
 
 use std::sync::Arc;
 
-use inforce_worker::{Cache, Given, Scope};
+use inforce_worker::{Cache, Given, Links, Question, Scope};
+use serde::Deserialize;
 
 use crate::Failure;
 
 /// A cache, which several handles can share, as one of them sees it.
+#[derive(Clone)]
 pub struct Handle {
     pub(crate) cache: Arc<Cache>,
     store: Option<Store>,
+    given: Option<Given>,
+    /// The one resource that has the given parents.
+    child: Option<String>,
 }
 
+#[derive(Clone)]
 struct Store {
     name: String,
     model: Option<String>,
-    given: Option<Given>,
+}
+
+/// What the application's row says of one resource.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Row {
+    links: Links,
+    parents: Option<Vec<String>>,
 }
 
 impl Handle {
@@ -33,18 +46,67 @@ impl Handle {
     ) -> Result<Self, Failure> {
         let given = given.map(serde_json::from_slice::<Given>).transpose();
         let given = given.map_err(Failure::bad_setting)?.filter(|it| !it.is_empty());
-        Ok(Self { cache: Arc::clone(&self.cache), store: Some(Store { name, model, given }) })
+        if given.as_ref().is_some_and(|it| !it.parents.is_empty()) {
+            return Err(misplaced_parents());
+        }
+        let store = Some(Store { name, model });
+        Ok(Self { cache: Arc::clone(&self.cache), store, given, child: None })
     }
 
+    /// The same handle, which also knows what the application's `row` says of `resource`.
+    ///
+    /// That is JSON: `links` for a store, of which a bare relation is one of `resource`, or else
+    /// `parents`. A handle with parents answers only about that resource.
+    pub fn about(&self, resource: &str, row: &[u8]) -> Result<Self, Failure> {
+        let Row { links, parents } = serde_json::from_slice(row).map_err(Failure::bad_setting)?;
+        let mut handle = self.clone();
+        match (&self.store, parents) {
+            (Some(_), Some(_)) => return Err(misplaced_parents()),
+            (Some(_), None) => {
+                let known = &mut handle.given.get_or_insert_default().links;
+                links
+                    .about(resource)
+                    .iter()
+                    .for_each(|(relation, users)| known.add(relation, users));
+            }
+            (None, _) if !links.is_empty() => {
+                return Err(Failure::bad_setting("links need a store; grants take parents"));
+            }
+            (None, parents) => {
+                let parents = parents.filter(|it| !it.is_empty());
+                handle.given = parents.map(|parents| Given { parents, ..Given::default() });
+                handle.child = Some(resource.to_owned());
+            }
+        }
+        Ok(handle)
+    }
+
+    /// The scope of its plans.
     #[inline]
-    pub(crate) fn scope(&self) -> Option<Scope<'_>> {
-        let Store { name, model, given } = self.store.as_ref()?;
-        Some(Scope { store: name, model: model.as_deref(), given: given.as_ref() })
+    pub(crate) fn store_scope(&self) -> Option<Scope<'_>> {
+        let Store { name, model } = self.store.as_ref()?;
+        Some(Scope { store: name, model: model.as_deref(), given: self.given.as_ref() })
+    }
+
+    /// Gives each of `questions` the handle's scope.
+    #[inline]
+    pub(crate) fn apply<'a>(&'a self, questions: &mut [Question<'a>]) -> Result<(), Failure> {
+        if self.child.as_ref().is_some_and(|child| questions.iter().any(|it| it.resource != child))
+        {
+            return Err(Failure::bad_setting("this handle has the parents of another resource"));
+        }
+        let scope = self.store_scope().or_else(|| self.given.as_ref().map(Scope::of_grants));
+        questions.iter_mut().for_each(|question| question.scope = scope);
+        Ok(())
     }
 }
 
 impl From<Cache> for Handle {
     fn from(cache: Cache) -> Self {
-        Self { cache: Arc::new(cache), store: None }
+        Self { cache: Arc::new(cache), store: None, given: None, child: None }
     }
+}
+
+fn misplaced_parents() -> Failure {
+    Failure::bad_setting("parents are for grants; a store takes links")
 }

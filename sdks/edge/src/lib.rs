@@ -10,6 +10,7 @@ mod failure;
 pub mod fake;
 mod handle;
 mod name;
+mod plans;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -22,6 +23,7 @@ use inforce_worker::{Cache, Demand, Fallback, GRACE_PERIOD, Token, Wait};
 pub use crate::failure::{Failure, Kind};
 pub use crate::handle::Handle;
 pub use crate::name::{MAX_UNITS, Name};
+pub use crate::plans::{plan, render};
 
 /// As `wait_ms`, waits only for a lease that has just lapsed. These numbers are those of inforce.h.
 pub const GRACE: u32 = 0;
@@ -114,7 +116,18 @@ pub fn check<'a>(
     began: &mut Began,
 ) -> Result<u64, Failure> {
     let cache = &*handle.cache;
-    questions.iter_mut().for_each(|question| question.scope = handle.scope());
+    handle.apply(questions)?;
+    let demand = demand(at_least, wait_ms)?;
+    let answered = if will_ask_again(wait_ms) {
+        cache.attempt(questions, allowed, demand, began)
+    } else {
+        cache.conclude(questions, allowed, demand, began)
+    };
+    Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)
+}
+
+#[inline]
+fn demand(at_least: Option<&str>, wait_ms: u32) -> Result<Demand, Failure> {
     let at_least =
         at_least.map(str::parse::<Token>).transpose().map_err(|_| Failure::bad_token())?;
     let wait = match wait_ms {
@@ -123,13 +136,12 @@ pub fn check<'a>(
         NON_BLOCKING => Wait::NonBlocking,
         _ => Wait::For(Duration::from_millis(wait_ms.into())),
     };
-    let answered = match wait_ms {
-        NON_BLOCKING | POLLING => {
-            cache.attempt(questions, allowed, Demand { at_least, wait }, began)
-        }
-        _ => cache.conclude(questions, allowed, Demand { at_least, wait }, began),
-    };
-    Ok(answered.map_err(|error| Failure::of(cache, error))?.token.position.0)
+    Ok(Demand { at_least, wait })
+}
+
+#[inline]
+const fn will_ask_again(wait_ms: u32) -> bool {
+    matches!(wait_ms, NON_BLOCKING | POLLING)
 }
 
 /// Blocks until a check that `began` then is no longer `unconfirmed`: until its round trip or the

@@ -4,6 +4,7 @@
 const { setTimeout: sleep } = require("node:timers/promises");
 const errors = require("./errors.js");
 const native = require("./inforce.node");
+const { Plan } = require("./plan.js");
 const { roundTrip } = require("./round-trip.js");
 
 // A wait of the caller's choice polls from JavaScript, so that a signal can end it.
@@ -34,13 +35,13 @@ class Cache {
   }
 
   decide(subject, action, resource, options) {
-    const packed = native.check(this.#handle, subject, action, resource, options?.atLeast, encode(options?.waitMs));
+    const packed = native.check(this.#about(resource, options), subject, action, resource, options?.atLeast, encode(options?.waitMs));
     if (typeof packed !== "number") throw error(packed);
     return unpack(packed);
   }
 
   decideMany(questions, options) {
-    return unpackAll(native.checkMany(this.#handle, questions, options?.atLeast, encode(options?.waitMs)));
+    return unpackAll(native.checkMany(this.#about(null, options), questions, options?.atLeast, encode(options?.waitMs)));
   }
 
   async checkWaiting(subject, action, resource, options) {
@@ -48,26 +49,52 @@ class Cache {
   }
 
   async decideWaiting(subject, action, resource, options) {
-    return (await this.decideManyWaiting([[subject, action, resource]], options))[0];
+    const asked = [this.#about(resource, options), [[subject, action, resource]]];
+    return unpackAll(await waiting(native.checkMany, native.checkManyAsync, asked, options))[0];
   }
 
-  async decideManyWaiting(questions, { atLeast, waitMs, signal } = {}) {
-    const deadline = performance.now() + (waitMs ?? 0);
-    let packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING);
-    while (packed.reason === "unconfirmed") {
-      await roundTrip(() => native.awaitRoundTrip(this.#handle, packed.began));
-      signal?.throwIfAborted();
-      packed = native.checkMany(this.#handle, questions, atLeast, NON_BLOCKING, packed.began);
-    }
-    while (packed.class === "NotCurrent") {
-      const isLast = !(performance.now() < deadline);
-      const last = waitMs == null ? GRACE : NO_WAIT;
-      packed = await native.checkManyAsync(this.#handle, questions, atLeast, isLast ? last : POLLING, packed.began);
-      if (isLast || Array.isArray(packed)) break;
-      await sleep(POLL_INTERVAL_MS, undefined, { signal });
-    }
-    return unpackAll(packed);
+  async decideManyWaiting(questions, options) {
+    return unpackAll(await waiting(native.checkMany, native.checkManyAsync, [this.#about(null, options), questions], options));
   }
+
+  plan(subject, action, type, options) {
+    const question = JSON.stringify({ subject, action, type, columns: options?.columns });
+    return planOf(native.plan(this.#handle, question, options?.atLeast, encode(options?.waitMs)));
+  }
+
+  async planWaiting(subject, action, type, options) {
+    const question = JSON.stringify({ subject, action, type, columns: options?.columns });
+    return planOf(await waiting(native.plan, native.planAsync, [this.#handle, question], options));
+  }
+
+  // The handle that knows the options' links or parents.
+  #about(resource, options) {
+    if (options?.links == null && options?.parents == null) return this.#handle;
+    return orThrow(native.about(this.#handle, resource, JSON.stringify({ links: options.links, parents: options.parents })));
+  }
+}
+
+// Attempts a call on the event loop, and after a refusal in Node's pool.
+async function waiting(attempt, attemptAsync, [handle, question], { atLeast, waitMs, signal } = {}) {
+  const deadline = performance.now() + (waitMs ?? 0);
+  let answer = attempt(handle, question, atLeast, NON_BLOCKING);
+  while (answer.reason === "unconfirmed") {
+    await roundTrip(() => native.awaitRoundTrip(handle, answer.began));
+    signal?.throwIfAborted();
+    answer = attempt(handle, question, atLeast, NON_BLOCKING, answer.began);
+  }
+  while (answer.class === "NotCurrent") {
+    const isLast = !(performance.now() < deadline);
+    const last = waitMs == null ? GRACE : NO_WAIT;
+    answer = await attemptAsync(handle, question, atLeast, isLast ? last : POLLING, answer.began);
+    if (isLast || !answer.class) break;
+    await sleep(POLL_INTERVAL_MS, undefined, { signal });
+  }
+  return answer;
+}
+
+function planOf(planned) {
+  return new Plan(orThrow(planned), (rendering) => orThrow(native.render(planned, rendering)));
 }
 
 function encode(waitMs) {

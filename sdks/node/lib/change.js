@@ -19,6 +19,8 @@ module.exports = {
   deleteStore: (store) => ({ op: "delete_store", store }),
   writeModel: (store, definition) => ({ op: "write_model", store, definition }),
   retireModel: (store, model) => ({ op: "retire_model", store, model }),
+  supply: (store, relation) => ({ op: "supply", store, relation }),
+  unsupply: (store, relation) => ({ op: "unsupply", store, relation }),
   writeTuple: (store, user, relation, object, expiresAt) => ({
     op: "write_tuple", store, user, relation, object, expires_at: expiresAt?.toISOString(),
   }),

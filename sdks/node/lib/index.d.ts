@@ -20,6 +20,67 @@ export interface WaitOptions extends CheckOptions {
   signal?: AbortSignal;
 }
 
+/** Each relation's users, as in `{ ward: "ward:4" }`. A key such as "patient:9#ward" names its object. */
+export type Links = Readonly<Record<string, string | readonly string[] | null>>;
+
+/** What the application's row says of the resource. */
+export interface Row {
+  /** In a store: these count in place of stored tuples. Null is no user. */
+  links?: Links;
+  /** For grants: these count besides the stored ones. */
+  parents?: readonly string[];
+}
+
+/** A column in which rows name other objects. */
+export interface Column {
+  /** The relation whose users it holds, in place of any stored tuples. Grants need none. */
+  link?: string;
+  /** Which users, such as "group#member", if it admits several. For grants, a prefix such as "ward/". */
+  kind?: string;
+  /** Whether a row may have several values. */
+  many?: boolean;
+  /** The column from whose object the relation starts, if not from the row. */
+  via?: string;
+}
+
+export interface PlanOptions {
+  columns?: Readonly<Record<string, Column>>;
+}
+
+/** Where a column is in the database. Its SQL goes into the query as it is. */
+export interface Field {
+  /** By default, the column's name. */
+  sql?: string;
+  /** By default, text. */
+  type?: "text" | "integer" | "uuid";
+  /** For one that is `many`: what has a row for each value, such as "chart_teams t". */
+  from?: string;
+  /** Which of those belong to the outer row, such as "t.chart_id = charts.id". */
+  where?: string;
+}
+
+/** No list is empty. A column with no value satisfies `not_in`. */
+export type Filter =
+  | { and: Filter[] }
+  | { or: Filter[] }
+  | { column: string; in: string[] }
+  | { column: string; not_in: string[] };
+
+/** The rows on which a check would allow the action. Make one for each query. */
+export interface Plan {
+  readonly position: number;
+  readonly token: string;
+  readonly filter: Filter | false;
+  /**
+   * A condition for WHERE. `table` says where "id" and each column are. The first `placeholder` is
+   * "$1" or a later number, "?" or "%s": by default "$1" for PostgreSQL, and "?" for SQLite.
+   */
+  sql(dialect: "postgresql", table?: Readonly<Record<string, Field>>, placeholder?: string): { text: string; params: string[][] };
+  sql(dialect: "sqlite", table?: Readonly<Record<string, Field>>, placeholder?: string): { text: string; params: string[] };
+  /** The filter of a PlanResources reply, for Cerbos's adapters. It reads only the table's types. */
+  cerbos(table?: Readonly<Record<string, Field>>): { kind: string; condition?: object };
+}
+
 export interface CacheOptions {
   /** How long after a lapse checks still wait for the renewal, by default 1 s. */
   graceMs?: number;
@@ -65,17 +126,24 @@ export class Cache {
    */
   store(store: string, options?: StoreOptions): Cache;
   /** May `subject` do `action` on `resource`? */
-  check(subject: string, action: string, resource: string, options?: CheckOptions): boolean;
+  check(subject: string, action: string, resource: string, options?: CheckOptions & Row): boolean;
   /** The same, with the position. In a condition use {@link check}, since every object is truthy. */
-  decide(subject: string, action: string, resource: string, options?: CheckOptions): Decision;
-  /** A decision for each question, all at one position. */
-  decideMany(questions: readonly Question[], options?: CheckOptions): Decision[];
+  decide(subject: string, action: string, resource: string, options?: CheckOptions & Row): Decision;
+  /** A decision for each question, all at one position. Each key of `links` names its object. */
+  decideMany(questions: readonly Question[], options?: CheckOptions & Pick<Row, "links">): Decision[];
   /** {@link check}, without ever blocking the event loop. Await it, since every promise is truthy. */
-  checkWaiting(subject: string, action: string, resource: string, options?: WaitOptions): Promise<boolean>;
+  checkWaiting(subject: string, action: string, resource: string, options?: WaitOptions & Row): Promise<boolean>;
   /** {@link decide}, without ever blocking the event loop. */
-  decideWaiting(subject: string, action: string, resource: string, options?: WaitOptions): Promise<Decision>;
+  decideWaiting(subject: string, action: string, resource: string, options?: WaitOptions & Row): Promise<Decision>;
   /** {@link decideMany}, without ever blocking the event loop. */
-  decideManyWaiting(questions: readonly Question[], options?: WaitOptions): Promise<Decision[]>;
+  decideManyWaiting(questions: readonly Question[], options?: WaitOptions & Pick<Row, "links">): Promise<Decision[]>;
+  /**
+   * On which rows of `type` may `subject` do `action`? It is as current as a check. For grants,
+   * `type` is the prefix that makes a resource of a row's id, such as "chart/".
+   */
+  plan(subject: string, action: string, type: string, options?: CheckOptions & PlanOptions): Plan;
+  /** {@link plan}, which works on the event loop, but never waits there. */
+  planWaiting(subject: string, action: string, type: string, options?: WaitOptions & PlanOptions): Promise<Plan>;
 }
 
 /** Any failure. None is a denial. */
@@ -140,6 +208,10 @@ export const change: {
   writeModel(store: string, definition: object): Change;
   /** Makes checks that pin this older model fail. This must be the only change. */
   retireModel(store: string, model: string): Change;
+  /** Has checks bring the tuples of a relation such as "chart#ward". This must be the only change. */
+  supply(store: string, relation: string): Change;
+  /** Keeps them in the store again. This must be the only change. */
+  unsupply(store: string, relation: string): Change;
   /** Gives `user` the `relation` on `object`, until `expiresAt` if given. */
   writeTuple(store: string, user: string, relation: string, object: string, expiresAt?: Date): Change;
   /** Removes exactly that tuple. */

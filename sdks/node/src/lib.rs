@@ -3,6 +3,7 @@
 #![expect(unsafe_code, reason = "the edge where Node calls in")]
 
 pub mod fake;
+pub mod plans;
 pub mod round_trip;
 
 use std::mem::MaybeUninit;
@@ -23,7 +24,7 @@ pub struct Thrown {
     pub reason: &'static str,
     /// A human-readable description.
     pub message: String,
-    /// After `check_many`, what the check's next attempt must be given.
+    /// After `check_many` or `plan`, what the check's next attempt must be given.
     pub began: Option<Vec<u32>>,
 }
 

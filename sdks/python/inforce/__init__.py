@@ -11,6 +11,7 @@ from inforce._cache import Cache
 from inforce._errors import BadArgument, InforceError, NotCurrent, Unanswerable, WriteError
 from inforce._fake import Fake
 from inforce._native import Decision, flush
+from inforce._plan import Field, Link, Parent, Plan, Sql
 from inforce._receipt import Covered, Finding, Receipt
 
 __all__ = [
@@ -20,10 +21,15 @@ __all__ = [
     "Covered",
     "Decision",
     "Fake",
+    "Field",
     "Finding",
     "InforceError",
+    "Link",
     "NotCurrent",
+    "Parent",
+    "Plan",
     "Receipt",
+    "Sql",
     "Unanswerable",
     "WriteError",
     "change",

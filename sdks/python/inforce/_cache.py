@@ -1,7 +1,6 @@
 """A worker's handle on its server's cache."""
 
 import asyncio
-import json
 import math
 import os
 import time
@@ -9,10 +8,13 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from inforce._errors import NotCurrent
+from inforce._json import encode
 from inforce._native import Attempts, Decision, Handle
+from inforce._plan import Link, Parent, Plan
 from inforce._truth import Decisions, must_await
 
 Question = tuple[str, str, str]
+Links = Mapping[str, str | Sequence[str] | None]
 Path = str | os.PathLike[str]
 T = TypeVar("T")
 
@@ -89,11 +91,8 @@ class Cache:
         "user", a "relation", an "object" and maybe a "condition", and counts for this handle alone.
         """
         tuples = [dict(it) for it in contextual_tuples]
-        given = json.dumps(
-            {"context": dict(context or {}), "contextual_tuples": tuples}, ensure_ascii=False
-        )
-        # Escaped, two lone surrogates in a row would be read as one character of another name.
-        return Cache(self._handle.store(store, model, given.encode(errors="surrogatepass")))
+        given = {"context": dict(context or {}), "contextual_tuples": tuples}
+        return Cache(self._handle.store(store, model, encode(given)))
 
     def check(
         self,
@@ -101,28 +100,61 @@ class Cache:
         action: str,
         resource: str,
         *,
+        links: Links | None = None,
+        parents: Sequence[str] | None = None,
         at_least: str | None = None,
         wait: float | None = None,
     ) -> Decision:
-        """May `subject` do `action` on `resource`? The decision is true only if so."""
+        """May `subject` do `action` on `resource`? The decision is true only if so.
+
+        In a store, `links` say what the resource's row does, as in {"ward": "ward:4"}. None is no
+        user, and a key such as "patient:9#ward" speaks of another object. For grants, `parents`
+        count besides the stored ones.
+        """
+        handle = self._handle
+        if links is not None or parents is not None:
+            handle = self._about(resource, links, parents)
         if wait is None:
-            return self._handle.check(subject, action, resource, at_least, GRACE, None)
-        return _waiting(wait, self._handle.check, subject, action, resource, at_least)
+            return handle.check(subject, action, resource, at_least, GRACE, None)
+        return _waiting(wait, handle.check, subject, action, resource, at_least)
 
     def check_many(
         self,
         questions: Iterable[Question],
         *,
+        links: Links | None = None,
         at_least: str | None = None,
         wait: float | None = None,
     ) -> list[Decision]:
         """A decision for each (subject, action, resource), all at one position.
 
-        The list has no truth value: test each decision, or use `all` or `any`.
+        The list has no truth value: test each decision, or use `all` or `any`. Each key of `links`
+        names its object, as in "chart:17#ward".
         """
+        handle = self._about("", links, None)
         if wait is None:
-            return Decisions(self._handle.check_many(list(questions), at_least, GRACE, None))
-        return Decisions(_waiting(wait, self._handle.check_many, list(questions), at_least))
+            return Decisions(handle.check_many(list(questions), at_least, GRACE, None))
+        return Decisions(_waiting(wait, handle.check_many, list(questions), at_least))
+
+    def plan(
+        self,
+        subject: str,
+        action: str,
+        type: str,
+        *,
+        columns: Mapping[str, Link | Parent] | None = None,
+        at_least: str | None = None,
+        wait: float | None = None,
+    ) -> Plan:
+        """On which rows of `type` may `subject` do `action`? It is as current as a check.
+
+        `columns` are those in which the rows name other objects. For grants, `type` is the prefix
+        that makes a resource of a row's id, such as "chart/".
+        """
+        question = _plan_question(subject, action, type, columns)
+        if wait is None:
+            return Plan(self._handle.plan(question, at_least, GRACE, None))
+        return Plan(_waiting(wait, self._handle.plan, question, at_least))
 
     @must_await
     async def check_async(
@@ -131,31 +163,55 @@ class Cache:
         action: str,
         resource: str,
         *,
+        links: Links | None = None,
+        parents: Sequence[str] | None = None,
         at_least: str | None = None,
         wait: float | None = None,
     ) -> Decision:
         """`check`, without ever blocking the event loop."""
-        question = (subject, action, resource)
-        return (await self._ask_async([question], at_least, wait))[0]
+        ask = self._about(resource, links, parents).check_many
+        return (await self._waiting_async(wait, ask, [(subject, action, resource)], at_least))[0]
 
     @must_await
     async def check_many_async(
         self,
         questions: Iterable[Question],
         *,
+        links: Links | None = None,
         at_least: str | None = None,
         wait: float | None = None,
     ) -> list[Decision]:
         """`check_many`, without ever blocking the event loop."""
-        return Decisions(await self._ask_async(list(questions), at_least, wait))
+        ask = self._about("", links, None).check_many
+        return Decisions(await self._waiting_async(wait, ask, list(questions), at_least))
 
-    async def _ask_async(
-        self, questions: list[Question], at_least: str | None, wait: float | None
-    ) -> list[Decision]:
+    @must_await
+    async def plan_async(
+        self,
+        subject: str,
+        action: str,
+        type: str,
+        *,
+        columns: Mapping[str, Link | Parent] | None = None,
+        at_least: str | None = None,
+        wait: float | None = None,
+    ) -> Plan:
+        """`plan`, which works on the event loop, but never waits there."""
+        question = _plan_question(subject, action, type, columns)
+        return Plan(await self._waiting_async(wait, self._handle.plan, question, at_least))
+
+    def _about(self, resource: str, links: Links | None, parents: Sequence[str] | None) -> Handle:
+        if links is None and parents is None:
+            return self._handle
+        return self._handle.about(resource, encode({"links": dict(links or {}), "parents": parents}))
+
+    async def _waiting_async(
+        self, wait: float | None, call: Callable[..., T], *arguments: object
+    ) -> T:
         attempts = Attempts()
 
-        def ask(wait_ms: int) -> list[Decision]:
-            return self._handle.check_many(questions, at_least, wait_ms, attempts)
+        def ask(wait_ms: int) -> T:
+            return call(*arguments, wait_ms, attempts)
 
         deadline = time.monotonic() + wait if wait else 0
         while True:
@@ -178,6 +234,13 @@ class Cache:
             job.add_done_callback(lambda _: _round_trips.pop(loop))
             _round_trips[loop] = job
         return _round_trips[loop]
+
+
+def _plan_question(
+    subject: str, action: str, type: str, columns: Mapping[str, Link | Parent] | None
+) -> bytes:
+    spelled = {name: vars(column) for name, column in (columns or {}).items()}
+    return encode({"subject": subject, "action": action, "type": type, "columns": spelled})
 
 
 def _waiting(wait: float, ask: Callable[..., T], *arguments: object) -> T:

@@ -81,6 +81,16 @@ def retire_model(store: str, model: str) -> Change:
     return {"op": "retire_model", "store": store, "model": model}
 
 
+def supply(store: str, relation: str) -> Change:
+    """Has checks bring the tuples of a relation such as "chart#ward". Must be the only change."""
+    return {"op": "supply", "store": store, "relation": relation}
+
+
+def unsupply(store: str, relation: str) -> Change:
+    """Keeps them in the store again. This must be the only change."""
+    return {"op": "unsupply", "store": store, "relation": relation}
+
+
 def write_tuple(
     store: str, user: str, relation: str, object: str, expires_at: datetime | None = None
 ) -> Change:

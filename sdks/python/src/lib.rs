@@ -75,6 +75,29 @@ impl Handle {
         raising(store.py(), || self.0.store(name(store), model.map(name), Some(given)).map(Self))
     }
 
+    fn about(&self, resource: &Text, row: &[u8]) -> PyResult<Self> {
+        raising(resource.py(), || {
+            self.0.about(resource.to_str().unwrap_or_default(), row).map(Self)
+        })
+    }
+
+    /// A plan can take milliseconds, so it never holds the GIL.
+    fn plan(
+        &self,
+        py: Python,
+        question: &[u8],
+        at_least: Option<&Text>,
+        wait_ms: u32,
+        mut attempts: Option<PyRefMut<Attempts>>,
+    ) -> PyResult<String> {
+        let only = &mut Began::default();
+        let began = attempts.as_mut().map_or(only, |it| &mut it.0);
+        raising(py, || {
+            let at_least = token(at_least)?;
+            py.detach(|| inforce_edge::plan(&self.0, question, at_least, wait_ms, began))
+        })
+    }
+
     fn check(
         &self,
         subject: &Text,
@@ -196,8 +219,13 @@ fn flush(py: Python) {
     py.detach(|| inforce_edge::flush());
 }
 
+#[pyfunction]
+fn render(py: Python, plan: &str, rendering: &[u8]) -> PyResult<String> {
+    raising(py, || inforce_edge::render(plan.as_bytes(), rendering))
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Attempts, Decision, FakeHandle, Handle, flush};
+    use super::{Attempts, Decision, FakeHandle, Handle, flush, render};
 }

@@ -4,6 +4,7 @@
 
 mod env;
 mod fake;
+mod plans;
 
 use inforce_edge::{Failure, Handle, Name, Options, check, open, pack, question};
 use jni_sys::{jbooleanArray, jbyteArray, jclass, jint, jlong, jlongArray, jobjectArray, jstring};

@@ -10,8 +10,8 @@ use crate::relate::plan::{self, Chosen};
 use crate::relate::{Source, Stop, Unanswerable};
 use crate::{Damaged, Id, Relation, Space};
 
-/// The most operators that may be open at once, as in a check.
-pub(super) const MAX_NESTING: usize = 256;
+/// The most steps that may be open at once. They are on the caller's stack.
+pub(super) const MAX_NESTING: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Gate {

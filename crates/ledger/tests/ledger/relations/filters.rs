@@ -46,7 +46,7 @@ impl Node {
         self.send(json!([{"op": op, "store": "s", "relation": relation}])).map(drop)
     }
 
-    fn reads(&self, chart: &str, links: Value) -> Result<bool, Unanswerable> {
+    fn opens(&self, chart: &str, links: Value) -> Result<bool, Unanswerable> {
         let mut given: Given = json!({"links": links}).to_string().parse().unwrap();
         given.links = given.links.about(chart);
         self.check_given(None, &format!("user:ana can_read {chart}"), &given)
@@ -111,12 +111,12 @@ fn a_forgotten_link_is_an_error_and_never_hides_a_block() {
     let mut node = hospital();
     node.supply("supply", "chart#ward").unwrap();
     for _ in 0..2 {
-        assert_eq!(node.reads("chart:17", json!({"ward": "ward:13"})), Ok(false));
-        assert_eq!(node.reads("chart:17", json!({"ward": null})), Ok(true));
-        assert_eq!(node.reads("chart:1", json!({"chart:1#ward": ["ward:4"]})), Ok(true));
-        assert_eq!(node.reads("chart:203", json!({})), Ok(false));
+        assert_eq!(node.opens("chart:17", json!({"ward": "ward:13"})), Ok(false));
+        assert_eq!(node.opens("chart:17", json!({"ward": null})), Ok(true));
+        assert_eq!(node.opens("chart:1", json!({"chart:1#ward": ["ward:4"]})), Ok(true));
+        assert_eq!(node.opens("chart:203", json!({})), Ok(false));
         for links in [json!({}), json!({"chart:18#ward": "ward:4"})] {
-            assert_eq!(node.reads("chart:17", links), Err(missing("chart#ward")));
+            assert_eq!(node.opens("chart:17", links), Err(missing("chart#ward")));
         }
         assert_eq!(node.plan("user:new", json!({})), Err(missing("chart#ward")));
         assert_eq!(node.write(["ward:4 ward chart:1"]), Err(Hazard::Supplied));
@@ -131,7 +131,7 @@ fn a_forgotten_link_is_an_error_and_never_hides_a_block() {
         json!({"ward": "team:4"}),
         json!({"public": "user:*"}),
     ] {
-        assert!(matches!(node.reads("chart:17", links), Err(Unanswerable::InvalidLink(_))));
+        assert!(matches!(node.opens("chart:17", links), Err(Unanswerable::InvalidLink(_))));
     }
 }
 
@@ -154,9 +154,9 @@ fn a_forgotten_link_is_noticed_among_more_parents_than_a_check_follows_one_by_on
 fn links_count_in_place_of_stored_tuples() {
     let mut node = hospital();
     node.write(["ward:4 ward chart:1"]).unwrap();
-    assert_eq!(node.reads("chart:1", json!({})), Ok(true));
-    assert_eq!(node.reads("chart:1", json!({"ward": "ward:5"})), Ok(false));
-    assert_eq!(node.reads("chart:1", json!({"team:day#member": []})), Ok(false));
+    assert_eq!(node.opens("chart:1", json!({})), Ok(true));
+    assert_eq!(node.opens("chart:1", json!({"ward": "ward:5"})), Ok(false));
+    assert_eq!(node.opens("chart:1", json!({"team:day#member": []})), Ok(false));
 }
 
 #[test]
@@ -181,7 +181,7 @@ fn only_an_empty_relation_that_fits_in_a_column_is_supplied() {
     assert_eq!(node.write(["ward:4#nurse treats chart:1"]), Err(Hazard::Supplied));
     node.supply("unsupply", "chart#treats").unwrap();
     node.write(["ward:4#nurse treats chart:1"]).unwrap();
-    assert_eq!(node.reads("chart:1", json!({})), Ok(true));
+    assert_eq!(node.opens("chart:1", json!({})), Ok(true));
 }
 
 #[test]
@@ -203,7 +203,7 @@ fn the_nodes_say_what_they_cannot_see_and_an_export_keeps_the_declaration() {
 
     let mut copy = Node { ledger: inforce_ledger::Ledger::new().unwrap(), now_ms: 0, sweeps: 0 };
     pin.export(pin.store("s").unwrap()).for_each(|it| _ = copy.send(json!([it])).unwrap());
-    assert_eq!(copy.reads("chart:17", json!({})), Err(missing("chart#ward")));
+    assert_eq!(copy.opens("chart:17", json!({})), Err(missing("chart#ward")));
 }
 
 #[test]

@@ -211,7 +211,7 @@ fn filters_agree_with_checks_under_conditions_and_contextual_tuples() {
         history.bury();
         let replica = Replica::of(&history.node.ledger.pin());
         for action in [RELATIONS; 4].concat() {
-            let extra = (0..10).map(|_| history.conditional_tuple().replace(":3", ":new"));
+            let extra = (0..10).map(|_| history.conditional_tuple().replace("a:3", "a:new"));
             let extra = BTreeMap::from_iter(extra.map(|it| (key(&it).to_owned(), it)));
             let context = history.context(&["x", "y"], 0.8);
             let given = given(&context, extra.values().filter(|it| history.models[0].1.admits(it)));

@@ -82,13 +82,81 @@ public final class Cache {
    */
   public Cache store(
       String store, String model, Map<String, ?> context, List<Tuple> contextualTuples) {
-    String given = JSON.toJson(Map.of("context", context, "contextual_tuples", contextualTuples));
+    byte[] given = json(Map.of("context", context, "contextual_tuples", contextualTuples));
+    try {
+      return new Cache(Native.store(handle, store, model, given));
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  /**
+   * The same store's handle, which also knows what the row of {@code object} says: the users that it
+   * has in some relations, as in {@code Map.of("ward", List.of("ward:4"))}. An empty list says that
+   * it has none. A key such as {@code patient:9#ward} speaks of another object.
+   */
+  public Cache withLinks(String object, Map<String, List<String>> links) {
+    return about(object, Map.of("links", links));
+  }
+
+  /**
+   * A handle for grants, which answers only about {@code resource}. That has these parents, besides
+   * any stored ones.
+   */
+  public Cache withParents(String resource, List<String> parents) {
+    return about(resource, Map.of("parents", parents));
+  }
+
+  private Cache about(String resource, Object row) {
+    try {
+      return new Cache(Native.about(handle, resource, json(row)));
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  static byte[] json(Object value) {
+    String text = JSON.toJson(value);
     // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
-    if (!UTF_8.newEncoder().canEncode(given)) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
       throw new BadArgumentException("bad_setting", "a string is not Unicode");
     }
+    return bytes(text);
+  }
+
+  /**
+   * On which rows of {@code type} may {@code subject} do {@code action}? It is as current as a check.
+   * For grants, {@code type} is the prefix that makes a resource of a row's id.
+   */
+  public Plan plan(String subject, String action, String type, Map<String, Column> columns) {
+    return plan(subject, action, type, columns, null);
+  }
+
+  /** Like the above, but no older than the token {@code atLeast}. */
+  public Plan plan(
+      String subject, String action, String type, Map<String, Column> columns, String atLeast) {
+    return askPlan(new PlanQuestion(subject, action, type, columns), atLeast, Native.GRACE, null);
+  }
+
+  /** Like the above, but retries a refusal for up to {@code wait}. Zero does not wait. */
+  public Plan plan(
+      String subject,
+      String action,
+      String type,
+      Map<String, Column> columns,
+      String atLeast,
+      Duration wait)
+      throws InterruptedException {
+    var question = new PlanQuestion(subject, action, type, columns);
+    return waiting(wait, (how, began) -> askPlan(question, atLeast, how, began));
+  }
+
+  private record PlanQuestion(
+      String subject, String action, String type, Map<String, Column> columns) {}
+
+  private Plan askPlan(PlanQuestion question, String atLeast, int wait, long[] began) {
     try {
-      return new Cache(Native.store(handle, store, model, bytes(given)));
+      return new Plan(Native.plan(handle, json(question), atLeast, wait, began));
     } finally {
       Reference.reachabilityFence(this);
     }

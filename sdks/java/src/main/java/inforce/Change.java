@@ -98,6 +98,16 @@ public final class Change {
     return new Change("retire_model", Map.of("store", store, "model", model));
   }
 
+  /** Has checks bring the tuples of a relation such as {@code chart#ward}. Must be the only change. */
+  public static Change supply(String store, String relation) {
+    return new Change("supply", Map.of("store", store, "relation", relation));
+  }
+
+  /** Keeps them in the store again. This must be the only change. */
+  public static Change unsupply(String store, String relation) {
+    return new Change("unsupply", Map.of("store", store, "relation", relation));
+  }
+
   /** Gives {@code user} the {@code relation} on {@code object}. */
   public static Change writeTuple(String store, String user, String relation, String object) {
     return tuple("write_tuple", store, user, relation, object);

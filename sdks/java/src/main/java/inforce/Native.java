@@ -45,6 +45,12 @@ final class Native {
 
   static native long store(long cache, String store, String model, byte[] given);
 
+  static native long about(long cache, String resource, byte[] row);
+
+  static native byte[] plan(long cache, byte[] question, String atLeast, int waitMs, long[] began);
+
+  static native byte[] render(byte[] plan, byte[] rendering);
+
   static native void close(long cache);
 
   /** Returns twice the position, plus one if the check is allowed. */

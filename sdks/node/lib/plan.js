@@ -1,0 +1,31 @@
+// A filter for the application's own query. index.d.ts describes it.
+"use strict";
+
+class Plan {
+  #render;
+
+  /**
+   * @param {string} planned
+   * @param {(rendering: string) => string} render
+   */
+  constructor(planned, render) {
+    ({ position: this.position, token: this.token, filter: this.filter } = JSON.parse(planned));
+    this.#render = render;
+  }
+
+  /**
+   * @param {string} format
+   * @param {object} [table]
+   * @param {string} [placeholder]
+   */
+  sql(format, table, placeholder) {
+    return JSON.parse(this.#render(JSON.stringify({ format, table, placeholder })));
+  }
+
+  /** @param {object} [table] */
+  cerbos(table) {
+    return this.sql("cerbos", table);
+  }
+}
+
+module.exports = { Plan };

@@ -1,0 +1,62 @@
+"""A plan as a condition of Django's."""
+
+import operator
+import re
+from collections.abc import Callable, Mapping
+from functools import partial, reduce
+from typing import Any
+
+from django.db import models  # type: ignore[import-untyped]
+
+from inforce._errors import BadArgument
+from inforce._plan import IdType, Plan, Sql
+
+
+class _Test(models.Func):  # type: ignore[misc]
+    """A test of one field, whose type is known only once the query has resolved its name."""
+
+    output_field = models.BooleanField()
+
+    def __init__(self, field: Any, sql: Callable[[str, IdType], Sql]) -> None:
+        super().__init__(field)
+        self.sql = sql
+
+    def as_sql(self, compiler: Any, connection: Any, **_: Any) -> tuple[str, list[object]]:
+        [field] = self.get_source_expressions()
+        column, own = compiler.compile(field)
+        text, lists = self.sql(connection.vendor, _id_type(field.output_field))
+        params: list[object] = []
+
+        def fill(mark: re.Match[str]) -> str:
+            params.extend(own if mark[0] == "@" else [lists.pop(0)])
+            return column if mark[0] == "@" else "%s"
+
+        return re.sub("[@?]", fill, text), params
+
+
+def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
+    plan._demand(fields, lambda it: isinstance(it, tuple))
+
+    def test(name: str, ids: list[str], selects: bool) -> Any:
+        if not isinstance(fields[name], tuple):
+            return models.Q(_Test(fields[name], partial(plan._test, ids=ids, selects=selects)))
+        rows, field = fields[name]
+        exists = models.Exists(rows.filter(_Test(field, partial(plan._test, ids=ids, selects=True))))
+        return models.Q(exists if selects else ~exists)
+
+    def join(is_and: bool, parts: list[Any]) -> Any:
+        return reduce(operator.and_ if is_and else operator.or_, parts)
+
+    return models.Q(pk__in=[]) if plan.filter is False else plan._fold(join, test)
+
+
+def _id_type(field: Any) -> IdType:
+    while field.is_relation:
+        field = field.target_field
+    if isinstance(field, models.UUIDField):
+        return "uuid"
+    if isinstance(field, models.IntegerField):
+        return "integer"
+    if isinstance(field, models.CharField | models.TextField):
+        return "text"
+    raise BadArgument(f"{field} must be a string, an integer or a UUID", "bad_setting")
