@@ -1,8 +1,9 @@
-"""Ward records: each request is checked in the worker that serves it.
+"""Ward records: each request is checked, and each list filtered, in the worker that serves it.
 
     INFORCE_CACHE=/dev/shm/inforce/cache gunicorn app:app
 
 It must stand behind a proxy that signs people in, and names them in the header Remote-User.
+DATABASE_URL names its database, which by default is the file records.db.
 """
 
 import os
@@ -10,36 +11,100 @@ import os
 import inforce
 from flask import Flask, abort, request
 from flask.typing import ResponseReturnValue
+from inforce import Link
+from sqlalchemy import ColumnElement, Index, create_engine, select, tuple_, update
+from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
-WARDS = {
-    4: [{"bed": 1, "patient": "M. Okafor", "note": "Nil by mouth from midnight"}],
-    5: [{"bed": 3, "patient": "J. Lindqvist", "note": "For discharge on Friday"}],
-}
+PAGE = 50
+MAX_NUMBER = 2**31 - 1
+
+
+class Base(DeclarativeBase):
+    pass
+
+
+class Chart(Base):
+    __tablename__ = "charts"
+    __table_args__ = (Index("by_patient", "patient", "id"),)
+
+    id: Mapped[int] = mapped_column(primary_key=True)
+    patient: Mapped[str]
+    ward: Mapped[int] = mapped_column(index=True)
+
+    def shown(self) -> dict[str, object]:
+        return {"id": self.id, "patient": self.patient, "ward": self.ward}
+
 
 app = Flask(__name__)
+app.config["MAX_CONTENT_LENGTH"] = 4096
 
-# Opened once, before gunicorn forks. Every worker inherits the handle.
-cache = inforce.Cache.open(os.environ["INFORCE_CACHE"])
-
-
-@app.get("/wards")
-def wards() -> ResponseReturnValue:
-    """The wards that this person may read, all judged at one position."""
-    decisions = cache.check_many((user(), "read", f"ward/{ward}") for ward in WARDS)
-    return [ward for ward, allowed in zip(WARDS, decisions) if allowed]
+database = create_engine(os.environ.get("DATABASE_URL", "sqlite:///records.db"))
+Base.metadata.create_all(database)
+# Workers must not inherit a connection. They can all share the cache's handle.
+database.dispose()
+ehr = inforce.Cache.open(os.environ["INFORCE_CACHE"]).store("ehr")
 
 
-@app.get("/wards/<int:ward>")
-def records(ward: int) -> ResponseReturnValue:
-    if not cache.check(user(), "read", f"ward/{ward}"):
+def permitted(action: str) -> ColumnElement[bool]:
+    """The charts on which this request's user may do `action`, as of now."""
+    plan = ehr.plan(user(), action, "chart", columns={"ward": Link("ward")})
+    condition: ColumnElement[bool] = plan.sqlalchemy(id=Chart.id, ward=Chart.ward)
+    return condition
+
+
+@app.get("/charts")
+def charts() -> ResponseReturnValue:
+    """A page by name. `q` searches, and the next page is `after` the last chart's name and `id`."""
+    query = select(Chart).where(permitted("can_read")).order_by(Chart.patient, Chart.id)
+    if words := request.args.get("q"):
+        query = query.where(Chart.patient.icontains(text(words), autoescape=True))
+    if after := request.args.get("after"):
+        last = text(after), number(request.args.get("id", type=int))
+        query = query.where(tuple_(Chart.patient, Chart.id) > last)
+    with Session(database) as session:
+        return [chart.shown() for chart in session.scalars(query.limit(PAGE))]
+
+
+@app.get("/charts/<int:id>")
+def chart(id: int) -> ResponseReturnValue:
+    with Session(database) as session:
+        chart = session.get(Chart, number(id)) or abort(403)
+    if not ehr.check(user(), "can_read", f"chart:{id}", links={"ward": f"ward:{chart.ward}"}):
         abort(403)
-    return WARDS.get(ward) or abort(404)
+    return chart.shown()
+
+
+@app.post("/charts")
+def admit() -> ResponseReturnValue:
+    ward = number(request.form.get("ward", type=int))
+    if not ehr.check(user(), "nurse", f"ward:{ward}"):
+        abort(403)
+    with Session(database) as session:
+        session.add(chart := Chart(patient=text(request.form["patient"]), ward=ward))
+        session.commit()
+        return chart.shown(), 201
+
+
+@app.put("/charts/<int:id>/ward")
+def transfer(id: int) -> ResponseReturnValue:
+    move = update(Chart).values(ward=number(request.form.get("ward", type=int)))
+    with database.begin() as transaction:
+        moved = transaction.execute(move.where(Chart.id == number(id), permitted("can_move")))
+    return ("", 204) if moved.rowcount else abort(403)
 
 
 def user() -> str:
     # WSGI hands over a header's bytes as if they were Latin-1.
     name = request.headers.get("Remote-User") or abort(401)
-    return name.encode("latin-1").decode(errors="surrogateescape")
+    return "user:" + name.encode("latin-1").decode(errors="surrogateescape")
+
+
+def number(value: int | None) -> int:
+    return value if value is not None and 0 < value <= MAX_NUMBER else abort(400)
+
+
+def text(value: str) -> str:
+    return value if 0 < len(value) <= 200 and "\0" not in value else abort(400)
 
 
 @app.errorhandler(inforce.NotCurrent)

@@ -1,7 +1,8 @@
 """Unit tests of the application. The fake stands in for the agent and the cluster."""
 
-import importlib
+import runpy
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 import inforce
 import pytest
@@ -9,34 +10,78 @@ from inforce import change
 
 
 @pytest.fixture
-def fake():
-    return inforce.Fake()
+def fake(create_store):
+    fake = inforce.Fake()
+    create_store(fake.admin)
+    nurses = [("ana", 4), ("bo", 5)]
+    fake.admin.write([relate(who, "nurse", f"ward:{ward}") for who, ward in nurses])
+    return fake
+
+
+def relate(who, relation, what, until=None):
+    return change.write_tuple("ehr", f"user:{who}", relation, what, until)
 
 
 @pytest.fixture
-def as_ana(fake, monkeypatch):
+def ask(fake, database_url, monkeypatch):
     monkeypatch.setenv("INFORCE_CACHE", "unused")
-    app = importlib.import_module("app")
-    monkeypatch.setattr(app, "cache", fake.cache)
-    return lambda path: app.app.test_client().get(path, headers={"Remote-User": "ana"})
+    monkeypatch.setenv("DATABASE_URL", database_url)
+    monkeypatch.setattr(inforce.Cache, "open", lambda path: fake.cache)
+    app = runpy.run_path(str(Path(__file__).with_name("app.py")))
+
+    def ask(who, method, path, **options):
+        client = app["app"].test_client()
+        return client.open(path, method=method, headers={"Remote-User": who}, **options)
+
+    for who, patient, ward in [("ana", "Okafor", 4), ("ana", "Adler", 4), ("bo", "Lindqvist", 5)]:
+        assert (
+            ask(who, "POST", "/charts", data={"patient": patient, "ward": ward}).status_code == 201
+        )
+    yield ask
+    app["Base"].metadata.drop_all(app["database"])
+    app["database"].dispose()
 
 
-def test_a_ward_is_shown_only_while_one_may_read_it(fake, as_ana):
-    fake.grant("ana", "read", "ward/4")
-    assert as_ana("/wards/4").status_code == 200
-    fake.revoke("ana", "read", "ward/4")
-    assert as_ana("/wards/4").status_code == 403
+def listed(ask, who, **query):
+    return [it["patient"] for it in ask(who, "GET", "/charts", query_string=query).json]
 
 
-def test_a_nurse_sees_the_wards_of_her_shift_until_it_ends(fake, as_ana):
+def test_a_chart_is_shown_and_listed_only_while_one_may_read_it(fake, ask):
+    assert listed(ask, "ana") == ["Adler", "Okafor"]
+    assert [ask("ana", "GET", f"/charts/{id}").status_code for id in (1, 3, 9)] == [200, 403, 403]
+    fake.admin.write([relate("ana", "blocked", "chart:1"), relate("ana", "treats", "chart:3")])
+    assert listed(ask, "ana") == ["Adler", "Lindqvist"]
+    assert [ask("ana", "GET", f"/charts/{id}").status_code for id in (1, 3)] == [403, 200]
+    assert listed(ask, "cy") == []
+
+
+def test_a_search_and_a_later_page_stay_within_the_list(ask):
+    assert listed(ask, "ana", q="OKA") == ["Okafor"]
+    assert listed(ask, "ana", q="Lind") == listed(ask, "ana", q="%") == []
+    assert listed(ask, "ana", after="Adler", id=2) == ["Okafor"]
+
+
+def test_a_transfer_moves_the_access_and_writes_only_the_row(ask):
+    assert ask("bo", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 403
+    assert ask("ana", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 204
+    assert [listed(ask, it) for it in ("ana", "bo")] == [["Adler"], ["Lindqvist", "Okafor"]]
+
+
+def test_only_a_nurse_of_the_ward_admits(ask):
+    for form, status in [({"ward": 5}, 403), ({"ward": "x"}, 400), ({"ward": 2**40}, 400)]:
+        assert ask("ana", "POST", "/charts", data={"patient": "Diaz", **form}).status_code == status
+
+
+def test_a_nurse_sees_the_charts_of_her_shift_until_it_ends(fake, ask):
     end = datetime.now(timezone.utc) + timedelta(hours=8)
-    fake.admin.write([change.join("ana", "nights"), change.grant("nights", "read", "ward/5", end)])
-    assert as_ana("/wards").json == [5]
+    fake.admin.write([relate("cy", "nurse", "ward:5", end)])
+    assert listed(ask, "cy") == ["Lindqvist"]
     fake.advance(timedelta(hours=8))
-    assert as_ana("/wards").json == []
+    assert listed(ask, "cy") == []
 
 
-def test_a_refusal_is_not_a_denial(fake, as_ana):
+def test_a_refusal_is_not_a_denial(fake, ask):
     fake.refuse()
-    reply = as_ana("/wards/4")
-    assert (reply.status_code, reply.headers["Retry-After"]) == (503, "1")
+    for path in ("/charts", "/charts/1"):
+        reply = ask("ana", "GET", path)
+        assert (reply.status_code, reply.headers["Retry-After"]) == (503, "1")

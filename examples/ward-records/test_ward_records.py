@@ -6,6 +6,7 @@ import socket
 import sys
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
@@ -16,22 +17,41 @@ from cluster import eventually, fetch, started
 from inforce import change
 
 CLIENTS = 16
+HERE = Path(__file__).parent
 
 
-@pytest.fixture(scope="module")
-def site(cluster, tmp_path_factory):
+@contextmanager
+def serving(directory, **environment):
     """The application's URL, and a log of which worker answered whom, and how."""
-    log = tmp_path_factory.mktemp("gunicorn") / "access"
+    log = directory / "access"
     with socket.create_server(("127.0.0.1", 0)) as listener:
         argv = [sys.executable, "-m", "gunicorn", "app:app", f"--bind=fd://{listener.fileno()}"]
         argv += [f"--access-logfile={log}", "--access-logformat=%({remote-user}i)s %(s)s %(p)s"]
-        environment = os.environ | {"INFORCE_CACHE": cluster.cache}
+        argv += [f"--pythonpath={HERE}", f"--config={HERE}/gunicorn.conf.py"]
         with started(
-            argv, cwd=Path(__file__).parent, env=environment, pass_fds=[listener.fileno()]
+            argv, cwd=directory, env=os.environ | environment, pass_fds=[listener.fileno()]
         ):
             url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-            eventually(lambda: fetch(f"{url}/wards", {})[0] == 401)
+            eventually(lambda: fetch(f"{url}/charts", {})[0] == 401)
             yield url, log
+
+
+@pytest.fixture(scope="module")
+def admin(cluster, create_store):
+    admin = inforce.Admin(cluster.urls, cluster.token)
+    create_store(admin)
+    admin.write([change.write_tuple("ehr", "user:Zoë", "nurse", "ward:4")])
+    return admin
+
+
+@pytest.fixture(scope="module")
+def site(cluster, admin, database_url, tmp_path_factory):
+    """It has one chart, on ward 4."""
+    directory = tmp_path_factory.mktemp("gunicorn")
+    with serving(directory, INFORCE_CACHE=cluster.cache, DATABASE_URL=database_url) as (url, log):
+        admission = f"{url}/charts", {"Remote-User": "Zoë".encode()}, b"patient=Okafor&ward=4"
+        eventually(lambda: fetch(*admission)[0] == 201)
+        yield url, log
 
 
 @contextmanager
@@ -42,7 +62,9 @@ def load(url, user):
     def client():
         while not enough.is_set():
             sent = time.monotonic()
-            status, headers, _ = fetch(url, {"Remote-User": user})
+            status, headers, body = fetch(url, {"Remote-User": user})
+            # An empty list is a denial.
+            status = 403 if body.strip() == b"[]" else status
             replies.append((sent, status, headers.get("Retry-After")))
 
     with ThreadPoolExecutor(CLIENTS) as pool:
@@ -56,33 +78,35 @@ def load(url, user):
 
 
 @pytest.mark.parametrize("agent", ["healthy", "frozen"])
-def test_nothing_is_served_after_the_revocation(cluster, site, agent):
-    (url, log), contractor = site, f"contractor-{agent}"
-    admin = inforce.Admin(cluster.urls, cluster.token)
+def test_nothing_is_served_after_the_revocation(cluster, admin, site, agent):
+    (url, log), contractor = site, f"contractor-{uuid.uuid4().hex}"
 
     def every_worker_has_answered(status):
         lines = set(log.read_text().splitlines())
         return sum(line.startswith(f"{contractor} {status} ") for line in lines) == 8
 
-    admin.write([change.grant(contractor, "read", "ward/4")])
-    with load(f"{url}/wards/4", contractor) as replies:
+    admin.write([change.write_tuple("ehr", f"user:{contractor}", "nurse", "ward:4")])
+    with load(f"{url}/charts/1", contractor) as charts, load(f"{url}/charts", contractor) as lists:
         eventually(lambda: every_worker_has_answered(200))
+        eventually(lambda: all(200 in (it[1] for it in each) for each in (charts, lists)))
         with cluster.frozen(cluster.agent) if agent == "frozen" else nullcontext():
             admin.write([change.revoke_all(contractor)], reason="contract ended")
-            revoked, count = time.monotonic(), len(replies)
-            eventually(lambda: len(replies) > count + 500)
+            revoked, counts = time.monotonic(), (len(charts), len(lists))
+            eventually(lambda: len(charts) > counts[0] + 500 and len(lists) > counts[1] + 500)
         eventually(lambda: every_worker_has_answered(403))
 
-    afterwards = {(status, retry) for sent, status, retry in replies if sent > revoked}
-    assert afterwards <= {(403, None), (503, "1")}
-    assert agent == "healthy" or (503, "1") in afterwards
+    for replies in (charts, lists):
+        afterwards = {(status, retry) for sent, status, retry in replies if sent > revoked}
+        assert afterwards <= {(403, None), (503, "1")}
+        assert agent == "healthy" or (503, "1") in afterwards
 
 
-def test_the_list_holds_only_the_wards_that_one_may_read(cluster, site):
-    inforce.Admin(cluster.urls, cluster.token).write([change.grant("Zoë", "read", "ward/5")])
-
-    def listed():
-        status, _, body = fetch(f"{site[0]}/wards", {"Remote-User": "Zoë".encode()})
+def test_the_list_holds_only_the_charts_that_one_may_read(site):
+    def listed(user):
+        status, _, body = fetch(f"{site[0]}/charts", {"Remote-User": user.encode()})
         return status == 200 and body
 
-    assert json.loads(eventually(listed)) == [5]
+    assert json.loads(eventually(lambda: listed("Zoë"))) == [
+        {"id": 1, "patient": "Okafor", "ward": 4}
+    ]
+    assert json.loads(eventually(lambda: listed("Zoe"))) == []

@@ -5,7 +5,7 @@ use anyhow::Result;
 
 use crate::builds::{BINARIES, DEBUG, WITH_BINARY};
 use crate::lints::FILES;
-use crate::needs::{self, Need, OPENSSL};
+use crate::needs::{self, CURL, Need, OPENSSL};
 use crate::shell::sh;
 use crate::stage::Stage;
 
@@ -26,6 +26,10 @@ const NAMESPACES: Need = Need::Machine {
 };
 const FLASK: Need =
     Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
+const POSTGRES: Need = Need::Debian {
+    package: "postgresql-15",
+    programs: &["usr/lib/postgresql/15/bin/initdb", "usr/lib/postgresql/15/bin/postgres"],
+};
 const MATURIN: Need = Need::Announced("PyPI: maturin, into target/tools");
 const TYPESCRIPT: Need =
     Need::Announced("npm: sdks/conformance/node/package.json, into node_modules beside it");
@@ -59,7 +63,7 @@ const fn suite(name: &'static str, run: fn() -> Result<()>) -> Stage {
 }
 
 pub(crate) const fn python(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, PYTHON])
+    suite(name, run).needs(&[NAMESPACES, OPENSSL, SUITE, POSTGRES, CURL]).after(&[BINARIES, PYTHON])
 }
 
 pub(crate) const fn node(name: &'static str, run: fn() -> Result<()>) -> Stage {
