@@ -46,6 +46,8 @@ enum Chore {
     Overhead,
     /// Measure 20,000 single revocations through the Go, Node and Rust clients
     Bursts,
+    /// Measure a filtered page of a million charts in PostgreSQL, beside OpenFGA
+    Lists,
     /// Mutation testing: break the product in each listed way, and demand that a test fails
     #[command(alias = "weaken")]
     Mutants(mutants::Args),
@@ -66,6 +68,7 @@ fn run(chore: Chore) -> Result<()> {
         Chore::Tidy => tidy::run(),
         Chore::Advisories => dependencies::advisories(),
         Chore::Bursts => sdks::bursts(),
+        Chore::Lists => sdks::lists(),
         Chore::Overhead => sdks::overhead(),
         Chore::Mutants(args) => mutants::run(&args),
     }

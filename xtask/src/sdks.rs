@@ -124,6 +124,18 @@ pub(crate) fn bursts() -> Result<()> {
     sh(&format!("{BIN}/python sdks/conformance/bursts.py"))
 }
 
+/// `cargo xtask lists`.
+pub(crate) fn lists() -> Result<()> {
+    let openfga = Need::Announced("Go: lab/openfga/go.mod, into target/tools");
+    let needs = [PYTHON.all_needs(), vec![POSTGRES, openfga]].concat();
+    needs::announce(&needs);
+    needs::meet(&needs)?;
+    build_python()?;
+    sh("go -C lab/openfga install -buildvcs=false tool
+        cargo build --quiet --release -p inforce -p inforce-worker --bin inforce --example plans")?;
+    sh(&format!("{BIN}/python sdks/conformance/lists.py"))
+}
+
 fn build_python() -> Result<()> {
     sh(&format!("{BIN}/pip install --quiet ./sdks/python"))
 }

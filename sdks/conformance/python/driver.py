@@ -94,7 +94,9 @@ def plan(token: str, wait_ms: str, s: str, a: str, type: str, format: str, *word
     if format == "cerbos":
         rendered = planned.cerbos(**{name: it.type for name, it in table.items()})
     elif format != "tree":
-        rendered = planned.sql("sqlite" if format == "sqlite" else "postgresql", "?", **table)._asdict()
+        rendered = planned.sql(
+            "sqlite" if format == "sqlite" else "postgresql", "?", **table
+        )._asdict()
     return f"{planned.position} {json.dumps(rendered)}"
 
 

@@ -203,7 +203,9 @@ class Cache:
     def _about(self, resource: str, links: Links | None, parents: Sequence[str] | None) -> Handle:
         if links is None and parents is None:
             return self._handle
-        return self._handle.about(resource, encode({"links": dict(links or {}), "parents": parents}))
+        return self._handle.about(
+            resource, encode({"links": dict(links or {}), "parents": parents})
+        )
 
     async def _waiting_async(
         self, wait: float | None, call: Callable[..., T], *arguments: object

@@ -41,7 +41,9 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
         if not isinstance(fields[name], tuple):
             return models.Q(_Test(fields[name], partial(plan._test, ids=ids, selects=selects)))
         rows, field = fields[name]
-        exists = models.Exists(rows.filter(_Test(field, partial(plan._test, ids=ids, selects=True))))
+        exists = models.Exists(
+            rows.filter(_Test(field, partial(plan._test, ids=ids, selects=True)))
+        )
         return models.Q(exists if selects else ~exists)
 
     def join(is_and: bool, parts: list[Any]) -> Any:
