@@ -140,6 +140,9 @@ pub(crate) struct Label {
     /// Questions bring its tuples. A snapshot has this in its index.
     #[serde(skip)]
     pub(crate) is_supplied: bool,
+    /// It can deny, and so can a supplied label that leads to its objects. No node can tell on which rows.
+    #[serde(skip)]
+    pub(crate) may_block_rows: bool,
 }
 
 /// Whether a label's tuples are at their other end too. It only ever advances.

@@ -15,7 +15,7 @@ from inforce._plan import IdType, Plan, Sql
 
 
 class _Test(FunctionElement[Any]):
-    """A test of one column. It has no type, or SQLite would get `= 1` after it, and use no index."""
+    """A test of one column. With a type, SQLite would get `= 1` after it, and use no index."""
 
     name = "inforce_test"
     inherit_cache = False

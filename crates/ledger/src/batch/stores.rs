@@ -211,6 +211,7 @@ impl Batch<'_> {
     }
 
     fn save(&mut self, store: Store) {
+        self.stores.note_blocks_of_rows(&store);
         let entry = self.entry_of(&store);
         self.point(&store.id, Some(entry));
         let name = store.name.clone();

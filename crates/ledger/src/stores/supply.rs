@@ -33,6 +33,22 @@ impl Stores {
         let marked =
             self.labels.keys().copied().filter(|&id| view.contains(Edge::supplied(Id(id))));
         Vec::from_iter(marked).iter().for_each(|id| self.labels[id].is_supplied = true);
+        self.by_id.clone().values().for_each(|store| self.note_blocks_of_rows(store));
+    }
+
+    /// Works out which labels of `store` may block rows, after any change to its labels.
+    pub(crate) fn note_blocks_of_rows(&mut self, store: &Store) {
+        let labels = store.labels.iter().map(|id| &self.labels[id]);
+        let links = labels.filter(|it| it.is_supplied && it.can_deny);
+        let types =
+            BTreeSet::from_iter(links.filter_map(|it| it.name.split('@').nth(1)).map(type_of));
+        for id in &store.labels {
+            let label = &self.labels[id];
+            let may_block_rows = label.can_deny && types.contains(&type_of(&label.name));
+            if may_block_rows != label.may_block_rows {
+                self.labels[id].may_block_rows = may_block_rows;
+            }
+        }
     }
 
     /// Refuses a model under which a supplied relation would no longer fit in a column.
@@ -56,6 +72,11 @@ impl Ledger {
 /// The `type#relation` of a label.
 pub(super) fn relation_of(label: &str) -> &str {
     label.split_once('@').map_or(label, |(relation, _)| relation)
+}
+
+/// The type that a label or a kind of user starts with.
+fn type_of(name: &str) -> String {
+    name.split('#').next().unwrap_or(name).to_owned()
 }
 
 /// A column has room for an id, but for no wildcard and no condition.

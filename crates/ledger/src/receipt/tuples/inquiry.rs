@@ -13,8 +13,8 @@ use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
-use crate::stores::Model;
 use crate::stores::proof::spelling;
+use crate::stores::{Label, Model};
 
 /// The tuples that an inquiry follows before it looks for its user's [`Ways`]. That search may take
 /// this many reads for each, and if it fails, both budgets grow by this factor.
@@ -140,14 +140,33 @@ impl Judge<'_> {
             }
             Ok(progress)
         });
-        if followed.is_err() && fate == Fate::Removed && self.may_carry_block(tuple) {
+        let frees_rows = fate == Fate::Removed && self.may_block_rows(tuple);
+        if frees_rows || (followed.is_err() && fate == Fate::Removed && self.may_carry_block(tuple))
+        {
             self.receipt.now_allowed.push(Finding::bare(change));
         }
-        unchecked_if(followed?.is_doubtful)
+        unchecked_if(followed?.is_doubtful || frees_rows)
     }
 
     /// Whether `tuple` could deny, on its own object or on one that usersets and links led to.
     fn may_carry_block(&self, tuple: Edge) -> bool {
+        self.leads_to(tuple, |label| label.denies_at_home)
+    }
+
+    /// Whether it could deny on the application's rows, to which no stored link leads.
+    fn may_block_rows(&self, tuple: Edge) -> bool {
+        let stores = self.state.stores;
+        let own = &stores.labels[&tuple.to.0];
+        let has_any = || {
+            let labels = &stores.by_id[&own.store].labels;
+            self.state.glance(labels.len() / 8);
+            labels.iter().any(|id| stores.labels[id].may_block_rows)
+        };
+        own.can_deny && has_any() && self.leads_to(tuple, |label| label.may_block_rows)
+    }
+
+    /// Whether tuples that can deny lead from `tuple` to one whose label `is_wanted`.
+    fn leads_to(&self, tuple: Edge, is_wanted: fn(&Label) -> bool) -> bool {
         let stores = self.state.stores;
         let before = Overlay::new(self.state.before, Some(self.state.reverse()), stores);
         before.allow_steps(BLOCK_STEPS);
@@ -160,7 +179,7 @@ impl Judge<'_> {
         let mut seen = HashSet::default();
         let mut unvisited = Vec::from_iter(own.can_deny.then(|| from_user(tuple)));
         while let Some(Edge { to: label, action: object, .. }) = unvisited.pop() {
-            if stores.labels[&label.0].denies_at_home {
+            if is_wanted(&stores.labels[&label.0]) {
                 return true;
             }
             if seen.insert(object) {

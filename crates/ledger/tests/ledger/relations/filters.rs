@@ -1,6 +1,6 @@
 //! Supplied relations, links and filters, case by case.
 
-use inforce_api::{Given, Safeguard};
+use inforce_api::{Given, Safeguard, WriteVerdict};
 use inforce_index::FilterQuestion;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::{Hazard, ListError, Op};
@@ -213,4 +213,58 @@ fn a_filter_is_whole_or_an_error() {
     assert_eq!(node.plan("user:bo", json!({})).unwrap()["in"].as_array().unwrap().len(), MAX_IDS);
     node.write(["user:bo treats chart:more"]).unwrap();
     assert_eq!(node.plan("user:bo", json!({})), Err(Unanswerable::FilterTooLarge));
+}
+
+#[test]
+fn lifting_a_block_that_reaches_only_rows_is_never_verified() {
+    let mut node = hospital();
+    let barred = "ward#barred: [user,team#member]";
+    node.model(&Model::parse(&[&HOSPITAL[..], &[barred]].concat()).json()).unwrap();
+    node.write(["team:night#member barred ward:9", "user:ana member team:night"]).unwrap();
+    node.supply("supply", "chart#ward").unwrap();
+    for _ in 0..2 {
+        for (tuple, verdict) in [
+            ("user:ana barred ward:13", WriteVerdict::Unverified),
+            ("user:ana member team:night", WriteVerdict::Unverified),
+            ("user:ana member team:day", WriteVerdict::Verified),
+            ("user:ana nurse ward:9", WriteVerdict::Verified),
+        ] {
+            let receipt = node.receipt(json!([change("delete_tuple", tuple)]));
+            assert_eq!(receipt.verdict(), verdict, "{tuple}");
+        }
+        node.restart();
+    }
+}
+
+/// Java gives native code no more than this.
+#[test]
+fn the_deepest_model_fits_a_small_stack() {
+    for (depth, is_planned) in [(60, true), (300, false)] {
+        let chain = (0..depth).map(|nth| format!("chart#r{nth}: [user] but r{}", nth + 1));
+        let mut lines = Vec::from_iter(chain);
+        lines.extend([format!("chart#r{depth}: [user]"), "chart#can_read: r0".into()]);
+        let mut node = Node::new();
+        node.model(&Model::parse(&Vec::from_iter(lines.iter().map(String::as_str))).json())
+            .unwrap();
+        node.write(["user:ana r0 chart:1"]).unwrap();
+        let replica = Replica::of(&node.ledger.pin());
+        let plan = || {
+            let (columns, scope) = (&Columns::new(), Some(Scope::new("s")));
+            replica.plan(&FilterQuestion {
+                subject: "user:ana",
+                action: "can_read",
+                kind: "chart",
+                columns,
+                scope,
+            })
+        };
+        let planned = std::thread::scope(|scope| {
+            std::thread::Builder::new()
+                .stack_size(256 << 10)
+                .spawn_scoped(scope, plan)
+                .unwrap()
+                .join()
+        });
+        assert_eq!(planned.unwrap().err(), (!is_planned).then_some(Unanswerable::TooComplex));
+    }
 }
