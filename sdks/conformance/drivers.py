@@ -12,9 +12,9 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
     linked S A R RELATION USER...        a check with these links. With no RELATION they are parents
-    plan TOKEN WAIT_MS S A TYPE FORMAT (NAME LINK KIND VIA MANY)...      the position, and the filter
-                                         as JSON in that FORMAT. Each column is the integer t.NAME,
-                                         or if it is MANY, that of the rows m whose id is t.id
+    plan TOKEN WAIT_MS S A TYPE FORMAT (NAME LINK KIND VIA MANY)...      the position, and the JSON
+                                         of that FORMAT. Each column is the integer t.NAME, or if
+                                         it is MANY, that of the rows m whose id is t.id
     receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     crowd COUNT S A R                    that many checks with no wait, all at once and in the way

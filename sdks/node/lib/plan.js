@@ -9,7 +9,10 @@ class Plan {
    * @param {(rendering: string) => string} render
    */
   constructor(planned, render) {
-    ({ position: this.position, token: this.token, filter: this.filter } = JSON.parse(planned));
+    const { position, token, filter } = JSON.parse(planned);
+    this.position = position;
+    this.token = token;
+    this.filter = filter;
     this.#render = render;
   }
 

@@ -39,7 +39,8 @@ pub(crate) struct Args {
     /// Values for the parameters of the model's conditions, as a JSON object.
     #[arg(long, value_name = "JSON", requires = "store")]
     context: Option<inforce_api::Context>,
-    /// A column of the rows: NAME[=RELATION][,kind=KIND][,via=NAME][,many]. Repeat it for each.
+    /// A column of the rows: NAME or NAME=RELATION, and then any of ",kind=KIND", ",via=NAME" and
+    /// ",many". Repeat it for each.
     #[arg(long = "link", value_name = "COLUMN", value_parser = column)]
     columns: Vec<(String, Column)>,
     /// The form of the filter.

@@ -231,6 +231,7 @@ fn lifting_a_block_that_reaches_only_rows_is_never_verified() {
         ] {
             let receipt = node.receipt(json!([change("delete_tuple", tuple)]));
             assert_eq!(receipt.verdict(), verdict, "{tuple}");
+            node.write([tuple]).unwrap();
         }
         node.restart();
     }
@@ -249,7 +250,8 @@ fn the_deepest_model_fits_a_small_stack() {
         node.write(["user:ana r0 chart:1"]).unwrap();
         let replica = Replica::of(&node.ledger.pin());
         let plan = || {
-            let (columns, scope) = (&Columns::new(), Some(Scope::new("s")));
+            let columns = &Columns::new();
+            let scope = Some(Scope::new("s"));
             replica.plan(&FilterQuestion {
                 subject: "user:ana",
                 action: "can_read",

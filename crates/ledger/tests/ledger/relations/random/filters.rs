@@ -61,7 +61,8 @@ impl History {
     /// Takes the relations of `columns` out of the store.
     fn supply(&mut self, columns: &Columns) {
         for (name, column) in columns {
-            let (owner, relation) = (&name[..1], column.link.as_deref().unwrap());
+            let owner = &name[..1];
+            let relation = column.link.as_deref().unwrap();
             let is_its = |it: &&String| parts(it)[1] == relation && parts(it)[2].starts_with(owner);
             for tuple in Vec::from_iter(self.tuples.iter().filter(is_its).cloned()) {
                 self.node.send(json!([change("delete_tuple", &tuple)])).unwrap();
@@ -216,7 +217,8 @@ fn filters_agree_with_checks_under_conditions_and_contextual_tuples() {
             let context = history.context(&["x", "y"], 0.8);
             let given = given(&context, extra.values().filter(|it| history.models[0].1.admits(it)));
             let scope = Some(Scope { given: Some(&given), ..Scope::new("s") });
-            let (subject, columns) = (&history.busy_user(), &Columns::new());
+            let subject = &history.busy_user();
+            let columns = &Columns::new();
             let filter = match replica.plan(&FilterQuestion {
                 subject,
                 action,
