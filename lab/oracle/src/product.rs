@@ -1,7 +1,7 @@
 //! The product under test: a node's state machine, and a cache that is fed its deltas.
 
-mod jobs;
 mod filters;
+mod jobs;
 mod node;
 mod wire;
 
@@ -20,8 +20,8 @@ use inforce_scim::{Id, Kind, Operation, Projection, Revision, View};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-pub(crate) use self::jobs::Staged;
 pub(crate) use self::filters::Planned;
+pub(crate) use self::jobs::Staged;
 use self::node::Node;
 pub(crate) use self::wire::context;
 use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
