@@ -114,8 +114,7 @@ impl Trial {
         let was_departing = self.product.is_departing();
         let mut next = world.clone();
         let mut receipt = None;
-        let mut overdue = Vec::new();
-        let mut overdue_plans = Vec::new();
+        let mut overdue = (Vec::new(), Vec::new());
         let is_applied = match *step {
             Step::Write(ref request) => {
                 receipt = match committed {
@@ -134,8 +133,8 @@ impl Trial {
             Step::BreakGlass(emergency) => self.break_glass(emergency, &mut next)?,
             Step::OffboardAndBury(name, new) => self.offboard_and_bury(name, new, &mut next)?,
             Step::Wait => {
-                overdue = self.product.check_overdue(world.checks());
-                overdue_plans.extend(world.checks().step_by(3).map(|it| self.product.plan(it)));
+                overdue.0 = self.product.check_overdue(world.checks());
+                overdue.1.extend(world.checks().step_by(3).map(|it| self.product.plan(it)));
                 true
             }
             Step::Restart => self.product.restart().map(|()| true)?,
@@ -168,7 +167,7 @@ impl Trial {
             position,
         });
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
-        statements::judge(scene, receipt.as_ref(), &overdue, &overdue_plans)
+        statements::judge(scene, receipt.as_ref(), &overdue.0, &overdue.1)
     }
 
     fn note_stages(&mut self) {

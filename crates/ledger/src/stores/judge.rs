@@ -243,8 +243,10 @@ impl Ledger {
         let is_new = |name| store.label(self.index.view(), name).is_none();
         let new = plan.labels.iter().filter(|label| is_new(&label.name)).count();
         unless(store.labels.len() + new > MAX_LABELS, Hazard::Full)?;
-        let is_halfway = self.is_half_copied(store);
-        unless(is_halfway || !self.unmirrored(store, &plan).is_empty(), Hazard::Copying)
+        unless(
+            self.is_half_copied(store) || !self.unmirrored(store, &plan).is_empty(),
+            Hazard::Copying,
+        )
     }
 
     fn may_roll_back(&self, store: &Store, model: &str) -> Result<(), Hazard> {
