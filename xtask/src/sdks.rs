@@ -5,7 +5,7 @@ use anyhow::Result;
 
 use crate::builds::{BINARIES, DEBUG, WITH_BINARY};
 use crate::lints::FILES;
-use crate::needs::{self, Need, OPENSSL};
+use crate::needs::{self, CURL, Need, OPENSSL};
 use crate::shell::sh;
 use crate::stage::Stage;
 
@@ -26,6 +26,10 @@ const NAMESPACES: Need = Need::Machine {
 };
 const FLASK: Need =
     Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
+const POSTGRES: Need = Need::Debian {
+    package: "postgresql-15",
+    programs: &["usr/lib/postgresql/15/bin/initdb", "usr/lib/postgresql/15/bin/postgres"],
+};
 const MATURIN: Need = Need::Announced("PyPI: maturin, into target/tools");
 const TYPESCRIPT: Need =
     Need::Announced("npm: sdks/conformance/node/package.json, into node_modules beside it");
@@ -59,7 +63,7 @@ const fn suite(name: &'static str, run: fn() -> Result<()>) -> Stage {
 }
 
 pub(crate) const fn python(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, PYTHON])
+    suite(name, run).needs(&[NAMESPACES, OPENSSL, SUITE, POSTGRES, CURL]).after(&[BINARIES, PYTHON])
 }
 
 pub(crate) const fn node(name: &'static str, run: fn() -> Result<()>) -> Stage {
@@ -118,6 +122,18 @@ pub(crate) fn bursts() -> Result<()> {
     build_go()?;
     sh(&format!("cargo build --quiet --release --bin inforce {RUST_DRIVER}"))?;
     sh(&format!("{BIN}/python sdks/conformance/bursts.py"))
+}
+
+/// `cargo xtask lists`.
+pub(crate) fn lists() -> Result<()> {
+    let openfga = Need::Announced("Go: lab/openfga/go.mod, into target/tools");
+    let needs = [PYTHON.all_needs(), vec![POSTGRES, openfga]].concat();
+    needs::announce(&needs);
+    needs::meet(&needs)?;
+    build_python()?;
+    sh("go -C lab/openfga install -buildvcs=false tool
+        cargo build --quiet --release -p inforce -p inforce-worker --bin inforce --example plans")?;
+    sh(&format!("{BIN}/python sdks/conformance/lists.py"))
 }
 
 fn build_python() -> Result<()> {

@@ -72,6 +72,7 @@ pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
 pub use region::place::{Predecessor, RESTART_WAIT, close_abandoned, is_abandoned};
 pub use region::seal::Seal;
+pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]
 pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices};
 pub use snapshot::{no_room_for, read_snapshot};
