@@ -100,7 +100,7 @@ impl Bodies {
             drop(bytes);
             prepare(value)
         };
-        if is_small { parse() } else { self.parsers.run(parse).await? }
+        if is_small { parse() } else { Box::pin(self.parsers.run(parse)).await? }
     }
 
     /// Reads a body, and does not parse it yet.

@@ -78,7 +78,7 @@ impl Exchange {
         // A body that is read as it comes fills no window, and costs only what has arrived. So a
         // lock-out fits in its caller's reserve, whether or not it states its length.
         if let Err(problem) = &window {
-            match read_at_once(take(request.body_mut()), WINDOWLESS_BYTES).await {
+            match Box::pin(read_at_once(take(request.body_mut()), WINDOWLESS_BYTES)).await {
                 Ok(bytes) => *request.body_mut() = bytes.into(),
                 Err(_) => return over_budget(&connection, problem.clone().into_response()).await,
             }

@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use axum::Router;
 use axum::extract::ConnectInfo;
 use axum::response::IntoResponse;
-use axum::{Extension, Router};
 use futures_util::{StreamExt, stream};
 use hyper::Request;
 use hyper::body::Incoming;
@@ -56,7 +56,6 @@ impl Listener {
     /// The future answers probes of `/healthz` itself. On a thread of its own, it does so at once
     /// however busy the runtime is.
     pub async fn serve(self, router: Router, budget: Budget) -> Infallible {
-        let router = if self.tls.is_some() { router.layer(Extension(OverTls)) } else { router };
         let accounts = Accounts::new(&budget, self.max_connections);
         let server = Arc::new(Server::new(router, budget));
         let accepted = stream::repeat(()).then(|()| self.accept_into(&accounts));
@@ -150,6 +149,9 @@ impl Server {
         let service = service_fn(|mut request: Request<Incoming>| {
             if let Some(ends) = peer.tcp {
                 request.extensions_mut().insert(ConnectInfo(ends.client));
+            }
+            if peer.is_over_tls {
+                request.extensions_mut().insert(OverTls);
             }
             request.extensions_mut().insert(Arc::clone(&peer));
             let admitted = lobby.admit(request.uri().path());

@@ -4,8 +4,6 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use inforce_link::{Dialer, NodeAddress};
-use inforce_protocol::Position;
-use tokio::sync::watch;
 
 use crate::WallClock;
 
@@ -28,10 +26,4 @@ pub struct Config {
     pub snapshot_every: Option<NonZeroU64>,
     /// Stamps the entries that this node appends as leader.
     pub clock: WallClock,
-    /// How far everybody who follows the log has got. As leader, this node keeps a long command out
-    /// of the log while they are busy with others. With no sender, it waits for nobody.
-    pub in_force: watch::Receiver<Position>,
-    /// How many very long commands have left work that this node has not done yet. As leader, it
-    /// keeps the next out of the log for a while. With no sender, it waits for nothing.
-    pub unfinished_commands: watch::Receiver<usize>,
 }

@@ -48,6 +48,16 @@ pub enum ChangeError {
     BadAddress(String),
 }
 
+impl ChangeError {
+    /// What it means for a proposal.
+    pub(crate) fn of_proposal(self) -> ProposeError {
+        match self {
+            Self::Unanswered(error) => error,
+            Self::Refused(_) | Self::BadAddress(_) | Self::Overtaken => ProposeError::NotApplied,
+        }
+    }
+}
+
 /// Why [`init`](crate::init), [`restore`](crate::restore) or [`excuse`](crate::excuse()) did nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OperateError {

@@ -39,9 +39,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::HeaderValue;
-use axum::response::Response;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use inforce_api::{MAX_REQUEST_BYTES, SLOW_HEADER};
 use inforce_http::{Bodies, Budget, FairQueue, Listener};
@@ -60,6 +61,7 @@ use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
 use crate::node::Node;
+use crate::pauses::requests::with_ticket;
 use crate::peers::Peers;
 
 /// The memory that administrators share. One has room for 5 of the largest requests at once.
@@ -145,19 +147,28 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
     });
     tokio::spawn(api.arrivals.clone().run());
     tokio::spawn(api.lag.clone().follow(api.leases.clone()));
-    let finish = middleware::map_response_with_state(api.clone(), finish_reply);
-    let tickets = middleware::from_fn_with_state(api.clone(), arrivals::issue_ticket);
-    let guard = middleware::from_fn_with_state(api.clone(), unfollowed::guard);
-    let mut router = inforce_http::finish(routes().layer(guard)).layer(tickets);
-    if api.request_log.is_some() {
-        router = router.layer(middleware::from_fn_with_state(api.clone(), request_log::record));
-    }
-    let router = router.layer(finish).with_state(api.clone()).merge(console);
+    let front = middleware::from_fn_with_state(api.clone(), front);
+    let router = inforce_http::finish(routes()).layer(front).with_state(api.clone()).merge(console);
     listener.serve(router, Budget::new(POOL_BYTES, move |headers, _| api.payer(headers))).await
 }
 
-/// Counts a reply, and tells its client if another node would be quicker.
-async fn finish_reply(State(api): Shared, mut reply: Response) -> Response {
+/// What goes around every route. It is one layer, since each layer copies all those within it for
+/// every request. It counts the reply, and tells its client if another node would be quicker.
+async fn front(State(api): Shared, request: Request, next: Next) -> Response {
+    let ticket = arrivals::issue_ticket(&request);
+    let route = async |request| {
+        if unfollowed::is_followed(&api) {
+            return next.run(request).await;
+        }
+        Box::pin(unfollowed::guard(&api, request, next)).await.into_response()
+    };
+    let handle = async {
+        match &api.request_log {
+            Some(log) => Box::pin(log.record(request, route)).await,
+            None => route(request).await,
+        }
+    };
+    let mut reply = with_ticket(ticket, handle).await;
     api.metrics.replied(reply.status());
     if api.leases.is_slow() {
         reply.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("1"));

@@ -22,7 +22,6 @@ mod receipts;
 mod registrar;
 mod replay;
 mod revocations;
-mod right_of_way;
 mod roster;
 mod runtimes;
 mod shared_state;

@@ -105,6 +105,13 @@ impl Pauses {
         self.timeline.lock().around(read)
     }
 
+    /// Whether this node is known to have been paused after `moment`.
+    pub(crate) fn since(&self, moment: Moment) -> bool {
+        let mut timeline = self.timeline.lock();
+        timeline.run(boottime());
+        timeline.has_ended_after(moment)
+    }
+
     /// Notes a `peer`'s answer to a [`Ping`].
     pub(crate) fn hear(&self, peer: NodeName, pong: Pong) {
         self.peer_clocks.hear(peer, pong, boottime(), |hidden| {

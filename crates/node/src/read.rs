@@ -65,13 +65,13 @@ impl StateReader {
 
     /// The administrators as this node has applied them so far.
     pub(crate) fn administrators(&self) -> Arc<Administrators> {
-        self.rights.get().administrators
+        self.rights.get().administrators.clone()
     }
 
     /// The same, and the position that they are as of.
     pub(crate) fn administrators_as_of(&self) -> (Position, Arc<Administrators>) {
         let rights = self.rights.get();
-        (rights.applied, rights.administrators)
+        (rights.applied, rights.administrators.clone())
     }
 
     /// Returns once the rights include every change acknowledged before the call.

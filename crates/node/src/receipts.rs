@@ -3,7 +3,7 @@
 //! Every node does so for every write, since a retry may come to any node. Receipts are no part of
 //! the replicated state: a node that lacks one says so.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
@@ -13,11 +13,10 @@ use inforce_index::UsualPriority;
 use inforce_ledger::{Baseline, Op, Request};
 use inforce_protocol::Position;
 use inforce_state::ReceiptSink;
+use inforce_state::stage::Fork;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
-
-use crate::right_of_way::RightOfWay;
 
 /// The requests that may wait for their receipts. The log never waits, so further ones get none.
 const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
@@ -32,18 +31,16 @@ const KEPT_BYTES: usize = 64 << 20;
 pub(crate) struct Receipts {
     slots: Mutex<Slots>,
     backlog: Arc<Semaphore>,
+    /// The receipt of one change that did just what it says, which most writes share.
+    plain: Arc<Slot>,
     /// Bounded by `backlog`.
-    queue: mpsc::Sender<Task>,
-}
-
-enum Task {
-    Finish(Arc<Slot>),
-    GiveWay(RightOfWay),
+    queue: mpsc::Sender<Arc<Slot>>,
 }
 
 #[derive(Default)]
 struct Slots {
-    by_position: BTreeMap<Position, Arc<Slot>>,
+    /// In the order of their positions.
+    by_position: VecDeque<(Position, Arc<Slot>)>,
     finished_bytes: usize,
 }
 
@@ -54,42 +51,43 @@ struct Slot {
 }
 
 struct Job {
-    baseline: Baseline,
+    before: Before,
     request: Bytes,
     unix_ms: u64,
     _permit: OwnedSemaphorePermit,
 }
 
+/// The state just before a request.
+enum Before {
+    Baseline(Box<Baseline>),
+    /// That of a staged request, whose baseline would take too long on the log's thread.
+    Fork(Fork),
+}
+
 impl Receipts {
     /// Starts a thread, which ends when the last clone is dropped.
     pub(crate) fn start() -> io::Result<Arc<Self>> {
-        let (queue, waiting) = mpsc::channel();
+        let (queue, waiting) = mpsc::channel::<Arc<Slot>>();
         let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES));
-        let receipts = Arc::new(Self { slots: Mutex::default(), backlog, queue });
+        let plain = Slot::finished(Receipt { changed: 1, ..Receipt::default() });
+        let receipts = Arc::new(Self { slots: Mutex::default(), backlog, plain, queue });
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
             let _priority = UsualPriority::take();
-            for task in waiting {
-                match task {
-                    Task::Finish(slot) => {
-                        let bytes = footprint(slot.finish());
-                        Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
-                    }
-                    Task::GiveWay(right) => right.give_way(),
-                }
+            for slot in waiting {
+                let bytes = footprint(slot.finish());
+                Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
             }
         })?;
         Ok(receipts)
     }
 
-    /// Has the thread put off the receipts that are begun from now on, while `right` holds.
-    pub(crate) fn give_way(&self, right: RightOfWay) {
-        _ = self.queue.send(Task::GiveWay(right));
-    }
-
     /// The receipt of a write that this node has applied, if the node still has it.
     pub(crate) async fn get(&self, position: Position) -> Option<Receipt> {
-        let slot = self.slots.lock().by_position.get(&position)?.clone();
+        let slot = {
+            let slots = &self.slots.lock().by_position;
+            slots[slots.binary_search_by_key(&position, |it| it.0).ok()?].1.clone()
+        };
         match slot.receipt.get() {
             Some(receipt) => Some(receipt.clone()),
             None => spawn_blocking(move || slot.finish().clone()).await.ok(),
@@ -100,7 +98,8 @@ impl Receipts {
     pub(crate) fn flush(&self) {
         let slots = self.slots.lock();
         let waiting = (BACKLOG_BYTES - self.backlog.available_permits()) / LEAST_BYTES;
-        let unfinished = slots.by_position.values().rev().filter(|it| it.receipt.get().is_none());
+        let unfinished =
+            slots.by_position.iter().rev().map(|it| &it.1).filter(|it| it.receipt.get().is_none());
         let unfinished = Vec::from_iter(unfinished.take(waiting).cloned());
         drop(slots);
         unfinished.iter().for_each(|slot| _ = slot.finish());
@@ -109,7 +108,28 @@ impl Receipts {
     /// Whether every receipt that has been begun up to `through` is finished.
     pub(crate) fn are_finished(&self, through: Position) -> bool {
         let slots = self.slots.lock();
-        slots.by_position.range(..=through).rev().all(|(_, slot)| slot.receipt.get().is_some())
+        slots
+            .by_position
+            .iter()
+            .rev()
+            .all(|(at, slot)| *at > through || slot.receipt.get().is_some())
+    }
+
+    fn keep(&self, position: Position, slot: Arc<Slot>) {
+        let slots = &mut self.slots.lock().by_position;
+        // A node that is founded anew from its own log applies positions again.
+        while slots.pop_back_if(|it| it.0 >= position).is_some() {}
+        slots.push_back((position, slot));
+    }
+
+    /// Leaves a receipt to the thread, unless too many are waiting.
+    fn defer(&self, position: Position, unix_ms: u64, request: &Bytes, before: Before) {
+        let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
+        let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
+        let job = Box::new(Job { before, request: request.clone(), unix_ms, _permit });
+        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
+        self.keep(position, slot.clone());
+        _ = self.queue.send(slot);
     }
 
     /// Counts a finished receipt, and forgets the oldest. One that is unfinished holds back the rest.
@@ -117,10 +137,10 @@ impl Receipts {
         let mut slots = self.slots.lock();
         slots.finished_bytes += bytes;
         while slots.finished_bytes > KEPT_BYTES
-            && let Some(oldest) = slots.by_position.first_entry()
-            && let Some(bytes) = oldest.get().receipt.get().map(footprint)
+            && let Some((_, oldest)) = slots.by_position.front()
+            && let Some(bytes) = oldest.receipt.get().map(footprint)
         {
-            oldest.remove();
+            slots.by_position.pop_front();
             slots.finished_bytes = slots.finished_bytes.saturating_sub(bytes);
         }
     }
@@ -136,28 +156,35 @@ impl ReceiptSink for Receipts {
         changes: &[Op<'_>],
         baseline: &dyn Fn() -> Baseline,
     ) {
-        let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
-        let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
         let mut baseline = baseline();
-        if let Some(receipt) = baseline.quick_receipt(changes, unix_ms) {
-            let bytes = footprint(&receipt);
-            let slot = Slot { job: Mutex::new(None), receipt: receipt.into() };
-            self.slots.lock().by_position.insert(position, Arc::new(slot));
-            return self.make_room(bytes);
-        }
-        let job = Box::new(Job { baseline, request: request.clone(), unix_ms, _permit });
-        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
-        self.slots.lock().by_position.insert(position, slot.clone());
-        _ = self.queue.send(Task::Finish(slot));
+        let Some(receipt) = baseline.quick_receipt(changes, unix_ms) else {
+            return self.defer(position, unix_ms, request, Before::Baseline(baseline.into()));
+        };
+        let bytes = footprint(&receipt);
+        let is_plain = self.plain.receipt.get() == Some(&receipt);
+        self.keep(position, if is_plain { self.plain.clone() } else { Slot::finished(receipt) });
+        self.make_room(bytes);
+    }
+
+    fn begin_staged(&self, position: Position, unix_ms: u64, request: &Bytes, before: Fork) {
+        self.defer(position, unix_ms, request, Before::Fork(before));
     }
 }
 
 impl Slot {
+    fn finished(receipt: Receipt) -> Arc<Self> {
+        Arc::new(Self { job: Mutex::new(None), receipt: receipt.into() })
+    }
+
     fn finish(&self) -> &Receipt {
         self.receipt.get_or_init(|| {
             let job = self.job.lock().take().expect("only the first caller gets here");
             let request = Request::decode(&job.request).expect("the state machine has read it");
-            job.baseline.receipt(&request.changes, job.unix_ms)
+            let baseline = match job.before {
+                Before::Baseline(baseline) => *baseline,
+                Before::Fork(fork) => fork.baseline(&request.changes),
+            };
+            baseline.receipt(&request.changes, job.unix_ms)
         })
     }
 }
@@ -172,6 +199,7 @@ fn footprint(receipt: &Receipt) -> usize {
         None => 0,
     };
     let findings = still_allowed.iter().chain(still_denied).chain(&receipt.now_allowed);
-    let missed = serde_json::to_vec(&receipt.missed).map_or(0, |json| 4 * json.len());
+    let missed = receipt.missed.iter().flat_map(serde_json::to_vec).map(|json| 4 * json.len());
+    let missed: usize = missed.sum();
     256 + 4 * indices + missed + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
 }

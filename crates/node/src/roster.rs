@@ -118,7 +118,7 @@ impl RosterDriver<'_> {
         if actor.credential != Credential::Root {
             self.reader.apply_through(position).await?;
         }
-        let applied @ AppliedRights { administrators, .. } = &self.reader.rights.get();
+        let applied @ AppliedRights { administrators, .. } = &*self.reader.rights.get();
         let now_ms = self.reader.peers.wall_clock.unix_ms();
         let locked_out = &|it: &str| applied.locks_out(it);
         administrators.admit(actor, Need::Operate, Context { now_ms, locked_out })?;

@@ -35,7 +35,7 @@ impl Runtimes {
     }
 }
 
-fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
+pub(crate) fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)

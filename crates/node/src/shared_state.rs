@@ -8,7 +8,7 @@ use std::time::Duration;
 use inforce_protocol::Position;
 use inforce_state::{AppliedRights, State};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// Locked for as long as a batch takes to apply, so never lock it on an async thread.
 pub(crate) type SharedState = Arc<Mutex<State>>;
@@ -29,8 +29,7 @@ const NEVER: u64 = u64::MAX;
 pub(crate) struct NextExpiry {
     unix_ms: Arc<AtomicU64>,
     needs_sweep: Arc<AtomicBool>,
-    /// The end of the batch that is being applied, or else 0.
-    applying: Arc<AtomicU64>,
+    sooner: Arc<Notify>,
 }
 
 impl NextExpiry {
@@ -38,24 +37,21 @@ impl NextExpiry {
         Self {
             unix_ms: Arc::new(NEVER.into()),
             needs_sweep: Arc::default(),
-            applying: Arc::default(),
+            sooner: Arc::default(),
         }
     }
 
-    /// The entries up to `upto` are about to be applied.
-    pub(crate) fn expect(&self, upto: Position) {
-        self.applying.store(upto.0, Relaxed);
-    }
-
-    /// The end of those entries, until the ledger is [followed](Self::follow) again.
-    pub(crate) fn applying(&self) -> Option<Position> {
-        Some(Position(self.applying.load(Relaxed))).filter(|&upto| upto != Position::ZERO)
-    }
-
     pub(crate) fn follow(&self, state: &State) {
-        self.unix_ms.store(state.ledger.next_expiry().unwrap_or(NEVER), Relaxed);
+        let next = state.ledger.next_expiry().unwrap_or(NEVER);
+        if self.unix_ms.swap(next, Relaxed) > next {
+            self.sooner.notify_one();
+        }
         self.needs_sweep.store(state.needs_sweep(), Relaxed);
-        self.applying.store(0, Relaxed);
+    }
+
+    /// Returns once the first expiry has moved to an earlier time. Only one task may wait for that.
+    pub(crate) async fn comes_sooner(&self) {
+        self.sooner.notified().await;
     }
 
     pub(crate) fn needs_sweep(&self) -> bool {
@@ -77,17 +73,17 @@ impl NextExpiry {
     }
 }
 
-/// Hands out copies, and never a guard. A reader that held one while it read again would deadlock
+/// Hands out references to copies, and never a guard. A reader that held one while it read again would deadlock
 /// the node if the state machine asked to write in between.
 #[derive(Clone)]
-pub(crate) struct SharedRights(watch::Sender<AppliedRights>);
+pub(crate) struct SharedRights(watch::Sender<Arc<AppliedRights>>);
 
 impl SharedRights {
     pub(crate) fn new(rights: AppliedRights) -> Self {
-        Self(watch::Sender::new(rights))
+        Self(watch::Sender::new(rights.into()))
     }
 
-    pub(crate) fn get(&self) -> AppliedRights {
+    pub(crate) fn get(&self) -> Arc<AppliedRights> {
         self.0.borrow().clone()
     }
 
@@ -98,7 +94,7 @@ impl SharedRights {
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut AppliedRights)) {
-        self.0.send_modify(change);
+        self.0.send_modify(|rights| change(Arc::make_mut(rights)));
     }
 
     /// Returns once this node has applied `position`.

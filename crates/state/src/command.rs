@@ -171,7 +171,9 @@ impl Command {
     /// Encodes the current edition, the command, and what follows the command.
     pub fn encode_with(&self, rest: &impl Serialize) -> Bytes {
         let entry = (Edition::CURRENT, self, rest);
-        postcard::to_stdvec(&entry).expect("commands suit postcard").into()
+        // Most entries fit, and growing to that from nothing would take 5 allocations.
+        let bytes = Vec::with_capacity(128);
+        postcard::to_extend(&entry, bytes).expect("commands suit postcard").into()
     }
 }
 
@@ -197,8 +199,7 @@ pub fn fueled(fuel: u32, command: &[u8]) -> Bytes {
 }
 
 /// The entry that has `command` applied only if it costs no more than `cost`.
-pub fn within(cost: inforce_log::Cost, command: &[u8]) -> Bytes {
-    let cost = [Cost::Usual, Cost::Brief, Cost::Search, Cost::OpenEnded][cost as usize];
+pub fn within(cost: Cost, command: &[u8]) -> Bytes {
     [&Command::Within(cost).encode(), command].concat().into()
 }
 

@@ -13,7 +13,9 @@ use inforce_api::{Administration, Name, RightsChange, WriteRequest};
 use inforce_audit::InForceStamp;
 use inforce_ledger::{Baseline, KEPT_SECONDS, Op, Outcome, Triple};
 use inforce_link::Identity;
-use inforce_log::{Body, Committed, Cost, Stamp};
+use inforce_log::{Body, Committed, Stamp};
+
+use super::command::Cost;
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Id, Kind, Operation, Revision};

@@ -9,11 +9,13 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::{self, Client};
 use inforce_api::{
-    Change, ChangesReply, ProblemKind, Reason, StoreName, StoresQuery, WriteRequest, WriteVerdict,
+    Change, ChangesReply, ProblemKind, Reason, StoreName, StoresQuery, Timestamp, WriteRequest,
+    WriteVerdict,
 };
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
@@ -104,7 +106,8 @@ pub(super) async fn send(
     // Unlike grants, changes depend on their order: a model before its tuples, and blocks first.
     let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
     let is_judged = source.has_changes && !source.is_export;
-    let run = Run { client, reason, is_judged, bookmark: RefCell::new(bookmark) };
+    let in_parts = !source.has_changes && bookmark.has_parts;
+    let run = Run { client, reason, is_judged, in_parts, bookmark: RefCell::new(bookmark) };
     let mut batches = source.batches(skipped);
     let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
         .map(async |batch| run.send(batch.context("the file changed during the import")?).await)
@@ -140,16 +143,26 @@ struct Run<'a> {
     reason: Option<Reason>,
     /// Changes that somebody wrote by hand get the safeguard and the verdict of `inforce apply`.
     is_judged: bool,
+    in_parts: bool,
     bookmark: RefCell<Bookmark>,
 }
 
 impl Run<'_> {
     /// Returns the batch's end, once it is in force.
     async fn send(&self, batch: Batch) -> Result<(u64, ChangesReply)> {
+        let end = batch.end;
+        let first_sent = self.bookmark.borrow_mut().begin(end);
+        let parts = if self.in_parts { batch.parts() } else { vec![batch] };
+        let replies =
+            try_join_all(parts.into_iter().map(|it| self.send_part(it, first_sent))).await?;
+        let last = replies.into_iter().max_by_key(|it| it.write.position);
+        Ok((end, last.expect("no batch is empty")))
+    }
+
+    async fn send_part(&self, batch: Batch, first_sent: Timestamp) -> Result<ChangesReply> {
         let id = format!("import-{}-{}", self.bookmark.borrow().run, batch.end).parse()?;
         let request =
             WriteRequest { id, reason: self.reason.clone(), ..WriteRequest::new(batch.changes) };
-        let first_sent = self.bookmark.borrow_mut().begin(batch.end);
         let reply =
             self.client.first_sent_at(system_time(first_sent)).write_with_receipt(&request).await?;
         if self.is_judged && reply.verdict != WriteVerdict::Verified {
@@ -160,7 +173,7 @@ impl Run<'_> {
         if let [Change::BindGroups { store, .. }] = &request.changes[..] {
             wait_for_copy(self.client, store).await?;
         }
-        Ok((batch.end, reply))
+        Ok(reply)
     }
 }
 

@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     /// Waits until a node's metrics say that the archive has all that was acknowledged by now.
-    async fn wait_for_archive(&self) {
+    pub(crate) async fn wait_for_archive(&self) {
         self.write([reader("nobody").revoke()]).await;
         let acknowledged = tokio::time::Instant::now();
         // Entries are stamped to the millisecond.
@@ -457,7 +457,9 @@ async fn a_lock_out_passes_the_many_who_wait_for_a_long_entry() {
     })
     .await;
     let grants = (0..30_000).map(|nth| reader(format!("{nth:0200}")).grant());
-    let after = cluster.write(grants).await.position.previous();
+    // The request is staged, so what is long to fetch is its pieces.
+    let after = cluster.write([]).await.position;
+    cluster.write(grants).await;
     let path = format!("/v1/log?after={after}&unix_ms=0&after_gap=false");
     let fetched = Cell::new(0);
     let fetch = async |_| {

@@ -56,6 +56,7 @@ mod saved_files;
 mod scim;
 mod sharing;
 mod slow_nodes;
+mod stages;
 mod stores;
 mod strangers;
 mod successors;

@@ -49,8 +49,6 @@ async fn commit_garbage(cluster: &Cluster, node: &Node) {
         dialer: Dialer::new(credentials.clone(), Vec::new()),
         seeds: cluster.node_addresses(),
         snapshot_every: None,
-        unfinished_commands: tokio::sync::watch::channel(0).1,
-        in_force: tokio::sync::watch::channel(Default::default()).1,
         clock: Default::default(),
     };
     let log = Log::start(config, Stranger).unwrap();

@@ -478,7 +478,7 @@ async fn costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_which
                 subject: format!("{caller}-{node}").parse().unwrap(),
                 group: format!("team-{n}").parse().unwrap(),
             };
-            cluster.write((0..600).map(join)).await;
+            cluster.write((0..6_000).map(join)).await;
             requests.push((format!("{}/scim/v2/{path}", cluster.nodes()[node].url), token.clone()));
         }
     }

@@ -23,7 +23,6 @@ pub(crate) struct ReplayCost(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
-    in_all: Duration,
     since_snapshot: Duration,
     last_snapshot: Duration,
     /// The machine's size now, and as of the last snapshot.
@@ -39,17 +38,10 @@ impl ReplayCost {
         times.since_snapshot.div_duration_f64(allowed)
     }
 
-    /// The time that the heavy batches of this run have taken.
-    pub(crate) fn in_all(&self) -> Duration {
-        self.0.lock().in_all
-    }
-
     pub(super) fn time_batch<T>(&self, apply: impl FnOnce() -> T) -> T {
         let (result, took) = timed(apply);
         if took >= HEAVY_BATCH {
-            let mut times = self.0.lock();
-            times.in_all += took;
-            times.since_snapshot += took;
+            self.0.lock().since_snapshot += took;
         }
         result
     }

@@ -23,22 +23,28 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_m
 const SLOT_BYTES: usize = 8 << 10;
 const _: () = assert!(MAX_COMMAND_BYTES / SLOT_BYTES < MAX_CALLS);
 
+/// A longer request takes a millisecond or more to send.
+const LONG_BYTES: usize = 256 << 10;
+
 impl Run {
+    /// Carries out `request` if this node leads, and never forwards it.
+    pub(crate) async fn lead(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
+        let leader = self.router.current().filter(|it| it.node.name == self.name);
+        let leader = leader.ok_or(NotApplied)?;
+        tokio::select! {
+            biased;
+            outcome = self.execute(request) => outcome,
+            _ = timeout(BUSY_TIMEOUT, self.router.abandon(&leader)) => Err(Unknown.into()),
+        }
+    }
+
     /// Has the leader carry out `request`. Retries only where that cannot do anything twice.
     pub(crate) async fn route(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
         if request.weight() > MAX_COMMAND_BYTES {
             return Err(ChangeError::Refused("the command is too long".into()));
         }
         let count = 1 + (request.weight() / SLOT_BYTES) as u32;
-        let is_costly = request.claim().is_some() && !request.is_long();
-        let slots = async {
-            let costly = if is_costly {
-                Some(self.router.costly_slots.acquire_many(count).await)
-            } else {
-                None
-            };
-            (costly, self.router.slots.acquire_many(count).await)
-        };
+        let slots = self.router.slots.acquire_many(count);
         let _slots = timeout(BUSY_TIMEOUT, slots).await.map_err(|_| NotApplied)?;
         let deadline = Instant::now() + LEADER_TIMEOUT;
         let mut retries = 0;
@@ -79,7 +85,7 @@ impl Run {
             return self.execute(request).await;
         }
         let reply = {
-            let mut client = self.router.client.lock();
+            let mut client = self.router.clients[usize::from(request.weight() > LONG_BYTES)].lock();
             client.take_if(|client| client.peer() != leader);
             client.get_or_insert_with(|| self.client(leader.clone())).call(Request::Leader(request))
         };

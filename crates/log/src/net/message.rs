@@ -124,7 +124,7 @@ impl Message for Request {
 impl Message for Reply {
     fn weight(&self) -> usize {
         match self {
-            Self::Executed(Ok(done)) => done.reply.len(),
+            Self::Executed(Ok(done)) => done.answer.len(),
             Self::Entries(piece) => piece.entries.iter().map(weight).sum(),
             Self::SnapshotBytes(bytes) => bytes.len(),
             _ => 0,

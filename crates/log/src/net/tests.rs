@@ -55,8 +55,6 @@ impl Follower {
             dialer: Dialer::new(credentials.clone(), Vec::new()),
             seeds: Vec::new(),
             snapshot_every: None,
-            unfinished_commands: tokio::sync::watch::channel(0).1,
-            in_force: tokio::sync::watch::channel(Default::default()).1,
             clock: WallClock::default(),
         };
         let run = Arc::new(Run::new(config, Handle::current()).unwrap());

@@ -100,7 +100,7 @@ impl World for Live<'_> {
         history: HistoryId,
     ) -> Option<LogId> {
         let client = self.run.client_in(Some(history), leader.clone());
-        let barrier = client.call(Request::Leader(LeaderRequest::Append(None)));
+        let barrier = client.call(Request::Leader(LeaderRequest::Append(vec![None])));
         match timeout(COMMIT_TIMEOUT, barrier).await {
             Ok(Ok(Reply::Executed(Ok(done)))) => done.id,
             _ => None,

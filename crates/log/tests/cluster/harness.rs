@@ -181,8 +181,6 @@ impl Cluster {
             seeds: self.seeds(),
             snapshot_every: self.snapshot_every,
             clock: inforce_log::WallClock::default(),
-            unfinished_commands: tokio::sync::watch::channel(0).1,
-            in_force: tokio::sync::watch::channel(Position::ZERO).1,
         }
     }
 

@@ -1,10 +1,8 @@
 //! Proposals through any node, in bulk, and across the loss of a leader.
 
 use bytes::Bytes;
-use inforce_log::{Claim, Config, Cost, Log, ProposeError, Stopped};
-use inforce_protocol::{MAX_LEASE, Position};
-use tokio::sync::watch;
-use tokio::time::Instant;
+use inforce_log::{Log, ProposeError, Stopped, Submission};
+use inforce_protocol::Position;
 
 use crate::harness::{Cluster, HEAVY, List, unique_command, until};
 
@@ -99,130 +97,30 @@ async fn a_directory_serves_one_node_at_a_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_long_command_waits_for_the_last_to_be_in_force_and_a_short_one_passes_it() {
-    let cluster = Cluster::start(1, None).await;
-    let (_never_in_force, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
+async fn a_submission_reaches_the_leaders_intake_from_any_node_and_only_the_leader_appends() {
+    let cluster = Cluster::start(3, None).await;
     cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let propose = async |bytes| log.propose(vec![0; bytes].into()).await.unwrap().0;
-    let began = Instant::now();
-    propose(5 << 20).await;
-    let (long, short) = tokio::join!(biased; propose(5 << 20), propose(10));
-    assert!(short < long && began.elapsed() >= MAX_LEASE);
-}
-
-/// Followers with fewer cores than the leader may take seconds longer than it to apply a command.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over_a_lease() {
-    let cluster = Cluster::start(1, None).await;
-    let (vouch, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let burst = async || log.propose(vec![0; 600 << 10].into()).await.unwrap().0;
-    let first = burst().await;
-    let mut second = std::pin::pin!(burst());
-    let early = tokio::time::timeout(MAX_LEASE * 5 / 4, &mut second).await;
-    assert!(early.is_err(), "it was appended before the first was in force");
-    vouch.send_replace(first);
-    assert!(second.await > first);
-}
-
-/// A slow cache keeps each entry out of force for two thirds of what promise 5 allows it.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a small write waited for the slow cache twice")]
-async fn known_issue_a_paced_write_waits_for_the_caches_twice() {
-    let cluster = Cluster::start(1, None).await;
-    let (vouch, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let reach_the_cache = async |position: Position| {
-        tokio::time::sleep(MAX_LEASE * 2 / 3).await;
-        vouch.send_modify(|upto| *upto = position.max(*upto));
-    };
-    let burst = log.propose(vec![0; 600 << 10].into()).await.unwrap().0;
-    let began = Instant::now();
-    let small_write = async {
-        let claim = Claim { cost: Cost::OpenEnded, sender: "ana".into(), is_lock_out: false };
-        reach_the_cache(log.propose_costly("quick".into(), claim).await.unwrap().0).await;
-    };
-    tokio::join!(reach_the_cache(burst), small_write);
-    assert!(began.elapsed() <= MAX_LEASE, "a small write waited for the slow cache twice");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slow_to_apply() {
-    let cluster = Cluster::start(1, None).await;
-    let (vouch, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let costly = async |sender: &str, command: &'static str| {
-        let claim = Claim { cost: Cost::OpenEnded, sender: sender.into(), is_lock_out: false };
-        log.propose_costly(command.into(), claim).await.unwrap().0
-    };
-    costly("ana", "quick").await;
-    let slow = tokio::time::timeout(MAX_LEASE * 3, costly("bo", HEAVY)).await;
-    let slow = slow.expect("it waited for a quick one to be in force");
-
-    let mut next = std::pin::pin!(costly("cy", "quick"));
-    let mut long = std::pin::pin!(log.propose(vec![0; 40 << 10].into()));
-    tokio::select! {
-        biased;
-        _ = &mut next => panic!("a costly command was appended before the last was in force"),
-        _ = &mut long => panic!("a long command was appended before the last was in force"),
-        () = cluster.write(0, 10) => {}
+    for log in (0..3).map(|node| cluster.log(node)) {
+        let mut intake = log.open_intake();
+        tokio::spawn(async move {
+            while let Some((Submission { note, commands }, answer)) = intake.recv().await {
+                let outcomes = log.append_as_leader(commands).await.into_iter();
+                let positions = outcomes.map(|it| it.ok().map(|(position, _)| position.0));
+                let positions: Option<Vec<u64>> = positions.collect();
+                let are_in_order = |it: &Vec<u64>| it.iter().copied().eq(it[0]..it[0] + 100);
+                _ = answer.send(positions.filter(are_in_order).map(|_| note));
+            }
+        });
     }
-    vouch.send_replace(slow);
-    assert!(next.await > Position(slow.0 + 10));
-    long.await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_search_follows_a_slow_one_until_that_is_in_force() {
-    let cluster = Cluster::start(1, None).await;
-    let (vouch, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let search = async |command: &'static str| {
-        let claim = Claim { cost: Cost::Search, sender: "ana".into(), is_lock_out: false };
-        log.propose_costly(command.into(), claim).await.unwrap().0
-    };
-    let slow = search(HEAVY).await;
-    let (next, ()) = tokio::join!(biased; search("quick"), async {
-        cluster.write(0, 10).await;
-        vouch.send_replace(slow);
-    });
-    assert!(next > Position(slow.0 + 10));
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_very_long_command_is_followed_by_a_rest_as_long_as_it_took() {
-    let cluster = Cluster::start(1, None).await;
-    let (vouch, in_force) = watch::channel(Position::ZERO);
-    cluster.stop(0).await;
-    cluster.boot_with(0, Config { in_force, ..cluster.config(0) });
-    cluster.write(0, 1).await;
-    let log = cluster.log(0);
-    let propose = async |bytes| log.propose(vec![0; bytes].into()).await.unwrap();
-    propose(600 << 10).await;
-    let held_up = MAX_LEASE / 2;
-    let release = async {
-        tokio::time::sleep(held_up).await;
-        vouch.send_replace(Position(u64::MAX));
-    };
-    let began = Instant::now();
-    tokio::join!(biased; propose(2 << 20), release);
-    propose(2 << 20).await;
-    assert!(began.elapsed() >= held_up * 3 / 2, "there was no rest: {:?}", began.elapsed());
+    for node in 0..3 {
+        let note = Bytes::from(vec![node as u8]);
+        let commands = Vec::from_iter((0..100).map(|_| unique_command()));
+        let answer = cluster.log(node).submit(Submission { note: note.clone(), commands }).await;
+        assert_eq!(answer, Ok(note));
+    }
+    let follower = cluster.log((cluster.leader(0).await + 1) % 3);
+    let outcomes = follower.append_as_leader(vec![unique_command()]).await;
+    assert_eq!(outcomes, [Err(ProposeError::NotApplied)]);
 }
 
 /// The two queue behind the heavy one, and the machine panics if it is given them together.

@@ -8,9 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
+use axum::extract::Request;
 use inforce_http::Peer;
 use inforce_index::boottime;
 use inforce_log::ProposeError;
@@ -18,8 +16,8 @@ use inforce_protocol::{Moment, Position};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Shared, scim};
-use crate::pauses::requests::{Ticket, with_ticket};
+use super::scim;
+use crate::pauses::requests::Ticket;
 use crate::pauses::{Pauses, Timeline};
 use crate::shared_state::SharedRights;
 
@@ -126,13 +124,11 @@ impl Arrivals {
 
 /// N7: gives each request that may change something its ticket. A provider may never send a removal
 /// again, so SCIM's requests get none, and are judged by their [position](Arrivals::position).
-pub(super) async fn issue_ticket(State(api): Shared, request: Request, next: Next) -> Response {
+pub(super) fn issue_ticket(request: &Request) -> Option<Ticket> {
     let may_be_dropped =
         !request.method().is_safe() && !request.uri().path().starts_with(scim::BASE);
     let client = request.extensions().get::<Arc<Peer>>().filter(|_| may_be_dropped).cloned();
-    let ticket =
-        client.map(|client| Ticket { pauses: api.peers.pauses.clone(), client, read: boottime() });
-    with_ticket(ticket, next.run(request)).await
+    client.map(|client| Ticket { client, read: boottime() })
 }
 
 #[cfg(test)]

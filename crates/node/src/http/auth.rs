@@ -81,7 +81,7 @@ impl Caller {
         let actor = match (Presented::parse(token), &api.access.provider) {
             _ if is_root => Actor::root(),
             (Some(token), _) => api.identify(&token)?,
-            (None, Some(provider)) => provider.identify(token).await?,
+            (None, Some(provider)) => Box::pin(provider.identify(token)).await?,
             (None, None) => return Err(Refusal::BadToken.into()),
         };
         request_log::note_caller(&actor.name);
@@ -92,7 +92,7 @@ impl Caller {
         api.limit_rate(&self)?;
         // A stranger's budget has no room for a body, so it is settled now who pays.
         if let Some(charge) = Charge::current().filter(|it| it.payer() == Payer::Stranger) {
-            api.screen(&self).await?;
+            Box::pin(api.screen(&self)).await?;
             // A node that was starting has loaded its state by now.
             api.admit_to_history(self.0.credential == Credential::Root)?;
             charge.transfer(api.payer_for(&self))?;
@@ -162,7 +162,7 @@ impl Api {
         match self.judge(caller, need) {
             Ok(rights) => Ok(rights),
             // They may have been given the right a moment ago, through another node.
-            Err(_) => self.admit_afresh(caller, need).await,
+            Err(_) => Box::pin(self.admit_afresh(caller, need)).await,
         }
     }
 

@@ -58,15 +58,15 @@ pub(super) async fn write(
     let arrived = Instant::now();
     let (proposal, is_dry_run) = api.receive(&caller, first_sent, body).await?;
     if is_dry_run {
-        return api.dry_run(&caller, proposal, arrived).await.map(Json);
+        return Box::pin(api.dry_run(&caller, proposal, arrived)).await.map(Json);
     }
-    api.commit_with_receipt(&caller, proposal, arrived, |_| ()).await.map(Json)
+    api.commit_with_receipt(&caller, proposal.unwatched(), arrived, |_| ()).await.map(Json)
 }
 
 /// A proposal that may not go to the log before it has been [vetted](Api::vet).
 pub(super) struct Draft {
     proposal: Proposal,
-    model: Option<Change>,
+    model: Option<Box<Change>>,
 }
 
 /// A large request, which is parsed and encoded without the node's raised priority. That would take
@@ -97,8 +97,11 @@ impl Api {
         };
         let bytes = self.bodies.bytes(body).await?;
         let (draft, tried) = if bytes.len() > LARGE_BODY_BYTES {
-            self.node.writer.await_recovery().await?;
-            self.bodies.parse_into(bytes, |it: LowPriorityRequest| encode(it.request)).await?
+            let parse = async {
+                self.node.writer.await_recovery().await?;
+                self.bodies.parse_into(bytes, |it: LowPriorityRequest| encode(it.request)).await
+            };
+            Box::pin(parse).await?
         } else {
             self.bodies.parse_into(bytes, encode).await?
         };
@@ -111,14 +114,19 @@ impl Api {
     /// Anybody else is refused here. Left to the log, an unchecked model would apply if its sender
     /// had gained the right by then.
     pub(super) async fn vet(&self, caller: &Caller, draft: Draft) -> Result<Proposal, Problem> {
-        let Some(model) = draft.model else { return Ok(draft.proposal) };
+        if let Some(model) = draft.model {
+            Box::pin(self.vet_model(caller, *model)).await?;
+        }
+        Ok(draft.proposal)
+    }
+
+    async fn vet_model(&self, caller: &Caller, model: Change) -> Result<(), Problem> {
         let may_write = self.admit(caller, Need::Change).await?.change
             || self.admit_afresh(caller, Need::Change).await?.change;
         if !may_write {
             return Err(Refusal::OutOfScope("change 0".to_owned()).into());
         }
-        self.models.run(move || inforce_ledger::type_check(&[model])).await??;
-        Ok(draft.proposal)
+        self.models.run(move || inforce_ledger::type_check(&[model])).await?
     }
 
     /// What makes a draft of the caller's request, if the caller may make any changes.
@@ -127,16 +135,16 @@ impl Api {
         caller: &Caller,
         first_sent: FirstSent,
     ) -> Result<impl FnOnce(&WriteRequest) -> Result<Draft, Problem> + use<>, Problem> {
-        let rights = self.admit(caller, Need::Change).await?;
+        self.admit(caller, Need::Change).await?;
         let writer = self.node.writer.clone();
         let actor = caller.0.clone();
         Ok(move |request: &WriteRequest| {
             // The log refuses a model that does not come alone.
             let model = match &request.changes[..] {
-                [model @ Change::WriteModel { .. }] => Some(model.clone()),
+                [model @ Change::WriteModel { .. }] => Some(model.clone().into()),
                 _ => None,
             };
-            let proposal = Proposal::write(&writer, (&actor, &rights), request, first_sent);
+            let proposal = Proposal::write(&writer, &actor, request, first_sent);
             Ok(Draft { proposal, model })
         })
     }
@@ -155,7 +163,7 @@ impl Api {
             let written = self.node.writer.write(proposal.clone(), tell).await?;
             match (&written.0, pauses.next()) {
                 (Ok(outcome), Some(pause)) if outcome.must_wait() => {
-                    sleep(Duration::from_millis(pause)).await;
+                    Box::pin(sleep(Duration::from_millis(pause))).await;
                 }
                 _ => break written,
             }
@@ -180,11 +188,15 @@ impl Api {
         };
         let write = self.commit(proposal.clone(), arrived, note).await?;
         // Through a retry's own position, so that the caller's rights are no older than that.
-        let caught_up = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest)).await;
+        let has_caught_up = self.node.reader.rights.progress().0 >= latest || {
+            let applied = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest));
+            matches!(Box::pin(applied).await, Ok(Ok(())))
+        };
         let redacted = self.judge(caller, Need::Read).is_err();
-        let receipt = match caught_up {
-            Ok(Ok(())) if !redacted => self.node.receipts.get(write.position).await,
-            _ => None,
+        let receipt = if has_caught_up && !redacted {
+            self.node.receipts.get(write.position).await
+        } else {
+            None
         };
         let waited_ms = arrived.elapsed().as_millis() as u64;
         let reply = reply(WriteReply { waited_ms, ..write }, receipt, &proposal);

@@ -27,7 +27,7 @@ impl FromRequestParts<Arc<Api>> for SameHistory {
             return Ok(Self);
         }
         // This node may not have loaded its state yet, or be the one whose history has ended.
-        api.node.reader.refresh_rights().await.map_err(unavailable)?;
+        Box::pin(api.node.reader.refresh_rights()).await.map_err(unavailable)?;
         let detail = "the cluster has begun a new history, by a restore, a skip or a forced \
                       excuse. That may lack any of the earlier writes, so start again";
         is_same().then_some(Self).ok_or_else(|| Problem::new(ProblemKind::Gone, detail))

@@ -8,7 +8,7 @@ use crate::write::WriteError;
 impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
-            WriteError::Overloaded | WriteError::Overdrawn => {
+            WriteError::Overloaded | WriteError::Overdrawn | WriteError::HeldBack => {
                 Self::new(ProblemKind::Overloaded, error)
             }
             WriteError::OffTheRoster

@@ -6,16 +6,14 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use axum::extract::{ConnectInfo, Request, State};
+use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
-use axum::middleware::Next;
 use axum::response::Response;
 use inforce_api::Name;
 use inforce_decisions::DecisionLog;
 use inforce_protocol::Position;
 use serde::Serialize;
 
-use super::Shared;
 use super::auth::RateLimiter;
 
 /// Recorded only if they fail or ask a question: monitors poll the first two, and the audit trail
@@ -94,28 +92,32 @@ impl RequestLog {
         let charged = self.failures.charge(&payer, FAILURES_PER_SECOND);
         charged.inspect_err(|_| self.failed.skip()).is_ok().then_some(&self.failed)
     }
-}
 
-pub(super) async fn record(State(api): Shared, request: Request, next: Next) -> Response {
-    let method = request.method().clone();
-    let uri = request.uri().clone();
-    let client = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
-    let handle = async { (next.run(request).await, NOTES.with(RefCell::take)) };
-    let (reply, notes) = NOTES.scope(RefCell::default(), handle).await;
-    let status = reply.status();
-    if let Some(log) = api.request_log.as_ref().and_then(|it| it.stream(uri.path(), status, &notes))
-    {
-        let is_stranger = status == StatusCode::UNAUTHORIZED;
-        log.record(if is_stranger { "failed_sign_in" } else { "request" }, |line| {
-            line.optional("administrator", notes.caller).optional("client", client);
-            line.text("method", method.as_str()).text("path", uri.path());
-            // A client that fails to sign in may have put its token there.
-            line.optional("query", uri.query().filter(|_| !is_stranger));
-            line.optional("question", notes.question).number("status", status.as_u16().into());
-            if let Some(position) = notes.position {
-                line.number("position", position.0);
-            }
-        });
+    /// Has `route` answer a request, and records that.
+    pub(super) async fn record(
+        &self,
+        request: Request,
+        route: impl AsyncFnOnce(Request) -> Response,
+    ) -> Response {
+        let method = request.method().clone();
+        let uri = request.uri().clone();
+        let client = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
+        let handle = async { (route(request).await, NOTES.with(RefCell::take)) };
+        let (reply, notes) = NOTES.scope(RefCell::default(), handle).await;
+        let status = reply.status();
+        if let Some(log) = self.stream(uri.path(), status, &notes) {
+            let is_stranger = status == StatusCode::UNAUTHORIZED;
+            log.record(if is_stranger { "failed_sign_in" } else { "request" }, |line| {
+                line.optional("administrator", notes.caller).optional("client", client);
+                line.text("method", method.as_str()).text("path", uri.path());
+                // A client that fails to sign in may have put its token there.
+                line.optional("query", uri.query().filter(|_| !is_stranger));
+                line.optional("question", notes.question).number("status", status.as_u16().into());
+                if let Some(position) = notes.position {
+                    line.number("position", position.0);
+                }
+            });
+        }
+        reply
     }
-    reply
 }

@@ -4,9 +4,7 @@
 //! reached one by mistake would look like a success. Such a request is refused as unavailable, which
 //! sends a client on to its next node, unless a header says that it is meant for this kind of node.
 
-use std::sync::Arc;
-
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -31,17 +29,15 @@ const HARMLESS: [&str; 9] = [
     "/streamed-list-objects",
 ];
 
+/// Whether this is a node of the real cluster, which needs no [`guard`].
+pub(super) fn is_followed(api: &Api) -> bool {
+    api.leases.is_granting() && !api.node.reader.is_rehearsal() && !api.leases.is_replaced()
+}
+
 /// Refuses root's request if it seems meant for the real cluster. Nobody else is admitted at all.
-pub(super) async fn guard(
-    State(api): State<Arc<Api>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    let is_starting = !api.leases.is_granting();
-    let is_real =
-        !is_starting && !api.node.reader.is_rehearsal() && api.leases.retired_by().is_none();
+pub(super) async fn guard(api: &Api, request: Request, next: Next) -> Result<Response, Problem> {
     let headers = request.headers();
-    if is_real || !inforce_http::bearer(headers).is_ok_and(|it| api.access.root.matches(it)) {
+    if !inforce_http::bearer(headers).is_ok_and(|it| api.access.root.matches(it)) {
         return Ok(next.run(request).await);
     }
     let [at_rehearsal, at_retired] =
@@ -51,7 +47,7 @@ pub(super) async fn guard(
     let shuns_rehearsal = is_change && !at_rehearsal;
     let shuns_retired = !is_change
         && !at_retired
-        && !["/v1/status", "/v1/whoami"].contains(&path)
+        && !["/v1/openapi.json", "/v1/status", "/v1/whoami"].contains(&path)
         && path.starts_with("/v1/");
     let objection = || match api.leases.retired_by() {
         Some(replacer) if shuns_retired => Some(format!(

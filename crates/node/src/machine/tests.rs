@@ -1,11 +1,11 @@
-//! When a very long command gets to the caches, and which of the node's other work waits for that.
+//! When an entry gets to the caches, and to whoever else uses it.
 
 use std::cell::Cell;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use inforce_api::{Change, Name, WriteRequest};
-use inforce_audit::{InForceStamp, SharedTrail};
+use inforce_audit::InForceStamp;
 use inforce_feed::Feed;
 use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
@@ -17,14 +17,12 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
-use crate::right_of_way::LONGEST_WAIT;
 use crate::runtimes::Runtimes;
 
 /// A node that grants leases. It has no roster, so nothing ever comes into force.
 struct Lone {
     machine: Machine,
     feed: Arc<Feed>,
-    trail: SharedTrail,
     _data: TempDir,
 }
 
@@ -49,7 +47,7 @@ fn start() -> Lone {
     );
     leases.confirm_read_index(Position::ZERO);
     let (feed, batcher) = Feed::start(data.path(), leases.watch_in_force()).unwrap();
-    let (trail_writer, trail) = TrailWriter::start(&data.path().join("audit")).unwrap();
+    let (trail_writer, _) = TrailWriter::start(&data.path().join("audit")).unwrap();
     let state = State::empty().unwrap();
     let machine = Machine {
         revocations: Revocations::load(data.path(), credentials.clone()),
@@ -62,10 +60,8 @@ fn start() -> Lone {
         trail_writer,
         receipts: Receipts::start().unwrap(),
         stamper: Arc::default(),
-        right_of_way: None,
-        unfinished_commands: watch::Sender::new(0),
     };
-    Lone { machine, feed, trail, _data: data }
+    Lone { machine, feed, _data: data }
 }
 
 fn locum(nth: usize) -> Name {
@@ -81,7 +77,7 @@ fn suspensions(position: u64, count: usize) -> Committed {
 }
 
 fn very_long(position: u64) -> Committed {
-    suspensions(position, VERY_LONG_BYTES / 1_000)
+    suspensions(position, 2_100)
 }
 
 fn wait_until(what: &str, holds: impl Fn() -> bool) {
@@ -132,40 +128,4 @@ fn the_log_is_told_before_anybody_can_use_an_entry() {
     machine.apply(&[suspensions(1, 1)], &before_use).unwrap();
     assert!(is_told.get(), "the log was not told");
     wait_until("it is fed", || !feed.ranges().is_empty());
-}
-
-/// Notes when it is first written to.
-struct FirstWrite(Option<Instant>);
-
-impl io::Write for FirstWrite {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.get_or_insert_with(Instant::now);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-#[test]
-fn its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever() {
-    let Lone { mut machine, trail, _data, .. } = start();
-    let entry = very_long(1);
-    let began = Instant::now();
-    machine.apply(&[entry], &|| ()).unwrap();
-    let write_snapshot = machine.snapshot();
-    let Machine { receipts, unfinished_commands, .. } = &machine;
-    let is_done_late = |what, is_done: &(dyn Fn() -> bool + Sync)| {
-        wait_until(what, is_done);
-        assert!(began.elapsed() >= LONGEST_WAIT, "it did not give way: {what}");
-    };
-    thread::scope(|scope| {
-        scope.spawn(|| is_done_late("the receipt", &|| receipts.are_finished(Position(1))));
-        scope.spawn(|| is_done_late("the record", &|| trail.latest().unstamped().is_some()));
-        scope.spawn(|| is_done_late("the audit record", &|| *unfinished_commands.borrow() == 0));
-        let mut out = FirstWrite(None);
-        write_snapshot(&mut out).unwrap();
-        assert!(out.0 >= Some(began + LONGEST_WAIT), "it did not give way: the snapshot");
-    });
 }

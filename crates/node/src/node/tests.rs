@@ -1,5 +1,6 @@
 //! Tests of whole nodes in one process, where holding a node's state keeps it from applying the log.
 
+mod costly;
 mod starting;
 
 use std::sync::mpsc;
@@ -7,18 +8,17 @@ use std::sync::mpsc;
 use inforce_api::{Administration, Rights, RightsChange, WriteRequest};
 use inforce_ledger::Outcome;
 use inforce_link::Authority;
-use inforce_log::{Body, Cost, Phase, ProposeError};
+use inforce_log::{Body, Phase, ProposeError};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Revision};
-use inforce_state::command::{Command, FirstSent};
+use inforce_state::command::{Command, FirstSent, MAX_FUEL};
 use inforce_state::provision::Answer;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
 use super::*;
-use crate::write::admission::{Demand, Purpose};
 use crate::write::{Proposal, WriteError};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -105,17 +105,20 @@ impl Node {
     }
 
     async fn write(&self, changes: Value) -> Result<Position, WriteError> {
+        self.write_as(&Actor::root(), changes).await
+    }
+
+    async fn write_as(&self, actor: &Actor, changes: Value) -> Result<Position, WriteError> {
         let request = json!({"id": inforce_api::RequestId::random(), "changes": changes, "refuse": ["lifts_lockout"]});
         let request: WriteRequest = serde_json::from_value(request).unwrap();
-        let sender = (&Actor::root(), &Rights { change: true, ..Rights::default() });
-        let proposal = Proposal::write(&self.writer, sender, &request, FirstSent(u32::MAX));
+        let proposal = Proposal::write(&self.writer, actor, &request, FirstSent(u32::MAX));
         let (outcome, token, _) = self.writer.write(proposal, |_| ()).await?;
         assert!(matches!(outcome, Ok(Outcome::Applied | Outcome::Repeated { .. })), "{outcome:?}");
         Ok(token.position)
     }
 
-    /// The SCIM operations that it takes in the log, each after the cost that it is held to.
-    async fn provision(&self, operation: &Operation) -> Vec<(Option<Cost>, Vec<u8>)> {
+    /// The SCIM operations that it takes in the log, each after the way in which it is logged.
+    async fn provision(&self, operation: &Operation) -> Vec<(Way, Vec<u8>)> {
         let before = self.reader.catch_up().await.unwrap();
         let proposal = Proposal::provision(&self.writer, &Actor::root(), operation, before);
         let (answer, ..) = self.writer.commit::<Answer>(proposal, |_, _| true).await.unwrap();
@@ -123,29 +126,35 @@ impl Node {
         let commands = self.commands_after(before).into_iter();
         let provisions =
             commands.filter(|(_, command, _)| matches!(command, Command::Provision(_)));
-        provisions.map(|(cost, _, operation)| (cost, operation)).collect()
+        provisions.map(|(way, _, operation)| (way, operation)).collect()
     }
 
-    /// Each committed command, between the cost that it is held to and what follows it.
-    fn commands_after(&self, after: Position) -> Vec<(Option<Cost>, Command, Vec<u8>)> {
+    /// Each committed command, between the way in which it is logged and what follows it.
+    fn commands_after(&self, after: Position) -> Vec<(Way, Command, Vec<u8>)> {
         let entries = self.log().committed_after(after, Position(u64::MAX), usize::MAX);
         let commands = entries.into_iter().filter_map(|entry| match entry.body {
             Body::Proposed { command, .. } => command,
             _ => None,
         });
-        let decode = |bytes: bytes::Bytes| match Command::decode(&bytes).unwrap() {
-            (Command::Within(cost), rest) => {
-                let (command, rest) = Command::decode(rest).unwrap();
-                (
-                    Some([Cost::Usual, Cost::Brief, Cost::Search, Cost::OpenEnded][cost as usize]),
-                    command,
-                    rest.to_vec(),
-                )
-            }
-            (command, rest) => (None, command, rest.to_vec()),
+        let decode = |bytes: bytes::Bytes| {
+            let (way, inner) = match Command::decode(&bytes).unwrap() {
+                (Command::Fueled(MAX_FUEL), inner) => (Way::WithMostFuel, inner),
+                (Command::Fueled(_), inner) => (Way::WithLittleFuel, inner),
+                (Command::Searched(_), inner) => (Way::Unmetered, inner),
+                _ => (Way::Unmetered, &bytes[..]),
+            };
+            let (command, rest) = Command::decode(inner).unwrap();
+            (way, command, rest.to_vec())
         };
         commands.map(decode).collect()
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    WithLittleFuel,
+    WithMostFuel,
+    Unmetered,
 }
 
 #[tokio::test]
@@ -168,25 +177,26 @@ async fn only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_
     };
 
     let cheap = dismiss(hire("ana", 5).await, "former-ana");
-    assert_eq!(node.provision(&cheap).await, [(Some(Cost::Brief), cheap.encode())]);
+    assert_eq!(node.provision(&cheap).await, [(Way::WithLittleFuel, cheap.encode())]);
 
     let before = node.reader.catch_up().await.unwrap();
     let leave = json!([{"op": "leave", "subject": "former-ana", "group": "team-0"}]);
     node.write(leave).await.unwrap();
     let commands = node.commands_after(before).into_iter();
     let writes = commands.filter(|(_, command, _)| matches!(command, Command::Write { .. }));
-    assert_eq!(Vec::from_iter(writes.map(|(cost, ..)| cost)), [Some(Cost::Brief)]);
+    assert_eq!(Vec::from_iter(writes.map(|(way, ..)| way)), [Way::WithLittleFuel]);
 
-    let renamed = hire("bo", 3_000).await;
-    let deleted = hire("cy", 3_000).await;
+    let renamed = hire("bo", 30_000).await;
+    let deleted = hire("cy", 60_000).await;
     for (id, costly) in
         [(renamed, dismiss(renamed, "former-bo")), (deleted, Operation::Delete(deleted))]
     {
         let deactivation = dismiss(id, "").deactivation().unwrap();
         let expected = [
-            (Some(Cost::Brief), costly.encode()),
-            (Some(Cost::Usual), deactivation.encode()),
-            (None, costly.encode()),
+            (Way::WithLittleFuel, costly.encode()),
+            (Way::WithMostFuel, costly.encode()),
+            (Way::WithLittleFuel, deactivation.encode()),
+            (Way::Unmetered, costly.encode()),
         ];
         assert_eq!(node.provision(&costly).await, expected);
     }
@@ -214,60 +224,27 @@ async fn a_request_whose_deactivation_has_gone_ahead_is_not_said_to_be_refused()
     let id = Id::random(Kind::User);
     let user = Revision::of_document(Kind::User, json!({"userName": "ana"}).as_object().unwrap());
     node.provision(&Operation::Create(id, user.unwrap())).await;
-    let join = |n: usize| json!({"op": "join", "subject": "ana", "group": format!("team-{n}")});
-    let arrived = node.write((0..3_000).map(join).collect()).await.unwrap();
+    let grant = |n: usize| json!({"op": "grant", "subject": "ana", "action": "read", "resource": n.to_string()});
+    let arrived = node.write((0..10_000).map(grant).collect()).await.unwrap();
     let credential = Credential::Provider { expires_unix_ms: u64::MAX };
     let ana = Actor { name: "ana".parse().unwrap(), credential };
     let rights = Rights { provision: true, ..Rights::default() };
     let appoint = RightsChange::Appoint { name: ana.name.clone(), rights, directory: None };
     node.writer.announce(Actor::root(), Administration::Rights(appoint)).await.unwrap().unwrap();
 
-    let delete = async || {
-        let proposal = Proposal::provision(&node.writer, &ana, &Operation::Delete(id), arrived);
+    let value = json!({"userName": "former-ana", "active": false});
+    let patch = json!({"Operations": [{"op": "replace", "value": value}]});
+    let rename = Revision::of_patch(Kind::User, patch.as_object().unwrap()).unwrap();
+    let rename = Operation::Revise(id, rename);
+    let dismiss = async || {
+        let proposal = Proposal::provision(&node.writer, &ana, &rename, arrived);
         let committed = node.writer.commit::<Answer>(proposal, |_, _| true).await;
         committed.map(|(answer, ..)| answer.map(drop))
     };
-    let first = delete().await;
+    let first = dismiss().await;
     assert!(node.reader.read(|state| state.ledger.locks_out("ana")).await.unwrap());
     assert!(matches!(first, Err(WriteError::Log(ProposeError::Unknown))), "{first:?}");
-    assert!(matches!(delete().await, Ok(Err(_))));
-    cluster.stop().await;
-}
-
-#[tokio::test]
-async fn a_dry_run_that_may_be_costly_waits_for_its_senders_other_costly_requests() {
-    let cluster = Cluster::start(1).await;
-    let node = &cluster.nodes[0];
-    let changes = json!([{"op": "set_parent", "resource": "bay", "parent": "ward"}]);
-    let request = serde_json::from_value(json!({"id": "move", "changes": changes})).unwrap();
-    let scoped = (&Actor::root(), &Rights::default());
-    let proposal = Proposal::write(&node.writer, scoped, &request, FirstSent(u32::MAX));
-    let limited = Some(inforce_http::Payer::Caller(Actor::root().name.as_str().into()));
-    let costly =
-        Demand { purpose: Purpose::Ordinary, changes: 1, bytes: 1, limited, cost: Cost::OpenEnded };
-    let other = node.writer.admission.acquire(&costly, 0).await.unwrap();
-
-    let dry_run = || node.writer.dry_run(proposal.clone(), &node.reader);
-    let early = timeout(Duration::from_secs(1), dry_run()).await;
-    assert!(!matches!(early, Ok(Ok(_))), "it ran beside the other");
-    drop(other);
-    assert!(dry_run().await.is_ok());
-    cluster.stop().await;
-}
-
-#[tokio::test]
-async fn a_leader_that_one_batch_keeps_busy_goes_on_proposing_expiries() {
-    let cluster = Cluster::start(1).await;
-    let node = &cluster.nodes[0];
-    let before = node.reader.catch_up().await.unwrap();
-    let held_up = node.hold_up();
-    let proposes = async {
-        let is_expiry = |(_, command, _): &(_, _, _)| matches!(command, Command::Expire(..));
-        eventually(async || node.commands_after(before).into_iter().filter(is_expiry).count() >= 3)
-            .await;
-        drop(held_up);
-    };
-    tokio::join!(node.log().barrier(), proposes).0.unwrap();
+    assert!(matches!(dismiss().await, Ok(Err(_))));
     cluster.stop().await;
 }
 

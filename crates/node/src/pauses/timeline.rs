@@ -60,6 +60,11 @@ impl Timeline {
         self.recent.push(Pause { after, accepted_by, read_by });
     }
 
+    /// Whether the last pause was noticed after `moment`.
+    pub(super) fn has_ended_after(&self, moment: Moment) -> bool {
+        self.recent.last().is_some_and(|it| moment + ACCEPT_TIME < it.accepted_by)
+    }
+
     /// The earliest pause that a request which was `read` at that moment may have waited through.
     pub(crate) fn around(&self, read: Moment) -> Option<Pause> {
         self.recent.iter().filter(|it| read < it.read_by).min_by_key(|it| it.after).copied()

@@ -1,12 +1,19 @@
-//! A dry run: judges a write as the log would, on this node alone, and applies nothing.
+//! A dry run: judges a write as the log would, on a fork of this node's state, and applies nothing.
 
+use std::sync::Arc;
+
+use inforce_http::{Payer, Quotas};
+use inforce_index::UsualPriority;
 use inforce_ledger::{Baseline, Outcome};
 use inforce_protocol::{Census, Token};
 use inforce_rights::Refusal;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use super::scheduler::LONGEST_WAIT;
 use super::{Proposal, WriteError, Writer, wait_until_in_force};
 use crate::read::StateReader;
-use crate::shared_state::with_state;
 
 /// What a write would do at a position that is in force, and includes every acknowledged write.
 pub(crate) struct Trial {
@@ -17,24 +24,42 @@ pub(crate) struct Trial {
     pub(crate) census: Census,
 }
 
+/// Lets few dry runs go at a time, since each can keep a core busy. Callers take turns.
+pub(crate) struct DryRuns {
+    callers: Quotas,
+    turn: Arc<Semaphore>,
+}
+
+impl Default for DryRuns {
+    fn default() -> Self {
+        Self { callers: Quotas::new(1), turn: Semaphore::new(2).into() }
+    }
+}
+
 impl Writer {
-    /// Judging holds up this node's log as the write itself would, so a dry run takes a permit too.
     pub(crate) async fn dry_run(
         &self,
         proposal: Proposal,
         reader: &StateReader,
     ) -> Result<Trial, WriteError> {
-        let proposal = proposal.at_full_cost();
-        let permit = self.admit(&proposal).await?;
         reader.refresh_rights().await?;
+        let DryRuns { callers, turn } = &self.dry_runs;
+        let caller = Payer::Caller(proposal.caller.clone());
+        let permit =
+            async { (callers.acquire(caller, 1).await, turn.clone().acquire_owned().await) };
+        let permit = timeout(LONGEST_WAIT, permit).await.map_err(|_| WriteError::Overloaded)?;
         let unix_ms = self.peers.wall_clock.unix_ms();
-        let (outcome, baseline, position) = with_state(reader.state.clone(), move |state| {
+        let state = reader.state.clone();
+        let judge = move || {
             let _permit = permit;
+            let _priority = UsualPriority::take();
             let (credential, write) = proposal.decode();
-            let outcome = state.dry_run(unix_ms, credential, &write);
-            (outcome, state.baseline(&write.request.changes), state.ledger.position())
-        })
-        .await;
+            let fork = state.lock().fork(write.request.actor, write.request.id);
+            let outcome = fork.dry_run(unix_ms, credential, &write);
+            (outcome, fork.baseline(&write.request.changes), fork.ledger().position())
+        };
+        let (outcome, baseline, position) =
+            spawn_blocking(judge).await.expect("a panic stops the node");
         let census = wait_until_in_force(&self.leases, position).await?.census;
         let token = Token { origin: self.leases.origin(), position };
         Ok(Trial { outcome, baseline, unix_ms, token, census })

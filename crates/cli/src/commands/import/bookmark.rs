@@ -29,6 +29,10 @@ pub(super) struct Bookmark {
     pub(super) grants_done: u64,
     /// Whether the verdict of a batch so far was other than `verified`.
     pub(super) fell_short: bool,
+    /// Whether a batch of grants goes in parts. One in doubt must be sent again as it first was, and
+    /// release 0.1 sent it whole.
+    #[serde(default)]
+    pub(super) has_parts: bool,
     /// When each batch that has had no reply was first sent, by the batch's end.
     in_doubt: BTreeMap<u64, Timestamp>,
     /// Who sent those.
@@ -56,6 +60,7 @@ impl Bookmark {
             run: RequestId::random(),
             grants_done: 0,
             fell_short: false,
+            has_parts: true,
             in_doubt: BTreeMap::new(),
             sender,
         };

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::json_file::{self, Line};
 
-/// Far below what a request may hold, so that a revocation never waits long behind a batch.
+/// The import notes its progress on disk once for each batch.
 const BATCH_GRANTS: usize = 20_000;
 
 /// JSON spends at most 6 bytes on a byte of a name, and under 100 on the rest of a grant.
@@ -23,6 +23,10 @@ const _: () = assert!(6 * BATCH_NAME_BYTES + 100 * BATCH_GRANTS < MAX_REQUEST_BY
 
 /// What a byte of context counts as, since a request may hold less of that.
 const CONTEXT_WEIGHT: usize = BATCH_NAME_BYTES / MAX_CONDITION_BYTES + 1;
+
+/// A part is small enough for one entry of the log, which is quicker than staging a whole batch.
+const PART_GRANTS: usize = 1_000;
+const PART_NAME_BYTES: usize = 96 << 10;
 
 /// A change, and the bytes of its names or its line.
 type Row = Result<(Change, usize)>;
@@ -43,6 +47,31 @@ pub(super) struct Batch {
     pub(super) changes: Vec<Change>,
     /// How many grants the file holds up to the end of this batch.
     pub(super) end: u64,
+}
+
+impl Batch {
+    /// Cuts a batch of grants, always in the same places.
+    pub(super) fn parts(self) -> Vec<Self> {
+        let mut end = self.end - self.changes.len() as u64;
+        let mut parts: Vec<Self> = Vec::new();
+        let mut bytes = 0;
+        for change in self.changes {
+            let has_room =
+                |it: &&mut Self| it.changes.len() < PART_GRANTS && bytes < PART_NAME_BYTES;
+            if parts.last_mut().filter(has_room).is_none() {
+                parts.push(Self { changes: Vec::with_capacity(PART_GRANTS), end });
+                bytes = 0;
+            }
+            if let Change::Grant { subject, action, resource, .. } = &change {
+                bytes += subject.len() + action.len() + resource.len();
+            }
+            end += 1;
+            let part = parts.last_mut().expect("one has been begun");
+            part.changes.push(change);
+            part.end = end;
+        }
+        parts
+    }
 }
 
 impl Source {

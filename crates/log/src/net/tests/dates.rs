@@ -42,8 +42,6 @@ impl Scene {
             dialer: Dialer::new(issue(1.into()), Vec::new()),
             seeds: Vec::new(),
             snapshot_every: None,
-            unfinished_commands: tokio::sync::watch::channel(0).1,
-            in_force: tokio::sync::watch::channel(Default::default()).1,
             clock: WallClock::default(),
         };
         let run = Run::new(config, Handle::current()).unwrap();

@@ -102,7 +102,7 @@ async fn submit(
         (Proposal::provision(&writer, &actor, &operation, arrived), operation)
     };
     let encoded = api.documents.json_into(body, move |it| Ok(read(id.kind(), &it).map(encode)));
-    let (mut proposal, operation) = match encoded.await? {
+    let (proposal, operation) = match encoded.await? {
         Ok(encoded) => encoded,
         Err(Unreadable { error, removals: None }) => return Err(error.into()),
         Err(Unreadable { error, removals: Some(removals) }) => {
@@ -110,11 +110,6 @@ async fn submit(
             return Err(error.into());
         }
     };
-    // Every PUT has a `userName`, and a plain deactivation must wait at none of the leader's gates.
-    let rights = &api.node.reader.rights;
-    if operation.user_name().is_some_and(|(id, name)| rights.get().directory.is_named(id, name)) {
-        proposal.renames_nobody();
-    }
     submission.carry_out(operation, proposal).await
 }
 

@@ -1,0 +1,117 @@
+//! What other requests wait for beside costly and large ones, counted in positions.
+
+use futures_util::future::join_all;
+
+use super::*;
+
+/// Enough that no entry has the fuel to search them.
+const GROUPS: usize = 60_000;
+
+fn join(subject: &str, group: &str) -> Value {
+    json!({"op": "join", "subject": subject, "group": group})
+}
+
+fn offboard(subject: &str) -> Value {
+    json!([{"op": "revoke_all", "subject": subject}])
+}
+
+impl Node {
+    async fn appoint(&self, name: &str) -> Actor {
+        let rights = Rights { change: true, ..Rights::default() };
+        let appoint =
+            RightsChange::Appoint { name: name.parse().unwrap(), rights, directory: None };
+        self.writer
+            .announce(Actor::root(), Administration::Rights(appoint))
+            .await
+            .unwrap()
+            .unwrap();
+        let credential = Credential::Provider { expires_unix_ms: u64::MAX };
+        Actor { name: name.parse().unwrap(), credential }
+    }
+
+    /// Puts each of `people` below [`GROUPS`] groups.
+    async fn hire(&self, people: &[String]) {
+        let groups = (0..GROUPS).map(|nth| join("staff", &format!("team-{nth}")));
+        self.write(groups.chain(people.iter().map(|it| join(it, "staff"))).collect())
+            .await
+            .unwrap();
+    }
+}
+
+/// Each search runs beside the log and beside the others, and needs no stage. So all that the log has
+/// ahead of any of them is entries with bounded fuel.
+#[tokio::test]
+async fn a_costly_lock_out_waits_for_no_other_callers_search() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let people = Vec::from_iter((0..21).map(|nth| format!("leaver-{nth}")));
+    node.hire(&people).await;
+    let callers = join_all((0..20).map(async |nth| node.appoint(&format!("admin-{nth}")).await));
+    let callers = Vec::from_iter(callers.await.into_iter().chain([Actor::root()]));
+
+    let before = node.reader.catch_up().await.unwrap();
+    let offboardings = callers.iter().zip(&people).map(|(by, it)| node.write_as(by, offboard(it)));
+    let positions = join_all(offboardings).await;
+    assert!(positions.iter().all(Result::is_ok), "{positions:?}");
+    let entries = node.log().committed_after(before, Position(u64::MAX), usize::MAX);
+    let commands = entries.into_iter().filter_map(|entry| match entry.body {
+        Body::Proposed { command, .. } => Some(Command::decode(&command?).unwrap().0),
+        _ => None,
+    });
+    let mut searched = 0;
+    for command in commands {
+        assert!(!matches!(command, Command::Write { .. } | Command::Stage(_)), "{command:?}");
+        searched += usize::from(matches!(command, Command::Searched(_)));
+    }
+    assert!(searched >= people.len(), "{searched} were searched for beside the log");
+    cluster.stop().await;
+}
+
+/// Each write changes what the large request has read, so G6 must hold the additions back.
+#[tokio::test]
+async fn a_staged_request_does_not_starve_beside_writes_that_spoil_its_plan() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let is_done = std::cell::Cell::new(false);
+    let large = async {
+        let joins = (0..GROUPS).map(|nth| join("ana", &format!("team-{nth}")));
+        let changes = offboard("ana").as_array().unwrap().clone().into_iter().chain(joins);
+        let written = timeout(TIMEOUT, node.write(changes.collect())).await;
+        is_done.set(true);
+        written.expect("it starves").unwrap()
+    };
+    let toggle = async |op: &str| {
+        let change = json!([{"op": op, "subject": "ana", "action": "read", "resource": "ward"}]);
+        node.write(change).await.unwrap()
+    };
+    let small = async {
+        let mut positions = Vec::new();
+        while !is_done.get() {
+            positions.extend([toggle("grant").await, toggle("revoke").await]);
+        }
+        positions
+    };
+    let (large, small) = tokio::join!(large, small);
+    assert!(small[0] < large);
+    let is_member = node.reader.read(|it| it.ledger.is_member("ana", "team-7")).await;
+    assert!(is_member.unwrap());
+    cluster.stop().await;
+}
+
+/// What a provider's request does to the directory cannot be staged yet.
+#[tokio::test]
+#[should_panic(expected = "is one entry that no fuel bounds")]
+async fn known_issue_a_providers_large_rename_is_one_entry() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let id = Id::random(Kind::User);
+    let named = |name| json!({"userName": name}).as_object().unwrap().clone();
+    let user = Revision::of_document(Kind::User, &named("ana")).unwrap();
+    node.provision(&Operation::Create(id, user)).await;
+    node.write((0..10_000).map(|nth| join("ana", &format!("team-{nth}"))).collect()).await.unwrap();
+    let rename = Revision::of_replacement(Kind::User, &named("anna")).unwrap();
+    let entries = node.provision(&Operation::Revise(id, rename)).await;
+    cluster.stop().await;
+    let is_bounded = entries.iter().all(|(way, _)| *way != Way::Unmetered);
+    assert!(is_bounded, "the rename is one entry that no fuel bounds");
+}

@@ -1,0 +1,336 @@
+//! The leader's one way into the log: drives the [scheduler](super::scheduler) with what all the nodes
+//! submit, and with the entries of this node's stager and timers.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inforce_index::boottime;
+use inforce_log::{ProposeError, Proposed, Submission, Submitted};
+use inforce_protocol::{Moment, Position};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+use super::scheduler::{Demand, Lane, Scheduler, Slip};
+use super::stager::Stager;
+use super::{IN_FORCE_TIMEOUT, Writer};
+use crate::shared_state::SharedState;
+
+/// How often the scheduler is asked again while something waits for room.
+const TICK: Duration = Duration::from_millis(2);
+
+/// How often it looks for what has waited too long, for its turn or to be in force.
+const TIDY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a node tells the leader of its submission.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Note {
+    pub(super) demand: Demand,
+    pub(super) is_staged: bool,
+    /// Whether its senders would send it again, if it were dropped after a pause (N7).
+    pub(super) may_be_dropped: bool,
+}
+
+/// What became of one entry. The answer to a submission is a list of these.
+pub(super) type Logged = Result<(Position, Bytes), Unlogged>;
+
+/// Why an entry has no position. Each is the [`WriteError`](super::WriteError) of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Unlogged {
+    Overloaded,
+    Overdrawn,
+    Paused,
+    HeldBack,
+    Log(ProposeError),
+}
+
+/// The way to the intake, for this node's own entries. Clones are cheap.
+#[derive(Clone)]
+pub(crate) struct Intake(mpsc::UnboundedSender<Order>);
+
+enum Order {
+    Propose(Demand, Bytes, oneshot::Sender<Proposed>),
+    /// Append nothing more, and say when all that was appended has been applied.
+    Drain(oneshot::Sender<()>),
+    /// Go on, with this entry first.
+    Resume(Option<(Bytes, oneshot::Sender<Proposed>)>),
+}
+
+/// Entries that some node has submitted.
+pub(super) struct Batch {
+    pub(super) note: Note,
+    pub(super) commands: Vec<Bytes>,
+    pub(super) arrived: Moment,
+    answer: oneshot::Sender<Option<Bytes>>,
+}
+
+/// What waits in the scheduler.
+enum Waiting {
+    Submitted(Batch),
+    Own(Bytes, oneshot::Sender<Proposed>),
+}
+
+/// What has been appended.
+enum Appended {
+    /// For each command, whether it was held back instead.
+    Submitted(Batch, Vec<bool>),
+    Own(oneshot::Sender<Proposed>),
+}
+
+/// The entries that go to the log in one message.
+#[derive(Default)]
+struct Append {
+    commands: Vec<Bytes>,
+    senders: Vec<(Appended, Option<Slip>)>,
+}
+
+struct Driver {
+    writer: Arc<Writer>,
+    stager: Stager,
+    scheduler: Scheduler<Waiting>,
+    /// What has been applied and is not yet in force, oldest first.
+    spreading: VecDeque<(Position, Instant, Slip)>,
+    is_draining: bool,
+    drained: Option<oneshot::Sender<()>>,
+    /// What ends a drain.
+    first: Append,
+    tidied: Instant,
+}
+
+impl Intake {
+    pub(crate) fn start(on: &Handle, writer: Arc<Writer>, state: SharedState) -> io::Result<Self> {
+        let (orders, own) = mpsc::unbounded_channel();
+        let submitted = writer.log.open_intake();
+        let driver = Driver {
+            stager: Stager::start(writer.clone(), state, Self(orders.clone()))?,
+            writer,
+            scheduler: Scheduler::default(),
+            spreading: VecDeque::new(),
+            is_draining: false,
+            drained: None,
+            first: Append::default(),
+            tidied: Instant::now(),
+        };
+        on.spawn(driver.run(submitted, own));
+        Ok(Self(orders))
+    }
+
+    /// Queues an entry at once. It is withdrawn if the future is dropped before its turn.
+    pub(super) fn propose(
+        &self,
+        demand: Demand,
+        entry: Bytes,
+    ) -> impl Future<Output = Proposed> + use<> {
+        let (done, outcome) = oneshot::channel();
+        _ = self.0.send(Order::Propose(demand, entry, done));
+        async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
+    }
+
+    /// Holds all entries back until [`resume`](Self::resume), and returns once the log has applied
+    /// those that it had.
+    pub(super) async fn drain(&self) {
+        let (done, drained) = oneshot::channel();
+        _ = self.0.send(Order::Drain(done));
+        _ = drained.await;
+    }
+
+    /// Ends a drain.
+    pub(super) fn resume(&self) {
+        _ = self.0.send(Order::Resume(None));
+    }
+
+    /// The same, with `entry` ahead of all others.
+    pub(super) async fn resume_with(&self, entry: Bytes) -> Proposed {
+        let (done, outcome) = oneshot::channel();
+        _ = self.0.send(Order::Resume(Some((entry, done))));
+        outcome.await.unwrap_or(Err(ProposeError::Unknown))
+    }
+}
+
+impl Batch {
+    /// If none of it was appended because this node does not lead, the next leader is asked.
+    pub(super) fn answer(self, outcomes: &[Logged]) {
+        let is_for_next =
+            outcomes.iter().all(|it| *it == Err(Unlogged::Log(ProposeError::NotApplied)));
+        let encode = || postcard::to_stdvec(outcomes).expect("outcomes are plain data").into();
+        _ = self.answer.send((!is_for_next).then(encode));
+    }
+
+    pub(super) fn refuse(self, why: Unlogged) {
+        let outcomes = vec![Err(why); self.commands.len()];
+        self.answer(&outcomes);
+    }
+
+    /// Why it may not go into the log, now that it is its turn and those before it have been charged.
+    pub(super) fn objection(&self, writer: &Writer) -> Option<Unlogged> {
+        let Note { demand, may_be_dropped, .. } = &self.note;
+        let pause = writer.peers.pauses.since(self.arrived);
+        if self.answer.is_closed() || (*may_be_dropped && pause) {
+            return Some(Unlogged::Paused);
+        }
+        let now_ms = writer.peers.wall_clock.unix_ms();
+        let is_protective = demand.lane <= Lane::Revocation;
+        let may_log = writer.rights.get().may_log(&demand.caller, is_protective, now_ms);
+        (!may_log).then_some(Unlogged::Overdrawn)
+    }
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut submitted: mpsc::UnboundedReceiver<Submitted>,
+        mut own: mpsc::UnboundedReceiver<Order>,
+    ) {
+        let log = self.writer.log.clone();
+        let mut in_force = self.writer.leases.watch_in_force();
+        let mut appending = FuturesUnordered::new();
+        let append =
+            async |Append { commands, senders }| (senders, log.append_as_leader(commands).await);
+        loop {
+            std::iter::from_fn(|| own.try_recv().ok()).for_each(|order| self.obey(order));
+            std::iter::from_fn(|| submitted.try_recv().ok()).for_each(|it| self.receive(it));
+            self.release(*in_force.borrow_and_update());
+            appending.extend(self.next_appends().into_iter().map(append));
+            if let Some(drained) = self.drained.take_if(|_| appending.is_empty()) {
+                _ = drained.send(());
+            }
+            tokio::select! {
+                biased;
+                Some((senders, outcomes)) = appending.next() => self.settle(senders, outcomes),
+                Some(order) = own.recv() => self.obey(order),
+                Some(submission) = submitted.recv() => self.receive(submission),
+                Ok(()) = in_force.changed(), if !self.spreading.is_empty() => {}
+                () = sleep(TICK), if !self.scheduler.is_idle() => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Propose(demand, entry, done) => {
+                self.scheduler.push(Instant::now(), &demand, Waiting::Own(entry, done));
+            }
+            Order::Drain(done) => {
+                self.is_draining = true;
+                self.drained = Some(done);
+            }
+            Order::Resume(first) => {
+                self.is_draining = false;
+                if let Some((entry, done)) = first {
+                    self.first.commands.push(entry);
+                    self.first.senders.push((Appended::Own(done), None));
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, (Submission { note, commands }, answer): Submitted) {
+        let note = postcard::from_bytes::<Note>(&note).ok().filter(|_| self.writer.leads());
+        let Some(note) = note.filter(|_| !commands.is_empty()) else {
+            _ = answer.send(None);
+            return;
+        };
+        let demand = note.demand.clone();
+        let batch = Batch { note, commands, arrived: boottime(), answer };
+        if batch.note.is_staged {
+            self.stager.push(batch);
+        } else {
+            self.scheduler.push(Instant::now(), &demand, Waiting::Submitted(batch));
+        }
+    }
+
+    /// Gives back the room of what is in force, and turns away what has waited too long.
+    fn release(&mut self, in_force: Position) {
+        let now = Instant::now();
+        let has_ended = |(position, since, _): &mut (Position, Instant, Slip)| {
+            *position <= in_force || now - *since > IN_FORCE_TIMEOUT
+        };
+        while let Some((.., slip)) = self.spreading.pop_front_if(has_ended) {
+            self.scheduler.ended(now, slip);
+        }
+        if now - self.tidied >= TIDY_INTERVAL {
+            self.tidied = now;
+            for overdue in self.scheduler.turn_away(now, |it| matches!(it, Waiting::Submitted(_))) {
+                if let Waiting::Submitted(batch) = overdue {
+                    batch.refuse(Unlogged::Overloaded);
+                }
+            }
+        }
+    }
+
+    /// One for each lane, so that a lock-out's answer does not wait for the pieces behind it.
+    fn next_appends(&mut self) -> Vec<Append> {
+        let mut lanes: [Append; Lane::ALL.len()] = Default::default();
+        let now = Instant::now();
+        while !self.is_draining
+            && let Some((waiting, slip)) = self.scheduler.pop(now)
+        {
+            let append = &mut lanes[slip.lane as usize];
+            match self.admit(waiting, &mut append.commands) {
+                Some(appended) => append.senders.push((appended, Some(slip))),
+                None => self.scheduler.lost(slip),
+            }
+        }
+        let all = [std::mem::take(&mut self.first)].into_iter().chain(lanes);
+        all.filter(|it| !it.senders.is_empty()).collect()
+    }
+
+    /// Adds to `commands` what may still go into the log.
+    fn admit(&self, waiting: Waiting, commands: &mut Vec<Bytes>) -> Option<Appended> {
+        match waiting {
+            Waiting::Own(_, done) if done.is_closed() => None,
+            Waiting::Own(entry, done) => {
+                commands.push(entry);
+                Some(Appended::Own(done))
+            }
+            Waiting::Submitted(batch) => {
+                let held_back = self.stager.holds_back(&batch.commands);
+                let all = (!held_back.contains(&false)).then_some(Unlogged::HeldBack);
+                if let Some(why) = batch.objection(&self.writer).or(all) {
+                    batch.refuse(why);
+                    return None;
+                }
+                let admitted = batch.commands.iter().zip(&held_back).filter(|(_, it)| !**it);
+                commands.extend(admitted.map(|(command, _)| command.clone()));
+                Some(Appended::Submitted(batch, held_back))
+            }
+        }
+    }
+
+    /// Answers the senders of one append.
+    fn settle(&mut self, senders: Vec<(Appended, Option<Slip>)>, outcomes: Vec<Proposed>) {
+        let now = Instant::now();
+        let mut outcomes = outcomes.into_iter();
+        for (sender, slip) in senders {
+            let mut last = None;
+            let mut next = || {
+                let outcome = outcomes.next().expect("the log has an outcome for each command");
+                outcome.inspect(|(position, _)| last = Some(*position))
+            };
+            match sender {
+                Appended::Own(done) => _ = done.send(next()),
+                Appended::Submitted(batch, held_back) => {
+                    let outcome = |is_held_back| match is_held_back {
+                        true => Err(Unlogged::HeldBack),
+                        false => next().map_err(Unlogged::Log),
+                    };
+                    batch.answer(&Vec::from_iter(held_back.into_iter().map(outcome)));
+                }
+            }
+            match (slip, last) {
+                (Some(slip), Some(position)) => {
+                    self.scheduler.applied(now, &slip);
+                    self.spreading.push_back((position, now, slip));
+                }
+                (Some(slip), None) => self.scheduler.lost(slip),
+                (None, _) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! Submits a node's requests to the leader, many at a time.
+//!
+//! Most of what a small write costs is waking threads, sending messages and syncing disks, all of
+//! which a batch shares. A request leaves at once while its lane is quiet. Otherwise it waits for an
+//! answer or for a millisecond, and leaves with the others of its caller. Each keeps an entry of its
+//! own, and so its own position, receipt and audit record.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use inforce_http::{Charge, Payer, Quotas};
+use inforce_ledger::Outcome;
+use inforce_log::{Log, MAX_COMMAND_BYTES, ProposeError, Submission};
+use inforce_protocol::Position;
+use inforce_rights::Refusal;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::intake::{Logged, Note, Unlogged};
+use super::scheduler::{Demand, LONGEST_WAIT, Lane, PIECE};
+use super::{Proposal, Proposed, WriteError};
+use crate::leases::Leases;
+use crate::pauses::requests::Ticket;
+
+/// With this many of a lane's batches unanswered, the next is gathered for up to [`GATHER`].
+const UNANSWERED: usize = 2;
+const GATHER: Duration = Duration::from_millis(1);
+
+/// A batch that takes longer to be in force leaves each request to wait by itself.
+const WAIT_TOGETHER: Duration = Duration::from_millis(100);
+
+/// What a lane, and all staged requests, may have at the leader. Together they leave room in the
+/// log's 256 MiB, so that nothing waits there, where it could not be passed. A caller may have half.
+const LANE_BYTES: usize = 16 << 20;
+const STAGED_BYTES: usize = 2 * MAX_COMMAND_BYTES;
+
+/// The log counts this much more for each submission.
+const SUBMISSION_BYTES: usize = 8 << 10;
+
+/// The way to the task that submits requests.
+pub(crate) struct Outbox(Arc<Shared>);
+
+struct Shared {
+    log: Log,
+    leases: Arc<Leases>,
+    /// One for each lane, and the last for staged requests.
+    trays: Mutex<[Tray; TRAYS]>,
+    allowances: [Allowance; TRAYS],
+    filled: Notify,
+}
+
+const TRAYS: usize = Lane::ALL.len() + 1;
+const STAGED: usize = TRAYS - 1;
+
+#[derive(Default)]
+struct Tray {
+    waiting: Vec<Request>,
+    /// When the first of those came.
+    since: Option<Instant>,
+    unanswered: usize,
+}
+
+struct Allowance {
+    callers: Quotas,
+    all: Semaphore,
+}
+
+struct Request {
+    entry: Bytes,
+    demand: Demand,
+    ticket: Option<Ticket>,
+    is_watched: bool,
+    /// The entry stays on its way if the client hangs up.
+    _charge: Option<Charge>,
+    done: oneshot::Sender<Result<Proposed, WriteError>>,
+}
+
+/// The requests of a batch that have applied, and only need to be in force.
+type Applied = Vec<(Request, Position, Bytes)>;
+
+impl Outbox {
+    pub(crate) fn start(on: &Handle, log: Log, leases: Arc<Leases>) -> Self {
+        let allowances = std::array::from_fn(|tray| {
+            let bytes = if tray == STAGED { STAGED_BYTES } else { LANE_BYTES };
+            Allowance { callers: Quotas::new(bytes / 2), all: Semaphore::new(bytes) }
+        });
+        let trays = Mutex::default();
+        let filled = Notify::new();
+        let shared = Arc::new(Shared { log, leases, trays, allowances, filled });
+        on.spawn(shared.clone().run());
+        Self(shared)
+    }
+
+    /// Takes one attempt of `proposal` through the scheduler and the log.
+    pub(super) async fn submit(&self, proposal: &Proposal) -> Result<Proposed, WriteError> {
+        let demand = proposal.demand();
+        let tray = if proposal.is_staged() { STAGED } else { demand.lane as usize };
+        let ticket = Ticket::take();
+        let (done, outcome) = oneshot::channel();
+        let request = Request {
+            entry: proposal.entry(),
+            demand,
+            ticket: ticket.clone(),
+            is_watched: proposal.is_watched,
+            _charge: Charge::current(),
+            done,
+        };
+        if self.0.trays.lock()[tray].add(request) {
+            self.0.filled.notify_one();
+        }
+        let outcome = outcome.await.unwrap_or(Err(ProposeError::Unknown.into()));
+        // N7: once an attempt may have applied, "nothing applied" would be untrue of a later one.
+        let may_have_applied = match &outcome {
+            Ok(proposed) => !proposed.reply.is_empty(),
+            Err(error) => matches!(error, WriteError::Log(ProposeError::Unknown)),
+        };
+        ticket.filter(|_| !may_have_applied).into_iter().for_each(Ticket::put_back);
+        outcome
+    }
+}
+
+impl Tray {
+    /// Returns whether the task must be told.
+    fn add(&mut self, request: Request) -> bool {
+        self.waiting.push(request);
+        self.since.get_or_insert_with(Instant::now);
+        self.waiting.len() == 1
+    }
+
+    fn due(&self) -> Option<Instant> {
+        self.since.map(|since| if self.unanswered < UNANSWERED { since } else { since + GATHER })
+    }
+}
+
+impl Shared {
+    async fn run(self: Arc<Self>) {
+        let mut submitted = FuturesUnordered::new();
+        let mut spreading = FuturesUnordered::new();
+        loop {
+            let now = Instant::now();
+            for tray in 0..TRAYS {
+                submitted
+                    .extend(self.take_due(tray, now).into_iter().map(|it| self.send(tray, it)));
+            }
+            let due = self.trays.lock().iter().filter_map(Tray::due).min();
+            tokio::select! {
+                biased;
+                Some(applied) = submitted.next() => spreading.push(self.see_into_force(applied)),
+                Some(()) = spreading.next() => {}
+                () = self.filled.notified() => {}
+                () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
+            }
+        }
+    }
+
+    /// Batches, each of one caller's requests and of about a piece's work at most.
+    fn take_due(&self, index: usize, now: Instant) -> Vec<Vec<Request>> {
+        let mut waiting = {
+            let tray = &mut self.trays.lock()[index];
+            if tray.due().is_none_or(|due| due > now) {
+                return Vec::new();
+            }
+            tray.since = None;
+            take(&mut tray.waiting)
+        };
+        waiting.sort_by(|one, other| one.demand.caller.cmp(&other.demand.caller));
+        let mut batches: Vec<Vec<Request>> = Vec::new();
+        let mut load = 0;
+        for request in waiting {
+            load += request.demand.load();
+            let fits = |batch: &&mut Vec<Request>| {
+                index != STAGED && load <= PIECE && batch[0].demand.caller == request.demand.caller
+            };
+            if let Some(batch) = batches.last_mut().filter(fits) {
+                batch.push(request);
+            } else {
+                load = request.demand.load();
+                batches.push(vec![request]);
+            }
+        }
+        self.trays.lock()[index].unanswered += batches.len();
+        batches
+    }
+
+    /// Submits a batch, and answers the requests that are not to wait together.
+    async fn send(&self, tray: usize, mut batch: Vec<Request>) -> Applied {
+        let outcomes = self.ask_leader(tray, &mut batch).await;
+        self.trays.lock()[tray].unanswered -= 1;
+        let outcomes = outcomes.unwrap_or_else(|why| vec![Err(why); batch.len()]);
+        let mut applied = Vec::with_capacity(batch.len());
+        for (request, outcome) in batch.into_iter().zip(outcomes) {
+            match outcome {
+                Ok((position, reply)) if !request.is_watched && has_applied(&reply) => {
+                    applied.push((request, position, reply));
+                }
+                Ok((position, reply)) => {
+                    _ = request.done.send(Ok(Proposed { position, reply, in_force: None }));
+                }
+                Err(why) => _ = request.done.send(Err(why.into())),
+            }
+        }
+        applied
+    }
+
+    /// Removes from `batch` what is not to be submitted after all.
+    async fn ask_leader(
+        &self,
+        tray: usize,
+        batch: &mut Vec<Request>,
+    ) -> Result<Vec<Logged>, Unlogged> {
+        let Allowance { callers, all } = &self.allowances[tray];
+        let bytes = SUBMISSION_BYTES + batch.iter().map(|it| it.entry.len()).sum::<usize>();
+        let caller = Payer::Caller(batch[0].demand.caller.clone());
+        // The caller's first, so that their backlog takes no room from others.
+        let room =
+            async { (callers.acquire(caller, bytes).await, all.acquire_many(bytes as u32).await) };
+        let _room = timeout(LONGEST_WAIT, room).await.map_err(|_| Unlogged::Overloaded)?;
+        self.drop_the_held_up(batch).await;
+        let Some(first) = batch.first() else { return Ok(Vec::new()) };
+        let work = batch.iter().map(|it| it.demand.work).sum();
+        let note = Note {
+            demand: Demand { entries: batch.len(), work, ..first.demand.clone() },
+            is_staged: tray == STAGED,
+            may_be_dropped: batch.iter().all(|it| it.ticket.is_some()),
+        };
+        let note = postcard::to_stdvec(&note).expect("a note is plain data").into();
+        let commands = batch.iter().map(|it| it.entry.clone()).collect();
+        let answer = self.log.submit(Submission { note, commands }).await.map_err(Unlogged::Log)?;
+        postcard::from_bytes(&answer).map_err(|_| Unlogged::Log(ProposeError::Unknown))
+    }
+
+    /// N7, and the requests whose clients have hung up.
+    async fn drop_the_held_up(&self, batch: &mut Vec<Request>) {
+        let pauses = &self.leases.peers.pauses;
+        let is_known = batch.iter().all(|it| it.ticket.is_none()) || pauses.catch_up().await;
+        let is_held_up = |it: &Request| it.ticket.as_ref().is_some_and(|it| it.is_held_up(pauses));
+        for request in batch.extract_if(.., |it| it.done.is_closed() || is_held_up(it)) {
+            _ = request.done.send(Err(WriteError::Paused));
+        }
+        for request in batch.extract_if(.., |it| !is_known && it.ticket.is_some()) {
+            _ = request.done.send(Err(ProposeError::NotApplied.into()));
+        }
+    }
+
+    async fn see_into_force(&self, applied: Applied) {
+        let Some(last) = applied.iter().map(|(_, position, _)| *position).max() else { return };
+        let in_force = timeout(WAIT_TOGETHER, self.leases.once_in_force(last)).await;
+        let in_force = in_force.ok().and_then(Result::ok);
+        for (request, position, reply) in applied {
+            _ = request.done.send(Ok(Proposed { position, reply, in_force }));
+        }
+    }
+}
+
+/// Whether that is the reply to a write which has just been applied.
+fn has_applied(reply: &[u8]) -> bool {
+    matches!(postcard::from_bytes::<Result<Outcome, Refusal>>(reply), Ok(Ok(Outcome::Applied)))
+}

@@ -1,0 +1,188 @@
+//! Decides which of a node's waiting entries go to the log, and when. It does no I/O and reads no clock.
+//!
+//! The log applies entries in order, and so do the caches, so a lock-out waits for all the work that
+//! is ahead of it. Work therefore waits here, where it can still be passed. It waits in one of four
+//! [lanes](Lane), which go in the order of their urgency. Each lane has [windows](window) of its
+//! own, so none waits for another's backlog, and none can starve. One window bounds the work that
+//! the log has yet to apply, and one the work that is not yet in force. Within a lane, callers take
+//! [turns], so each gets as much of the lane as any other.
+//!
+//! Work is counted in changes. An entry is given fuel in proportion to the work that it is let in
+//! with, and applies nothing if that runs out, so no cost needs predicting.
+
+#[cfg(test)]
+mod tests;
+mod turns;
+mod window;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use self::turns::Turns;
+use self::window::{Bounds, Share, Window};
+
+/// The work of one piece of a staged request: a millisecond or two.
+pub(crate) const PIECE: usize = 1_024;
+
+/// An entry costs the log as much as this many changes, besides those that it holds.
+const ENTRY: usize = 8;
+
+/// A change is taken to have this many bytes, so a long one counts as several.
+const CHANGE_BYTES: usize = 64;
+
+/// The small writes of a lane that may be waiting for the caches. A whole burst fits, so that a
+/// slow server delays it once. A cache on a link of 1 MB a second must get this much within a lease.
+const BURST: usize = 24 * PIECE;
+
+/// The most that a lane may have in the log, however slow the disks and links: about 100 ms of work.
+const MOST_UNAPPLIED: usize = 64 * PIECE;
+
+/// The most bulk that may be waiting for the caches, however distant those are.
+const MOST_BULK: usize = 256 * PIECE;
+
+/// What has waited this long for its turn is turned away.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// What an entry is for, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// What cannot wait even for a burst of revocations: a lock-out, an expiry, breaking the glass.
+    LockOut,
+    /// Any other small request that only takes access away.
+    Revocation,
+    /// Any other small request.
+    Ordinary,
+    /// Requests of many changes, and the pieces of staged requests and of sweeps.
+    Bulk,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Self; 4] = [Self::LockOut, Self::Revocation, Self::Ordinary, Self::Bulk];
+}
+
+/// What the scheduler is told of some entries that go together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    pub(crate) lane: Lane,
+    /// Whose turn they take. The node's own name is empty.
+    pub(crate) caller: Arc<str>,
+    pub(crate) entries: usize,
+    /// That of all the entries.
+    pub(crate) work: usize,
+}
+
+impl Demand {
+    /// That of one entry which no client has asked for.
+    pub(crate) fn of_node(lane: Lane, work: usize) -> Self {
+        Self { lane, caller: "".into(), entries: 1, work }
+    }
+
+    /// What the entries cost the log.
+    pub(crate) fn load(&self) -> usize {
+        self.entries * ENTRY + self.work
+    }
+}
+
+/// The work of an entry that holds so many changes and bytes.
+pub(crate) fn work_of(changes: usize, bytes: usize) -> usize {
+    changes.max(bytes / CHANGE_BYTES).max(1)
+}
+
+/// An entry's place in its lane's windows. The scheduler must be told when the entry has been
+/// [applied](Scheduler::applied) and then when it has [ended](Scheduler::ended), or else that it was
+/// [lost](Scheduler::lost).
+#[must_use]
+pub(crate) struct Slip {
+    pub(crate) lane: Lane,
+    unapplied: Share,
+    not_in_force: Share,
+}
+
+/// Holds entries of type `T` until it is their turn.
+pub(crate) struct Scheduler<T> {
+    lines: [Line<T>; 4],
+}
+
+/// One lane.
+struct Line<T> {
+    waiting: Turns<Waiting<T>>,
+    unapplied: Window,
+    not_in_force: Window,
+}
+
+struct Waiting<T> {
+    entry: T,
+    load: usize,
+    work: usize,
+    since: Instant,
+}
+
+impl<T> Default for Scheduler<T> {
+    fn default() -> Self {
+        let unapplied = |least| Bounds { least, blind: MOST_UNAPPLIED, most: MOST_UNAPPLIED };
+        let burst = Bounds { least: BURST, blind: BURST, most: BURST };
+        let small = || Line::new(unapplied(4 * PIECE), burst);
+        let not_in_force = Bounds { least: 2 * PIECE, blind: BURST, most: MOST_BULK };
+        let bulk = Line::new(unapplied(2 * PIECE), not_in_force);
+        Self { lines: [small(), small(), small(), bulk] }
+    }
+}
+
+impl<T> Scheduler<T> {
+    pub(crate) fn push(&mut self, now: Instant, demand: &Demand, entry: T) {
+        let waiting = Waiting { entry, load: demand.load(), work: demand.work, since: now };
+        self.lines[demand.lane as usize].waiting.push(&demand.caller, demand.load(), waiting);
+    }
+
+    /// The next entry that may go to the log. Room also comes with time alone, so this must be
+    /// asked again soon [while any waits](Self::is_idle).
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<(T, Slip)> {
+        let lane = Lane::ALL.into_iter().find(|&it| self.lines[it as usize].is_ready(now))?;
+        let line = &mut self.lines[lane as usize];
+        let Waiting { entry, load, work, .. } = line.waiting.pop()?;
+        let unapplied = line.unapplied.take(now, load);
+        Some((entry, Slip { lane, unapplied, not_in_force: line.not_in_force.take(now, work) }))
+    }
+
+    /// Whether no entry waits.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.lines.iter().all(|line| line.waiting.is_empty())
+    }
+
+    /// Removes the entries that have waited too long, of those that `may_be_refused`.
+    pub(crate) fn turn_away(&mut self, now: Instant, may_be_refused: fn(&T) -> bool) -> Vec<T> {
+        let is_overdue =
+            |it: &Waiting<T>| now - it.since >= LONGEST_WAIT && may_be_refused(&it.entry);
+        let overdue = self.lines.iter_mut().flat_map(|line| line.waiting.remove(is_overdue));
+        overdue.map(|it| it.entry).collect()
+    }
+
+    pub(crate) fn applied(&mut self, now: Instant, slip: &Slip) {
+        self.lines[slip.lane as usize].unapplied.arrive(now, slip.unapplied);
+    }
+
+    /// The entry is in force, or has been waited for long enough.
+    pub(crate) fn ended(&mut self, now: Instant, slip: Slip) {
+        self.lines[slip.lane as usize].not_in_force.arrive(now, slip.not_in_force);
+    }
+
+    /// The entry was not proposed after all, or the log did not answer.
+    pub(crate) fn lost(&mut self, slip: Slip) {
+        let line = &mut self.lines[slip.lane as usize];
+        line.unapplied.lose(slip.unapplied);
+        line.not_in_force.lose(slip.not_in_force);
+    }
+}
+
+impl<T> Line<T> {
+    fn new(unapplied: Bounds, not_in_force: Bounds) -> Self {
+        let [unapplied, not_in_force] = [unapplied, not_in_force].map(Window::new);
+        Self { waiting: Turns::default(), unapplied, not_in_force }
+    }
+
+    fn is_ready(&self, now: Instant) -> bool {
+        !self.waiting.is_empty() && self.unapplied.has_room(now) && self.not_in_force.has_room(now)
+    }
+}
