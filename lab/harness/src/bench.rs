@@ -31,6 +31,7 @@ mod starvation;
 mod traffic;
 mod usage;
 mod worker;
+mod writes;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -69,6 +70,7 @@ enum Part {
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
     Rejoin(scale::rejoin::Args),
+    Writes(writes::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -121,6 +123,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,
         Some(Part::Rejoin(args)) => print_rows(format, |show| scale::rejoin::run(args, show))?,
+        Some(Part::Writes(args)) => print_rows(format, |show| writes::run(args, show))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,
         Some(Part::Worker(args)) => worker::run(args)?,

@@ -3,7 +3,7 @@
 //! A canary keeps writing and checking all the while, so each phase shows what it cost the others.
 
 mod canary;
-mod phases;
+pub(super) mod phases;
 pub(super) mod power_cut;
 pub(super) mod rejoin;
 

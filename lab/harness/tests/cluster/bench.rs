@@ -205,6 +205,17 @@ async fn it_takes_a_cluster_through_every_heavy_moment() {
 }
 
 #[tokio::test]
+async fn every_case_of_writes_runs_and_finds_no_stale_answer() {
+    let lab = Lab::new().await;
+    let size = "--length 200ms --clients 50 --burst 200 --changes 5000 --groups 3000 --grants 5000";
+    let cases = "idle steady rate burst large offboarding import";
+    let line = format!("bench writes {cases} {size} --nodes 1 --servers 1 --scratch . --json");
+    let rows = lab.run(&line).await.json();
+    let firsts = rows.as_array().unwrap().iter().map(|it| it["figures"][0]["value"].as_f64());
+    assert_eq!(firsts.filter(|&it| it > Some(0.0)).count(), 8, "{rows}");
+}
+
+#[tokio::test]
 async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
     let lab = Lab::new().await;
     let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --seed 1 --scratch .";

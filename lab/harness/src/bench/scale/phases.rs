@@ -28,7 +28,7 @@ const LIFETIME: Duration = Duration::from_secs(3);
 const SAMPLES: usize = 1_000;
 const SINGLES_IN_FLIGHT: usize = 256;
 
-pub(super) struct Phases<'a> {
+pub(crate) struct Phases<'a> {
     fleet: &'a Fleet,
     /// Not the canary's, whose connection would otherwise queue behind these.
     client: Client,
@@ -37,11 +37,11 @@ pub(super) struct Phases<'a> {
 }
 
 impl<'a> Phases<'a> {
-    pub(super) fn new(fleet: &'a Fleet, data: Data) -> Self {
+    pub(crate) fn new(fleet: &'a Fleet, data: Data) -> Self {
         Self { fleet, client: fleet.client(), data, file: fleet.dir().join("grants.csv") }
     }
 
-    pub(super) fn write_file(&self, shuffled: bool) -> Result<()> {
+    pub(crate) fn write_file(&self, shuffled: bool) -> Result<()> {
         let mut file = GrantsWriter::new(BufWriter::new(File::create(&self.file)?));
         let mut names = Names::default();
         for row in 0..self.data.grants() {
@@ -58,7 +58,7 @@ impl<'a> Phases<'a> {
         Ok(())
     }
 
-    pub(super) fn importer(&self) -> Process {
+    pub(crate) fn importer(&self) -> Process {
         let dir = self.fleet.dir();
         let binary = &self.fleet.config().binary;
         let [binary, file, cluster] = [binary, &self.file, dir].map(|it| it.display().to_string());
@@ -67,7 +67,7 @@ impl<'a> Phases<'a> {
     }
 
     /// Runs `import` to its end, and removes the file.
-    pub(super) async fn finish_import(&self, import: &Process) -> Result<()> {
+    pub(crate) async fn finish_import(&self, import: &Process) -> Result<()> {
         import.start()?;
         let status = import.ended_by(Instant::now() + TIMEOUT).await;
         ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
@@ -219,7 +219,7 @@ impl<'a> Phases<'a> {
     }
 
     /// Waits until a server answers, and holds a sample of its answers against the data.
-    async fn await_answers(&self, server: &Server) -> Result<()> {
+    pub(crate) async fn await_answers(&self, server: &Server) -> Result<()> {
         let worker = Cache::open(&server.cache);
         until(|| worker.status().is_ok()).await?;
         for key in self.sample() {

@@ -1,0 +1,162 @@
+//! `inforce-lab bench writes`: what a write costs the nodes, alone, in bulk and beside a large request.
+
+mod beside;
+mod sender;
+mod singles;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use inforce_faults::{Flow, Network};
+use inforce_local::{Config, Fleet, Scratch};
+use inforce_protocol::LeaseLength;
+use procfs::process::Process;
+
+use self::sender::Sender;
+use crate::bench::Machine;
+use crate::bench::data::Data;
+use crate::bench::rows::{Figure, Report, Row};
+use crate::bench::scale::phases::Phases;
+use crate::bench::usage::cpu_time;
+use crate::chance;
+
+/// A node vouches for nothing in its first 2 s, and the servers' first leases are long.
+const SETTLING: Duration = Duration::from_millis(2_500);
+
+/// Measure the nodes' side of writes: single ones, bursts, and small ones beside a large request
+///
+/// Each case has a cluster of its own, and holds the servers' answers against what was acknowledged.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:\n  taskset -c 0-5 inforce-lab bench writes rate burst")]
+pub(crate) struct Args {
+    /// What to measure [default: all but import]
+    #[arg(value_enum)]
+    cases: Vec<Case>,
+    /// Log nodes
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Servers, each with an agent
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    servers: u16,
+    /// Send the writes to a follower, and not to the leader
+    #[arg(long)]
+    through_follower: bool,
+    /// Put the servers this far from the nodes, there and back, with leases of 2 s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    round_trip: Option<Duration>,
+    /// How long idle, steady and rate last
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    length: Duration,
+    /// The requests in flight, for rate
+    #[arg(long, default_value_t = 2_000)]
+    clients: usize,
+    /// The revocations of burst
+    #[arg(long, default_value_t = 20_000)]
+    burst: usize,
+    /// The changes in the request of large
+    #[arg(long, default_value_t = 250_000)]
+    changes: usize,
+    /// The groups above each person whom offboarding removes
+    #[arg(long, default_value_t = 99_000)]
+    groups: usize,
+    /// The grants of import
+    #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(1_000..))]
+    grants: u64,
+    #[command(flatten)]
+    machine: Machine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Case {
+    /// One write at a time
+    Idle,
+    /// 500 writes a second, and the nodes' CPU
+    Steady,
+    /// As many single writes as the nodes take
+    Rate,
+    /// Single revocations, all at once
+    Burst,
+    /// Small writes and expiries beside one large request
+    Large,
+    /// The same beside offboardings that search many groups
+    Offboarding,
+    /// `inforce import`, and what the nodes write to disk for it
+    Import,
+}
+
+pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
+    let usual = Case::value_variants().iter().filter(|&&it| it != Case::Import);
+    let cases = if args.cases.is_empty() { usual.copied().collect() } else { args.cases.clone() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut report = Report::new(show);
+    for case in cases {
+        runtime.block_on(measure(case, args, &mut report))?;
+    }
+    Ok(report.rows)
+}
+
+async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()> {
+    let disk = Scratch::new(&args.machine.scratch)?;
+    let config = Config::new(args.machine.build()?.inforce, disk.path());
+    let mut config = Config { nodes: args.nodes, servers: args.servers.into(), ..config };
+    let network = Arc::<Network>::default();
+    if args.round_trip.is_some() {
+        config.router = Some(network.clone());
+        config.server.proxied = true;
+        config.server.lease = Some(LeaseLength::MAX);
+        config.node_args = vec!["--trusted-lease=2s".into()];
+    }
+    let fleet = &Fleet::start(config).await?;
+    args.round_trip.inspect(|it| network.set_where(|_, _| true, Flow::Delayed(*it / 2)));
+    tokio::time::sleep(SETTLING).await;
+    let leader = fleet.leader().await?;
+    let node = fleet.nodes().iter().find(|it| (it.name != leader.name) == args.through_follower);
+    let node = node.context("a cluster of one node has no follower")?;
+    let sender = &Sender::connect(fleet, node).await?;
+    match case {
+        Case::Idle => {
+            report.add("one write on an idle cluster", singles::idle(sender, args).await?)
+        }
+        Case::Steady => {
+            report.add("500 writes a second", singles::steady(fleet, sender, args).await?)
+        }
+        Case::Rate => report.add("single writes", singles::rate(fleet, sender, args).await?),
+        Case::Burst => {
+            let what = format!("{} single revocations at once", args.burst);
+            report.add(what, singles::burst(sender, args).await?);
+        }
+        Case::Large | Case::Offboarding => {
+            // Small writes have connections of their own, as another client's would.
+            let bystander = &Sender::connect(fleet, node).await?;
+            if case == Case::Large {
+                beside::large_requests([sender, bystander], args, report).await?;
+            } else {
+                beside::offboardings([sender, bystander], args, report).await?;
+            }
+        }
+        Case::Import => {
+            report.add(format!("importing {} grants", args.grants), import(fleet, args).await?)
+        }
+    }
+    Ok(())
+}
+
+async fn import(fleet: &Fleet, args: &Args) -> Result<[Figure; 2]> {
+    fleet.write_cluster_file()?;
+    let phases = Phases::new(fleet, Data::new(chance::seed(None), args.grants));
+    phases.write_file(false)?;
+    let began = Instant::now();
+    phases.finish_import(&phases.importer()).await?;
+    let took = began.elapsed();
+    phases.await_answers(&fleet.server(0)).await?;
+    let pid = fleet.nodes()[0].pid().context("a node has stopped")?;
+    let written = Process::new(pid.cast_signed())?.io()?.write_bytes;
+    Ok([Figure::time("took", took), Figure::bytes("written by a node", written as f64)])
+}
+
+/// The CPU time of all the nodes so far.
+fn nodes_cpu(fleet: &Fleet) -> Duration {
+    fleet.nodes().iter().filter_map(|node| node.pid()).map(cpu_time).sum()
+}
