@@ -12,10 +12,10 @@ use tokio::runtime::{Builder, Handle};
 /// A node's runtimes, besides the log's and the HTTP API's. They last as long as the process.
 #[derive(Clone, Debug)]
 pub(crate) struct Runtimes {
-    /// Vouches, what nodes tell each other, and the leases of the node's own relay. Every write waits
-    /// for these, so they do not queue behind the other relays' renewals.
+    /// Vouches, and what nodes tell each other. Every write waits for these, so they do not queue
+    /// behind the relays' renewals.
     pub(crate) vouches: Handle,
-    /// The relays' requests and reports.
+    /// The relays' requests and reports, and the leases of the node's own relay.
     pub(crate) leases: Handle,
     /// Ranges to relays, and to the node's own from other nodes.
     pub(crate) feeds: Handle,
@@ -44,7 +44,7 @@ impl Runtimes {
     }
 }
 
-fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
+pub(crate) fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)

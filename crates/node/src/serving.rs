@@ -66,7 +66,7 @@ pub(crate) fn start(
         threads: NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN),
         lender: lender.clone(),
         runtimes: inforce_relay::Runtimes {
-            leases: runtimes.vouches.clone(),
+            leases: runtimes.leases.clone(),
             feeds: runtimes.feeds.clone(),
         },
     })?;

@@ -58,6 +58,7 @@ mod scim;
 mod sharing;
 mod site_operations;
 mod slow_nodes;
+mod stages;
 mod stores;
 mod strangers;
 mod successors;
