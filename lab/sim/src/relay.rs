@@ -49,7 +49,8 @@ impl Machine {
 
 impl Relay {
     pub(crate) fn new(at: RelayAt, trusts_clock: bool, dice: &mut Dice) -> Self {
-        let (raw, boot) = (Clock::of_node(dice), Clock::of_cache(dice));
+        let raw = Clock::of_node(dice);
+        let boot = Clock::of_cache(dice);
         Self {
             machine: Machine { at, trusts_clock, raw, boot, run_id: RunId::default() },
             paused_until: Time::ZERO,

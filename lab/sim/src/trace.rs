@@ -62,7 +62,8 @@ impl Display for ToNode {
             Self::Start => write!(f, "is started"),
             Self::Timer(_, timer) => write!(f, "timer: {timer:?}"),
             Self::Lease(from, _, protocol::ToNode::Request(it)) => {
-                let (round, applied) = (it.id.round.number, it.report.applied.position);
+                let round = it.id.round.number;
+                let applied = it.report.applied.position;
                 write!(f, "<- {from}: round {round} asks for {:?}, has {applied}", it.length)
             }
             Self::Lease(from, _, protocol::ToNode::Report(it)) => {
@@ -188,7 +189,8 @@ fn lease(lease: Option<Lease>) -> impl Display {
 fn to_relay(message: &protocol::ToRelay) -> impl Display {
     fmt::from_fn(move |f| match message {
         protocol::ToRelay::Request(it) => {
-            let (round, applied) = (it.id.round.number, it.applied.position);
+            let round = it.id.round.number;
+            let applied = it.applied.position;
             write!(f, "round {round}, has {applied}, follows {:?}, wants {:?}", it.follow, it.want)
         }
         protocol::ToRelay::Left(_) => write!(f, "has left"),

@@ -251,9 +251,10 @@ impl Homes {
     /// Workers can see more of the log.
     pub(crate) fn note_published(&mut self) {
         self.stalls = 0;
-        self.contacts
-            .iter_mut()
-            .for_each(|it| (it.lacks_log, it.compacted_until) = (false, Moment::ZERO));
+        for contact in &mut self.contacts {
+            contact.lacks_log = false;
+            contact.compacted_until = Moment::ZERO;
+        }
         if let Some(stay) = &mut self.stay {
             stay.owed = Some(stay.was_empty || stay.owed == Some(true));
         }
@@ -263,7 +264,8 @@ impl Homes {
     pub(crate) fn compacted(&mut self, now: Moment, relay: RelayId) -> bool {
         let index = self.index_of(relay);
         let contact = &mut self.contacts[index];
-        (contact.lacks_log, contact.compacted_until) = (true, now + ASK_COMPACTED_AFTER);
+        contact.lacks_log = true;
+        contact.compacted_until = now + ASK_COMPACTED_AFTER;
         self.review_at = Moment::ZERO;
         // A site's relay has asked the nodes already.
         let is_node = contact.is_node();

@@ -95,7 +95,8 @@ impl Sources {
     /// `node` lacks the log that the relay needs. One that has just restarted keeps less than the rest.
     pub(crate) fn compacted(&mut self, node: NodeName) {
         let feed = self.feeds.entry(node).or_default();
-        (feed.is_compacted, feed.asked) = (true, None);
+        feed.is_compacted = true;
+        feed.asked = None;
     }
 
     /// Whether every node has said so that could take the relay beyond `position`.
@@ -132,7 +133,8 @@ impl Sources {
         let is_lost = self.usable(position.is_some()).all(|(node, _)| Some(*node) != self.main);
         if has_failed || is_lost || !is_starved {
             self.main = self.best(now, position, is_starved);
-            (self.starved_since, self.target) = (None, None);
+            self.starved_since = None;
+            self.target = None;
         }
         let needs_others = position.is_some() && self.main != self.own_node;
         for (&node, feed) in self.feeds.iter_mut().filter(|(_, it)| it.is_open && it.has.is_some())

@@ -78,7 +78,8 @@ impl CacheRow {
     /// It has been granted a lease with this `floor`.
     pub(super) fn note_grant(&mut self, now: Moment, floor: Position) {
         if self.account.reported() >= floor {
-            (self.about.served_at, self.about.lacks) = (now, None);
+            self.about.served_at = now;
+            self.about.lacks = None;
         } else {
             self.about.lacks.get_or_insert((floor, now));
         }
@@ -137,7 +138,9 @@ impl Caches {
         if has_moved || about.agent_status == AgentStatus::Replaced {
             self.has_changed = [true; 2];
         }
-        (about.heard_at, about.health, about.is_home) = (now, request.health, is_home);
+        about.heard_at = now;
+        about.health = request.health;
+        about.is_home = is_home;
         about.agent_status.hear(now, &request.health);
         if let Some((_, granted_at)) = about.lacks.take_if(|it| it.0 <= request.applied.position) {
             about.served_at = if now < granted_at + GRACE_PERIOD { now } else { about.served_at };
@@ -153,7 +156,8 @@ impl Caches {
         let Some(number) = self.book.find(&(server, incarnation)) else { return };
         let Row { account, about, .. } = &mut self.book[number];
         account.leave();
-        (about.left_at, about.is_home) = (Some(now), false);
+        about.left_at = Some(now);
+        about.is_home = false;
         about.health.is_registered = false;
         about.agent_status = AgentStatus::NoAgent;
         self.has_changed = [true; 2];

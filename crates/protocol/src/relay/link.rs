@@ -121,7 +121,9 @@ impl Link {
             Want::News => self.is_owed_news = true,
             Want::Confirmation | Want::Lease { .. } => {
                 self.asked.truncate(MOST_ASKED - 1);
-                let (round, length, floor) = (Asked::UNSYNCED, Duration::ZERO, Position::ZERO);
+                let round = Asked::UNSYNCED;
+                let length = Duration::ZERO;
+                let floor = Position::ZERO;
                 self.asked.push_back(Asked {
                     id,
                     arrived: now,

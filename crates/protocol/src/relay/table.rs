@@ -273,7 +273,8 @@ impl Table {
             link.asked.clear();
         }
         if follow != link.subscription.as_ref().map(|it| it.number) {
-            let (offered, flow) = (last.applied, Flow::default());
+            let offered = last.applied;
+            let flow = Flow::default();
             let new = follow.map(|number| Subscription { number, offered, is_new: true, flow });
             self.pacer.followers += u32::from(new.is_some());
             if std::mem::replace(&mut link.subscription, new).is_some() {

@@ -112,7 +112,8 @@ fn a_relay_that_old_nodes_feed_redials_a_silent_node_in_time_for_a_new_cluster()
 #[test]
 fn a_cache_that_its_home_serves_well_redials_a_silent_relay_in_that_time_too() {
     let mut world = fleet(1);
-    let (began, silent) = (world.now, At::Relay((world.home(0) + 1) % 3));
+    let began = world.now;
+    let silent = At::Relay((world.home(0) + 1) % 3);
     world.hold(move |from, to, _| (from, to) == (silent, At::Cache(0)));
     while world.dials[&(At::Cache(0), silent)] == 1 {
         world.run(ms(10));

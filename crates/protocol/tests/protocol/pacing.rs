@@ -109,6 +109,7 @@ fn a_nodes_work_does_not_grow_with_the_caches_behind_its_relays() {
         world.keep_writing(ms(10), ms(500));
         world.received[&At::Node(0)] - before
     };
-    let (few, many) = (messages(200), messages(1_600));
+    let few = messages(200);
+    let many = messages(1_600);
     assert!(many <= few * 11 / 10, "{few} messages became {many}");
 }

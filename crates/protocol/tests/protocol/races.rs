@@ -271,7 +271,8 @@ fn a_reverted_relay_has_a_record_of_every_lease_that_its_nonces_back() {
     world.hold(move |from, to, it| from == CACHE || to == here && is_grant(it));
     deliver_held(&mut world, |from, to, _| (from, to) == (CACHE, here));
     world.run(ms(6));
-    let (image, taken) = (world.relays[relay].clone(), world.now);
+    let image = world.relays[relay].clone();
+    let taken = world.now;
     world.hold(move |from, to, _| from == CACHE || from == here && to != CACHE);
     deliver_held(&mut world, |_, to, it| to == here && is_grant(it));
     world.run(ms(15));
@@ -288,7 +289,8 @@ fn a_reverted_relay_releases_no_lease_that_it_knows_nothing_of() {
     let (mut world, relay) = behind_one_relay(3, false, Settings::default());
     world.hold(|from, _, _| from == CACHE);
     world.run(ms(700));
-    let (image, taken) = (world.relays[relay].clone(), world.now);
+    let image = world.relays[relay].clone();
+    let taken = world.now;
     world.holds = None;
     deliver_held(&mut world, |from, _, _| from == CACHE);
     world.run(ms(150));

@@ -82,7 +82,8 @@ fn report(relay: u8, applied: Mark) -> Report {
 }
 
 fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
-    let (report, origin) = (report(relay, applied), Some(history.origin()));
+    let report = report(relay, applied);
+    let origin = Some(history.origin());
     ToNode::Request(RelayRequest { report, id: RequestId::default(), follows: 0, origin, length })
 }
 

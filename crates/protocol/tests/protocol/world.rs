@@ -219,14 +219,14 @@ impl World {
             grantor.confirm_read_index(Position(1));
             let mut history = OwnHistory::default();
             history.adopt(Some(signed(FoundingRecord::of(&world.log[1]))));
-            let (followers, shown) = Default::default();
+
             world.nodes.push(Node {
                 grantor,
                 history,
                 is_stalled: false,
                 applied: 1,
-                followers,
-                shown,
+                followers: BTreeMap::new(),
+                shown: BTreeMap::new(),
             });
             world.wake(At::Node(number), now);
         }

@@ -301,7 +301,8 @@ impl Process {
             return;
         }
         thread.table.sync(machine.clocks(env.now), &mut self.upstream);
-        (thread.head, thread.knows) = (self.head.clone(), knows);
+        thread.head = self.head.clone();
+        thread.knows = knows;
         self.run_upstream(env, machine);
         if env.dice.chance(env.weather.pausing * STEP_WEIGHT) {
             env.tally.count(Count::PausesOfOneThreadOfARelay);
@@ -396,7 +397,8 @@ impl Process {
     }
 
     fn pass_on(&self, env: &mut Env, machine: &Machine, to: ServerId, fetched: Fetched) {
-        let (at, cache) = (machine.at, &self.caches[to.0]);
+        let at = machine.at;
+        let cache = &self.caches[to.0];
         let history = self.head.as_ref().map(|head| head.history);
         match fetched {
             Fetched::Snapshot(snapshot) if history == Some(snapshot.entry.history) => {
@@ -414,7 +416,8 @@ impl Process {
 
     fn run_upstream(&mut self, env: &mut Env, machine: &Machine) {
         self.upstream.tick(machine.boot.read(env.now), || env.dice.word());
-        let (at, here) = (machine.at, machine.at.party());
+        let at = machine.at;
+        let here = machine.at.party();
         while let Some(effect) = self.upstream.next_effect() {
             if env.traced
                 && !matches!(effect, Effect::Tell(..) | Effect::Feed(..) | Effect::Wake(_))

@@ -60,7 +60,8 @@ impl<M: Model> World<M> {
             }
             for peer in NodeId::all() {
                 let Some(since) = self.attentive_since(RelayAt::Node(peer)) else { continue };
-                let (peer_member, since) = (Member::Node(peer), since.max(up_since));
+                let peer_member = Member::Node(peer);
+                let since = since.max(up_since);
                 let dials = self.relay(relay).dials(peer);
                 if dials {
                     self.follow(&earlier, peer_member, Member::Relay(relay), since);

@@ -213,7 +213,8 @@ impl<M: Model> World<M> {
     /// for one of the relay's leases.
     fn dead_relay(&mut self, cache: ServerId) -> Outcome {
         let Some(home) = self.servers[cache.0].home() else { return Ok(None) };
-        let (parties, span) = (self.parties(), WATCH / 2);
+        let parties = self.parties();
+        let span = WATCH / 2;
         self.cut(&[home.party()], &parties, BOTH_LANES, span);
         match home {
             RelayAt::Node(node) => {

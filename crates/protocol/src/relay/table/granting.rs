@@ -50,7 +50,8 @@ impl Table {
             let allowed =
                 if is_adaptive { allowed.max(self.due.least_lease(now.raw)) } else { allowed };
             let about = &mut self.caches.book[last.row].about;
-            (about.asked, about.lease) = (length, allowed);
+            about.asked = length;
+            about.lease = allowed;
             // Such a lease must also last for the time that its request is held, and cannot be added to.
             let is_held_within = !self.trusts_clock && is_adaptive;
             let held = if is_held_within {
@@ -83,7 +84,9 @@ impl Table {
 
     /// Puts a link into the queues that it belongs in.
     pub(super) fn schedule(&mut self, now: Clocks, index: usize) {
-        let (backing, end, round) = (self.news.backing, self.history.position(), self.limits.cycle);
+        let backing = self.news.backing;
+        let end = self.history.position();
+        let round = self.limits.cycle;
         let Some(link) = self.turns.link(index) else { return };
         let synced = || link.asked.iter().filter(|it| it.round != Asked::UNSYNCED);
         let backed = || synced().filter(|it| backing.backs(now.boot, it.round));
@@ -111,7 +114,9 @@ impl Table {
 
     /// A turn that is `out_of_order` brings only what cannot wait, and the ranges that its floor demands.
     fn turn(&mut self, now: Clocks, index: usize, out_of_order: bool) -> Option<Step> {
-        let (backing, end, round) = (self.news.backing, self.history.position(), self.limits.cycle);
+        let backing = self.news.backing;
+        let end = self.history.position();
+        let round = self.limits.cycle;
         let link = self.turns.link(index)?;
         let last = link.last?;
         let is_backed =

@@ -92,7 +92,9 @@ impl World {
     }
 
     fn node_hears(&mut self, number: usize, from: usize, message: Message) {
-        let (here, relay, now) = (At::Node(number), At::Relay(from), self.now);
+        let here = At::Node(number);
+        let relay = At::Relay(from);
+        let now = self.now;
         match message {
             Message::ToNode(message) => {
                 let id = self.relays[from].id;
@@ -148,7 +150,8 @@ impl World {
         while self.nodes[number].applied + 1 < self.log.len() && !self.nodes[number].is_stalled {
             self.nodes[number].applied += 1;
             let upto = self.nodes[number].applied;
-            let (range, node) = (self.range(upto), &mut self.nodes[number]);
+            let range = self.range(upto);
+            let node = &mut self.nodes[number];
             node.grantor.advance(self.now, self.log[upto].history.clone());
             node.grantor.fed(self.now, range.span.upto, range.delta.len());
             for (relay, all) in node.followers.clone() {
@@ -215,7 +218,8 @@ impl World {
     }
 
     fn run_relay(&mut self, number: usize) {
-        let (here, clocks) = (At::Relay(number), self.clocks(number));
+        let here = At::Relay(number);
+        let clocks = self.clocks(number);
         let at_node = |name: NodeName| At::Node(name.as_str()["node-".len()..].parse().unwrap());
         let mut is_woken = true;
         while std::mem::take(&mut is_woken) {
@@ -276,7 +280,9 @@ impl World {
             *bulk = range_passes.max(*bulk) + *byte * range.delta.len() as u32;
             range_passes = *bulk;
         }
-        let (from, to, passes) = (At::Relay(number), At::Cache(linked[link]), *messages);
+        let from = At::Relay(number);
+        let to = At::Cache(linked[link]);
+        let passes = *messages;
         let one_way = self.one_way(from, to);
         ranges.into_iter().for_each(|it| {
             self.schedule(
@@ -291,7 +297,8 @@ impl World {
     }
 
     fn cache_hears(&mut self, number: usize, from: usize, message: Message) {
-        let (now, cache) = (self.now, &mut self.caches[number]);
+        let now = self.now;
+        let cache = &mut self.caches[number];
         match message {
             Message::Dialed => {
                 let Relay { id, table, links, linked, .. } = &mut self.relays[from];
