@@ -81,7 +81,7 @@ fn the_rounds_of_200_caches_share_their_relays_requests_to_the_nodes() {
         for (cache, (round, at)) in began.iter_mut().enumerate() {
             assert!(world.now.since(*at) < ms(1), "a round has taken 1 ms");
             if world.caches[cache].confirmed >= *round {
-                *round = *round + 1;
+                *round += 1;
                 *at = world.now;
                 begin(&mut world, cache, *round, *round);
             }
