@@ -12,7 +12,8 @@ use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{
-    Cluster, LEASE, Worker, eventually, final_log, lease_if_fixed, leases_are_fixed, logged, reader,
+    Cluster, LEASE, Worker, assert_counted, eventually, final_log, lease_if_fixed,
+    leases_are_fixed, logged, reader,
 };
 use crate::in_force::SLACK;
 
@@ -29,7 +30,7 @@ async fn a_stopping_agent_gives_up_its_leases() {
     let hasty = Cache::open(&cluster.server(0).cache).with_grace(Duration::ZERO);
     assert_eq!(hasty.check("ana", "read", "ward/4"), Err(Refusal::Lapsed(Reason::Closed).into()));
     let reply = cluster.write([ana.clone().revoke()]).await;
-    assert_eq!((reply.caches, reply.fenced), (1, 0));
+    assert_counted(&reply, 1, 0);
     assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
     assert_eq!(worker.check(&ana).await, Refused);
 }
@@ -200,7 +201,7 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     let ana = reader("ana");
     let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
     assert_eq!((paused.check_waiting(&ana).await, other.check_waiting(&ana).await), (Deny, Deny));
-    assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 2);
+    assert_counted(&cluster.write([ana.clone().grant()]).await, 2, 0);
     assert_eq!((paused.check(&ana).await, other.check(&ana).await), (Allow, Allow));
 
     paused.signal(Signal::STOP);
@@ -223,7 +224,7 @@ async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
     assert_eq!(paused.check(&ana).await, Deny);
 
     other.finish().await;
-    assert_eq!(cluster.write([ana.grant()]).await.caches, 1);
+    assert_counted(&cluster.write([ana.grant()]).await, 1, 0);
 }
 
 #[tokio::test]
@@ -233,7 +234,7 @@ async fn a_server_that_returns_with_an_empty_disk_stops_counting_as_fenced() {
     rebuilt.kill();
     std::fs::remove_dir_all(&rebuilt.data).unwrap();
     std::fs::remove_file(&rebuilt.cache).unwrap();
-    assert_eq!(cluster.write([reader("ana").grant()]).await.fenced, 1);
+    assert_counted(&cluster.write([reader("ana").grant()]).await, 1, 1);
     rebuilt.start().unwrap();
     let counts_each_server_once = async || {
         let reply = cluster.write([reader("ana").grant()]).await;

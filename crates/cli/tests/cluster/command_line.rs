@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, inforce};
+use crate::harness::{Cluster, LEASE, inforce};
 
 fn subcommands(help: &str) -> Vec<String> {
     let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
@@ -115,7 +115,8 @@ async fn mistakes_are_told_apart_from_refusals() {
 
 #[tokio::test]
 async fn each_kind_of_change_has_a_command() {
-    let cluster = Cluster::start(1).await;
+    // On a busy machine, a write may pass by a cache whose lease adapts.
+    let cluster = Cluster::start_with_lease(1, Some(LEASE.try_into().unwrap())).await;
     let story = [
         ("define-role carer read annotate", 1),
         ("grant nurses carer ward/4 --expires 12h --reason rota", 1),

@@ -25,7 +25,9 @@ use tempfile::TempDir;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
-pub(crate) use self::leases::{LEASE, clock, lease_flag, lease_if_fixed, leases_are_fixed};
+pub(crate) use self::leases::{
+    LEASE, assert_counted, clock, lease_flag, lease_if_fixed, leases_are_fixed,
+};
 pub(crate) use self::shell::Shell;
 pub(crate) use self::transcript::{Page, Transcript};
 pub(crate) use self::worker::{Answer, Worker};

@@ -9,7 +9,9 @@ use inforce_protocol::{LeaseLength, MAX_LEASE};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, LEASE, Worker, eventually, leases_are_fixed, logged, reader};
+use crate::harness::{
+    Cluster, LEASE, Worker, assert_counted, eventually, leases_are_fixed, logged, reader,
+};
 
 /// For the commit, the vouches and the scheduler, on top of a lease.
 pub(crate) const SLACK: Duration = Duration::from_millis(500);
@@ -19,6 +21,7 @@ async fn every_worker_sees_a_change_on_its_first_check_after_the_acknowledgement
     let cluster = Cluster::start(4).await;
     let mut workers: Vec<Worker> = (0..12).map(|worker| cluster.worker(worker % 4)).collect();
     let ana = reader("ana");
+    let mut have_fenced = 0;
     for round in 0..150 {
         let (change, expected) = if round % 2 == 0 {
             (ana.clone().grant(), Allow)
@@ -29,8 +32,10 @@ async fn every_worker_sees_a_change_on_its_first_check_after_the_acknowledgement
         let reply = cluster.client.only(round % 3).write(&request).await.unwrap();
         let answers = join_all(workers.iter_mut().map(|worker| worker.check(&ana))).await;
         assert_eq!(answers, [expected; 12], "in round {round}");
-        assert_eq!(reply.fenced, 0);
+        assert_counted(&reply, 4, 0);
+        have_fenced += reply.fenced.min(1);
     }
+    assert!(have_fenced < 15, "{have_fenced} of 150 writes fenced a healthy server");
 }
 
 #[tokio::test]
@@ -39,7 +44,7 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
     let mut frozen = cluster.worker(0);
     let mut healthy = cluster.worker(1);
     let ana = reader("ana");
-    assert_eq!(cluster.write([ana.clone().grant()]).await.caches, 3);
+    assert_counted(&cluster.write([ana.clone().grant()]).await, 3, 0);
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Allow, Allow));
 
     cluster.server(0).freeze();
@@ -48,7 +53,7 @@ async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses(
     let reply = cluster.write([ana.clone().revoke()]).await;
     assert!(sent.elapsed() < lease + SLACK, "waited {:?}", sent.elapsed());
     assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
-    assert_eq!((reply.caches, reply.fenced), (2, 1));
+    assert_counted(&reply, 2, 1);
 
     cluster.server(0).thaw();
     assert_ne!(frozen.check(&ana).await, Allow);

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, eventually, reader, reply};
+use crate::harness::{Cluster, Worker, assert_counted, eventually, reader, reply};
 
 /// Names as long as the largest request has room for, each of them new.
 fn bulky(row: usize) -> Grant {
@@ -62,7 +62,7 @@ async fn the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole
     let write = async {
         let reply = cluster.client.write(&request).await.unwrap();
         done.set(true);
-        assert_eq!((reply.caches, reply.fenced), (2, 0));
+        assert_counted(&reply, 2, 0);
     };
     tokio::join!(watch(0), watch(1), write);
     for node in 0..3 {

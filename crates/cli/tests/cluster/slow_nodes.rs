@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use inforce_faults::Flow;
 use tokio::time::sleep;
 
@@ -21,13 +22,12 @@ async fn leader(cluster: &Cluster) -> Option<usize> {
     cluster.nodes().iter().position(|node| node.name == leader.as_str())
 }
 
+/// Every node must see it so. A stall of the machine can send a cache elsewhere, but not for long.
 async fn until_all_are_fed(cluster: &Cluster, nodes: &[usize]) {
-    eventually("these nodes feed every server", async || {
-        let mut fed = 0;
-        for &node in nodes {
-            fed += subscribers(cluster, node).await;
-        }
-        fed == SERVERS
+    eventually("these nodes feed every server, and no other does", async || {
+        let fed = join_all((0..3).map(|node| subscribers(cluster, node))).await;
+        let by_these: usize = nodes.iter().map(|&node| fed[node]).sum();
+        by_these == SERVERS && fed.iter().sum::<usize>() == SERVERS
     })
     .await;
 }
@@ -71,7 +71,6 @@ async fn the_leader_is_relieved(slow_down: impl AsyncFnOnce(&Cluster, usize)) {
             cluster.server(0).stop().await;
             cluster.server(0).start().unwrap();
             until_all_are_fed(&cluster, &others).await;
-            assert_eq!(subscribers(&cluster, slow).await, 0);
         }
     };
     tokio::select! {

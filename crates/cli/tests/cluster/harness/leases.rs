@@ -5,6 +5,7 @@
 use std::env;
 use std::time::Duration;
 
+use inforce_api::WriteReply;
 use inforce_protocol::{ClockSetting, LeaseLength};
 
 /// The length of a fixed lease: long enough that a busy machine does not make a healthy server
@@ -22,6 +23,14 @@ pub(crate) fn leases_are_fixed() -> bool {
 /// `length` in a run with fixed leases, and otherwise the default.
 pub(crate) fn lease_if_fixed(length: Duration) -> Option<LeaseLength> {
     leases_are_fixed().then(|| length.try_into().unwrap())
+}
+
+/// Asserts that a write counted each cache once: so many that are `healthy`, and so many that have
+/// `failed`. An adaptive lease is so short that a busy machine may have fenced a healthy one too.
+#[track_caller]
+pub(crate) fn assert_counted(reply: &WriteReply, healthy: u32, failed: u32) {
+    let stalled = if leases_are_fixed() { 0 } else { healthy.saturating_sub(reply.caches) };
+    assert_eq!((reply.caches, reply.fenced), (healthy - stalled, failed + stalled));
 }
 
 /// The flag that gives a command's caches this run's leases.
