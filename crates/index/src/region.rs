@@ -17,6 +17,7 @@ pub(crate) mod word;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 
 use inforce_protocol::{Incarnation, Origin};
 
@@ -104,11 +105,20 @@ impl Region {
 
     /// Makes the region `words` long, or says how much room that would take.
     pub(crate) fn grow(&self, words: usize) -> Result<(), WriteError> {
-        self.mapping.grow(words).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::OutOfMemory => no_room(words),
-            io::ErrorKind::FileTooLarge => WriteError::TooLarge,
-            _ => WriteError::Io(error),
-        })
+        self.mapping.grow(words).map_err(|error| failure_to_grow(error, words))
+    }
+
+    /// Gives pages to these `words`, and makes the region that long at least.
+    pub(crate) fn back(&self, words: Range<usize>) -> Result<(), WriteError> {
+        self.mapping.back(words.clone()).map_err(|error| failure_to_grow(error, words.end))
+    }
+}
+
+fn failure_to_grow(error: io::Error, words: usize) -> WriteError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::OutOfMemory => no_room(words),
+        io::ErrorKind::FileTooLarge => WriteError::TooLarge,
+        _ => WriteError::Io(error),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bitmap;
 pub(crate) mod catalog;
+mod growth;
 pub(crate) mod heap;
 mod record;
 pub(crate) mod tree;
@@ -87,10 +88,6 @@ impl Store {
 
     pub(crate) fn id_limits(&self) -> IdLimits {
         self.catalogs.each_ref().map(Catalog::id_limit)
-    }
-
-    pub(crate) fn is_about_to_grow(&self, names: usize) -> bool {
-        self.catalogs.iter().any(|catalog| catalog.is_about_to_grow(names))
     }
 
     /// The cost of a pin that is taken now.

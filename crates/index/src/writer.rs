@@ -18,7 +18,7 @@ use crate::view::intact;
 use crate::write::Store;
 use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
-/// A delta up to this size takes a millisecond or two, unless it makes a table grow.
+/// A delta up to this size takes a millisecond or two.
 const QUICK_DELTA_BYTES: usize = 4 << 10;
 
 /// Writes a region that no other writer has written or ever will (C6).
@@ -96,11 +96,9 @@ impl Writer {
         self.advance(Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
     }
 
-    /// Whether [`apply`](Self::apply) will take only a moment over this delta. The one name that
-    /// makes a large table grow can take a second.
+    /// Whether [`apply`](Self::apply) will take only a moment over this delta.
     pub fn is_quick(&self, encoded: &[u8]) -> bool {
-        // Every name takes at least a byte.
-        encoded.len() <= QUICK_DELTA_BYTES && !self.store.is_about_to_grow(encoded.len())
+        encoded.len() <= QUICK_DELTA_BYTES
     }
 
     /// Puts the region where workers look for it, unless it is there already or has no place.

@@ -37,6 +37,10 @@ impl Mapping {
 
     pub(crate) fn prefetch(&self, _: usize) {}
 
+    pub(crate) fn back(&self, words: std::ops::Range<usize>) -> io::Result<()> {
+        self.grow(words.end)
+    }
+
     pub(crate) fn grow(&self, words: usize) -> io::Result<()> {
         if words <= WORDS { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }

@@ -3,6 +3,8 @@
 //! A head shares its word with a checksum, so that one store publishes both. Without it, a damaged
 //! head could pass for no record, or lead to an older version of the right one.
 
+use std::ops::Range;
+
 use super::block::mix;
 use super::tables::Extent;
 use crate::error::Damaged;
@@ -36,9 +38,9 @@ impl<'a> Heads<'a> {
         self.words[id.0 as usize].publish(self.sealed(id, at));
     }
 
-    /// Fills a table that no reader has seen yet with the heads of a shorter one.
-    pub(crate) fn copy_from(self, old: Self) -> Result<(), Damaged> {
-        for (id, word) in (0..).map(Id).zip(self.words) {
+    /// Fills a `part` of a table that no reader has seen yet with the heads of a shorter one.
+    pub(crate) fn copy_from(self, old: Self, part: Range<usize>) -> Result<(), Damaged> {
+        for (id, word) in (part.start as u32..).map(Id).zip(&self.words[part]) {
             let at = if id.0 < old.extent.words { old.get(id)? } else { 0 };
             word.set(self.sealed(id, at));
         }

@@ -9,6 +9,8 @@
 //! and it never needs cleaning. A name that is found has been proved by its record. Only one that
 //! is *not* found rests on the table, so only then are the [buckets](super::bucket) verified.
 
+use std::ops::Range;
+
 use siphasher::sip::SipHasher13;
 
 use super::bucket::{BUCKET_WORDS, Bucket, Contents};
@@ -112,17 +114,17 @@ impl<'a> Names<'a> {
         (self.extent == Extent::NONE || !self.buckets.is_empty()).then_some(()).ok_or(Damaged)
     }
 
-    /// For the writer, under which the table holds still.
-    pub(crate) fn contains(self, hint: Hint) -> bool {
-        for bucket in self.probe(hint.hash()) {
+    /// The bucket that has `hint`. It is for the writer, under which the table holds still.
+    pub(crate) fn bucket_of(self, hint: Hint) -> Option<usize> {
+        for (passed, bucket) in self.probe(hint.hash()).enumerate() {
             if bucket.unverified_slots().any(|slot| slot == hint.0) {
-                return true;
+                return Some((self.home(hint.hash()) + passed) % self.buckets.len());
             }
             if !bucket.seems_overflowed() {
                 break;
             }
         }
-        false
+        None
     }
 
     /// Returns how many full buckets the hint has passed.
@@ -142,11 +144,15 @@ impl<'a> Names<'a> {
         passed.try_for_each(|bucket| bucket.count_overflow(-1))
     }
 
-    /// Fills a table that no reader has seen yet with the hints of a smaller one.
-    pub(crate) fn copy_from(self, old: Self) -> Result<(), Damaged> {
-        self.probe(Hash(0)).for_each(Bucket::clear);
+    /// Empties these `buckets` of a table that no reader has seen yet.
+    pub(crate) fn clear(self, buckets: Range<usize>) {
+        buckets.for_each(|nth| self.bucket(nth).clear());
+    }
+
+    /// Adds the hints in these `buckets` of a smaller table.
+    pub(crate) fn copy_from(self, old: Self, buckets: Range<usize>) -> Result<(), Damaged> {
         // Buckets are in the order of their hashes, so both tables are walked front to back.
-        for bucket in old.probe(Hash(0)) {
+        for bucket in buckets.map(|nth| old.bucket(nth)) {
             let Contents { slots, .. } = bucket.read()?;
             for slot in slots.into_iter().filter(|&slot| slot != 0) {
                 self.insert(Hint(slot))?;
@@ -160,7 +166,12 @@ impl<'a> Names<'a> {
     fn probe(self, hash: Hash) -> impl Iterator<Item = Bucket<'a>> {
         let home = self.home(hash);
         let order = (home..self.buckets.len()).chain(0..home);
-        order.map(move |nth| Bucket::new(&self.buckets[nth], self.salt.wrapping_add(nth as u64)))
+        order.map(move |nth| self.bucket(nth))
+    }
+
+    #[inline]
+    fn bucket(self, nth: usize) -> Bucket<'a> {
+        Bucket::new(&self.buckets[nth], self.salt.wrapping_add(nth as u64))
     }
 
     #[inline]

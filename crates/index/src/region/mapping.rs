@@ -2,7 +2,7 @@
 //!
 //! A mapping spans every address that a region can have, so it never moves as the file grows.
 //! Touching the part beyond the file's end would raise SIGBUS, so no slice reaches it: the writer
-//! allocates pages before the file's length covers them, and the file never shrinks.
+//! allocates pages before anything leads to them, and the file never shrinks.
 
 #![expect(unsafe_code, reason = "shared memory has to become a slice somewhere")]
 
@@ -11,6 +11,7 @@ mod sigbus;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -19,6 +20,8 @@ use super::os;
 use super::word::Word;
 
 const WORD_BYTES: usize = size_of::<Word>();
+
+const LARGEST_PAGE_BYTES: usize = 64 << 10;
 
 /// As many words as an address can count. Only address space is reserved for them.
 const MAX_WORDS: usize = u32::MAX as usize;
@@ -104,6 +107,11 @@ impl Mapping {
 
     /// Lengthens the file to `words`. A full file system is an error here, not a signal later.
     pub(crate) fn grow(&self, words: usize) -> io::Result<()> {
+        self.back(self.backed.load(Relaxed).min(words)..words)
+    }
+
+    /// The same, but only the words from `start` on get their pages.
+    pub(crate) fn back(&self, Range { start, end: words }: Range<usize>) -> io::Result<()> {
         let Some(file) = &self.file else {
             let is_full = words > IN_PROCESS_WORDS;
             return if is_full { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) };
@@ -111,7 +119,8 @@ impl Mapping {
         if words > MAX_WORDS {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
-        let start = self.backed.load(Relaxed).min(words) * WORD_BYTES;
+        // Advice is taken only for whole pages.
+        let start = start * WORD_BYTES / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
         os::allocate(file, &self.map, start, words * WORD_BYTES - start)?;
         self.backed.fetch_max(words, Relaxed);
         Ok(())

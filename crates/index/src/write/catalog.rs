@@ -1,26 +1,33 @@
 //! Maintains one name space's 2 tables: names to ids, and ids to records.
 //!
-//! A table grows by being copied while readers use the old one, which is then swapped out with
+//! A table [grows](super::growth) by being copied while readers use the old one, which is then swapped out with
 //! one store and retired like any record. Checks never wait for that.
 
 use std::collections::HashMap;
 
 use super::Batch;
+use super::growth::Growth;
 use crate::error::Damaged;
 use crate::layout::bucket::{BUCKET_SLOTS, BUCKET_WORDS};
 use crate::layout::heads::Heads;
 use crate::layout::names::{Hint, Names};
 use crate::layout::tables::Extent;
-use crate::region::Region;
 use crate::region::header::Header;
-use crate::{Space, WriteError};
+use crate::region::{Address, Region};
+use crate::{Id, Space, WriteError};
 
-/// The table of names grows when it is this full, to a size at which it is the second figure full.
+/// The table of names begins to grow when it is this full, to a size at which it is the second
+/// figure full.
 const MAX_LOAD_PERCENT: usize = 75;
 const GROWN_LOAD_PERCENT: usize = 50;
 
-/// Tables with fewer ids than this are copied within a millisecond or two.
-const QUICK_TO_COPY: u32 = 1 << 15;
+/// The words that each new name then pays for. The old table gets no more than 80% full.
+const WORDS_PER_HINT: usize = 64;
+
+/// The table of heads begins to grow when less than this fraction of it is left, and each new id then
+/// pays for so many words.
+const SPARE_HEADS_DIVISOR: u32 = 16;
+const WORDS_PER_ID: usize = 24;
 
 /// Chance alone hardly ever makes a hint pass more buckets. One name that takes id after id under a
 /// pin does, and removing those hints would in the end hold the writer up. So the pin pays for them.
@@ -36,6 +43,9 @@ pub(crate) struct Catalog {
     names: Extent,
     /// What was allocated for `names`, which starts on a cache line within it.
     names_allocation: Extent,
+    growing_heads: Option<Growth>,
+    /// Its work is to clear the new table, and then to copy the old.
+    growing_names: Option<Growth>,
     hints: usize,
     /// How often a hint that is in the table has been added again, as when a name comes and goes.
     repeats: HashMap<Hint, usize>,
@@ -52,6 +62,8 @@ impl Catalog {
             id_limit: 0,
             names: none,
             names_allocation: none,
+            growing_heads: None,
+            growing_names: None,
             hints: 0,
             repeats: HashMap::new(),
         }
@@ -61,28 +73,56 @@ impl Catalog {
         self.id_limit
     }
 
-    /// Whether this many new names could make a large table grow. Ids are given out densely.
-    pub(super) fn is_about_to_grow(&self, names: usize) -> bool {
-        let out_of_heads = self.id_limit as usize + names > self.heads.words as usize;
-        self.id_limit >= QUICK_TO_COPY && (out_of_heads || self.hints + names > self.most_hints())
-    }
-
     /// The table of heads, with room for every id below `id_limit`.
     pub(crate) fn heads<'a>(
         &mut self,
         batch: &mut Batch<'a>,
         id_limit: u32,
     ) -> Result<Heads<'a>, WriteError> {
-        let region = batch.region;
-        if id_limit > self.heads.words {
-            let grown = batch.heap.allocate(region, (id_limit + id_limit / 4) as usize)?;
-            Heads::at(region, self.space, grown)?
-                .copy_from(Heads::at(region, self.space, self.heads)?)?;
-            grown.publish(region.header()?.heads(self.space));
-            batch.garbage.retire(std::mem::replace(&mut self.heads, grown));
-        }
+        let new_ids = id_limit.saturating_sub(self.id_limit) as usize;
         self.id_limit = self.id_limit.max(id_limit);
-        Ok(Heads::at(region, self.space, self.heads)?)
+        while self.id_limit > self.heads.words - self.heads.words / SPARE_HEADS_DIVISOR {
+            let is_full = self.id_limit > self.heads.words;
+            self.grow_heads(batch, if is_full { usize::MAX } else { new_ids * WORDS_PER_ID })?;
+            if !is_full {
+                break;
+            }
+        }
+        Ok(Heads::at(batch.region, self.space, self.heads)?)
+    }
+
+    /// Makes the record at `at` the newest of `id`, in the [`heads`](Self::heads) of this batch.
+    pub(super) fn publish(
+        &self,
+        region: &Region,
+        heads: Heads,
+        id: Id,
+        at: Address,
+    ) -> Result<(), Damaged> {
+        heads.publish(id, at);
+        if let Some(growth) = self.growing_heads.as_ref().filter(|it| (id.0 as usize) < it.done) {
+            Heads::at(region, self.space, growth.allocation)?.publish(id, at);
+        }
+        Ok(())
+    }
+
+    fn grow_heads(&mut self, batch: &mut Batch, words: usize) -> Result<(), WriteError> {
+        let region = batch.region;
+        let mut growth = match self.growing_heads.take() {
+            Some(growth) => growth,
+            None => Growth::begin(batch, (self.id_limit + self.id_limit / 4) as usize)?,
+        };
+        let grown = growth.allocation;
+        let part = growth.advance(batch, words, grown.words as usize)?;
+        Heads::at(region, self.space, grown)?
+            .copy_from(Heads::at(region, self.space, self.heads)?, part)?;
+        if growth.done < grown.words as usize {
+            self.growing_heads = Some(growth);
+            return Ok(());
+        }
+        grown.publish(region.header()?.heads(self.space));
+        batch.garbage.retire(std::mem::replace(&mut self.heads, grown));
+        Ok(())
     }
 
     pub(crate) fn add_hints(
@@ -91,23 +131,36 @@ impl Catalog {
         hints: &[Hint],
     ) -> Result<(), WriteError> {
         self.hints += hints.len();
-        if self.hints > self.most_hints() {
-            self.grow_names(batch)?;
+        if self.growing_names.is_some() {
+            self.grow_names(batch, hints.len())?;
+        }
+        if self.growing_names.is_none() && self.hints > self.most_hints() {
+            self.grow_names(batch, hints.len())?;
         }
         let names = Names::at(batch.region, self.space, self.names)?;
         for (nth, &hint) in hints.iter().enumerate() {
             if let Some(ahead) = hints.get(nth + 2 * LOOKAHEAD) {
                 names.prefetch(batch.region, ahead.hash());
             }
-            if names.contains(hint) {
+            if names.bucket_of(hint).is_some() {
                 self.hints -= 1;
                 *self.repeats.entry(hint).or_default() += 1;
             } else {
                 let passed = names.insert(hint)?;
                 batch.garbage.crowded_words += passed.saturating_sub(USUAL_PASSES) * BUCKET_WORDS;
+                self.copy_with(batch.region, hint)?.map(|copy| copy.insert(hint)).transpose()?;
             }
         }
         Ok(())
+    }
+
+    /// The growing table of names, if it has been given the bucket in which the old one has `hint`.
+    fn copy_with<'a>(&self, region: &'a Region, hint: Hint) -> Result<Option<Names<'a>>, Damaged> {
+        let Some(growth) = &self.growing_names else { return Ok(None) };
+        let extent = aligned(growth.allocation);
+        let copied = growth.done.saturating_sub(extent.words as usize) / BUCKET_WORDS;
+        let bucket = Names::at(region, self.space, self.names)?.bucket_of(hint).ok_or(Damaged)?;
+        (bucket < copied).then(|| Names::at(region, self.space, extent)).transpose()
     }
 
     pub(super) fn prefetch_hint(&self, region: &Region, hint: Hint) -> Result<(), Damaged> {
@@ -121,6 +174,7 @@ impl Catalog {
             return Ok(());
         }
         self.hints -= 1;
+        self.copy_with(region, hint)?.map_or(Ok(()), |copy| copy.remove(hint))?;
         Names::at(region, self.space, self.names)?.remove(hint)
     }
 
@@ -128,17 +182,36 @@ impl Catalog {
         self.names.words as usize / BUCKET_WORDS * BUCKET_SLOTS * MAX_LOAD_PERCENT / 100
     }
 
-    fn grow_names(&mut self, batch: &mut Batch) -> Result<(), WriteError> {
+    /// Does the part of the work that so many `new_hints` pay for.
+    fn grow_names(&mut self, batch: &mut Batch, new_hints: usize) -> Result<(), WriteError> {
         let region = batch.region;
-        let words = (self.hints * 100).div_ceil(GROWN_LOAD_PERCENT * BUCKET_SLOTS) * BUCKET_WORDS;
-        let allocation = batch.heap.allocate(region, words + BUCKET_WORDS)?;
-        let at = allocation.at.next_multiple_of(BUCKET_WORDS as u32);
-        let extent = Extent { at, words: words as u32 };
-        Names::at(region, self.space, extent)?
-            .copy_from(Names::at(region, self.space, self.names)?)?;
+        let buckets = (self.hints * 100).div_ceil(GROWN_LOAD_PERCENT * BUCKET_SLOTS);
+        let mut growth = match self.growing_names.take() {
+            Some(growth) => growth,
+            None => Growth::begin(batch, (buckets + 1) * BUCKET_WORDS)?,
+        };
+        let extent = aligned(growth.allocation);
+        let total = (extent.words + self.names.words) as usize;
+        let part = growth.advance(batch, new_hints * WORDS_PER_HINT, total)?;
+        let [first, end, cleared] =
+            [part.start, part.end, extent.words as usize].map(|it| it / BUCKET_WORDS);
+        let grown = Names::at(region, self.space, extent)?;
+        grown.clear(first..end.min(cleared));
+        let old = Names::at(region, self.space, self.names)?;
+        grown.copy_from(old, first.saturating_sub(cleared)..end.saturating_sub(cleared))?;
+        if growth.done < total {
+            self.growing_names = Some(growth);
+            return Ok(());
+        }
         extent.publish(region.header()?.names(self.space));
         self.names = extent;
-        batch.garbage.retire(std::mem::replace(&mut self.names_allocation, allocation));
+        batch.garbage.retire(std::mem::replace(&mut self.names_allocation, growth.allocation));
         Ok(())
     }
+}
+
+/// The table of names in an `allocation`, which has one bucket to spare.
+fn aligned(allocation: Extent) -> Extent {
+    let bucket = BUCKET_WORDS as u32;
+    Extent { at: allocation.at.next_multiple_of(bucket), words: allocation.words - bucket }
 }

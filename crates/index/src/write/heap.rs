@@ -90,6 +90,22 @@ impl Heap {
         }
     }
 
+    /// Takes `words` beyond the region's end, and gives them no pages. Each must be
+    /// [backed](Region::back) before it is touched.
+    pub(super) fn reserve(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
+        if self.words() == 0 {
+            self.grow(region, HEADER_WORDS)?;
+        }
+        let at = self.words();
+        let end = (at + words).next_multiple_of(MIN_GROWTH_WORDS);
+        // This lengthens the file. The words that are left over are anybody's.
+        region.back(at + words - 1..end)?;
+        self.used.grow(end);
+        self.used.flip(at..at + words);
+        self.allocated += words;
+        Ok(Extent { at: at as Address, words: words as u32 })
+    }
+
     /// Gives back words that no reader at or after the horizon can reach.
     pub(super) fn free(&mut self, Extent { at, words }: Extent) {
         self.used.flip(at as usize..at as usize + words as usize);

@@ -85,7 +85,7 @@ impl<'b> Rewriter<'_, 'b, '_> {
         let hint = self.write_name(id, previous, old_name, new_name);
         self.write_sets(old_sets, changes)?;
         let at = self.batch.heap.put(region, Kind::Record(space, id), self.body)?;
-        heads.publish(id, at);
+        self.catalog.publish(region, heads, id, at)?;
         Ok(hint)
     }
 

@@ -1,5 +1,6 @@
 //! A region's size follows the state that it holds, not the history that led there.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use inforce_index::{Delta, Edge, Id, Space, Writer};
@@ -18,29 +19,36 @@ fn a_small_state_takes_a_small_region() {
     assert!(writer.bytes() <= 32 << 10, "{} bytes", writer.bytes());
 }
 
-/// A cache applies quick deltas on the thread that renews its leases.
+/// A cache applies small deltas on the thread that renews its leases. The pages that a delta takes
+/// stand for its time, which would depend on the machine.
 #[test]
-fn a_small_delta_is_quick_unless_it_might_make_a_large_table_grow() {
+fn a_large_table_grows_a_little_with_each_delta_and_loses_no_name() {
     const NAMES_A_DELTA: u32 = 10;
     let mut writer = open_writer(None);
-    let mut slow = 0;
+    let reader = writer.reader();
+    let taken = || reader.file().unwrap().metadata().unwrap().blocks() * 512;
     let mut growths = 0;
     for first in (0..600_000).step_by(NAMES_A_DELTA as usize) {
         let mut delta = Delta::default();
         for id in first..first + NAMES_A_DELTA {
             delta.set_name(Space::Subject, Id(id), Some(&id.to_string()));
         }
-        let quick = writer.is_quick(&delta.encode());
-        let before = writer.bytes();
+        // So old records and hints change too, on both sides of what has been copied.
+        delta.set_name(Space::Subject, Id(first / 2), Some(&format!("new-{}", first / 2)));
+        assert!(writer.is_quick(&delta.encode()));
+        let before = [writer.bytes(), taken()];
         apply(&mut writer, &delta);
+        assert!(taken() - before[1] <= 3 << 19, "a table grew at once, at {first} names");
         // Only a new table makes a region grow by more than a small step.
-        if first >= 100_000 && writer.bytes() > before + before / 16 {
-            assert!(!quick, "a table grew at {first} names");
-            growths += 1;
-        }
-        slow += usize::from(!quick);
+        growths += usize::from(first >= 100_000 && writer.bytes() > before[0] + before[0] / 16);
     }
-    assert!(growths >= 5 && slow < 300, "{growths} growths, {slow} slow deltas");
+    assert!(growths >= 5, "{growths} growths");
+    for id in 0..600_000 {
+        let names =
+            [id.to_string(), format!("new-{id}")].map(|it| writer.view().id(Space::Subject, &it));
+        let is_renamed = id < 300_000 && id % 5 == 0;
+        assert_eq!(names, [!is_renamed, is_renamed].map(|it| it.then_some(Id(id))));
+    }
 }
 
 /// Replaces `count` subjects with new ones, whose names and grants are of any size.
