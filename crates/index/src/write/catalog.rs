@@ -26,8 +26,8 @@ const WORDS_PER_HINT: usize = 64;
 
 /// The table of heads begins to grow when less than this fraction of it is left, and each new id then
 /// pays for so many words.
-const SPARE_HEADS_DIVISOR: u32 = 16;
-const WORDS_PER_ID: usize = 24;
+const SPARE_HEADS_DIVISOR: u32 = 48;
+const WORDS_PER_ID: usize = 64;
 
 /// Chance alone hardly ever makes a hint pass more buckets. One name that takes id after id under a
 /// pin does, and removing those hints would in the end hold the writer up. So the pin pays for them.
