@@ -117,12 +117,14 @@ async fn an_agent_answers_on_several_threads() {
     let cluster = Cluster::start(1).await;
     let server = cluster.server(0);
     let check = json!({"subject": "ana", "action": "read", "resource": "ward/4"});
-    let batch = json!({"checks": Value::from_iter(std::iter::repeat_n(check, 1_000))});
+    // A long body would be parsed on a thread of the same name.
+    let batch = json!({"checks": Value::from_iter(std::iter::repeat_n(check, 50))});
     let busy_threads = || {
         let tasks = std::fs::read_dir(format!("/proc/{}/task", server.pid().unwrap())).unwrap();
         let stats = tasks.flat_map(|it| std::fs::read_to_string(it.unwrap().path().join("stat")));
-        // The 14th field is a thread's time in user mode, in ticks.
-        let has_worked = |stat: &String| stat.split(' ').nth(13).is_some_and(|it| it != "0");
+        // The 14th field is a thread's time in user mode, in ticks. Those that only admit a caller
+        // have the same name, but use far fewer.
+        let has_worked = |stat: &String| stat.split(' ').nth(13).is_some_and(|it| it.len() > 1);
         BTreeSet::from_iter(stats.filter(|it| it.contains("(http)")).filter(has_worked)).len()
     };
     let ask = || {
