@@ -1,0 +1,49 @@
+# Reads leave the log
+
+**Decision.** A question to a node asks the leader for a read index, pins the state, and waits until that position is in force. A long list keeps its sorted candidates from page to page.
+
+**Status: stands.** A short question and a list of grants are about at their targets of 0.5 ms and 1 s on a busy machine. A list in a store takes twice its target.
+
+In 0.1 every question was an entry, and waited for every cache. These are runs of `inforce-lab bench reads` on a shared machine of 32 cores, at a load of 55 to 250, which moves the figures by a factor of 2 or more.
+They are not alternated, and 0.1 had the higher load. Each row shows one change.
+
+| change | measure | 0.1 | now |
+| --- | --- | --- | --- |
+| read index | a short question to the leader; to a follower | 4.8; 4.7 ms | 0.51; 0.61 ms |
+| the same | questions a second, from 64 clients | 2,700 | 14,700 |
+| a lane for slow questions | a short one beside two slow ones | 36 ms | 1.0 ms |
+| kept candidates | all 500,000 holders by grants; in a store | 8.7; 28 s | 1.07; 2.2 s |
+| stores in the audit trail's filters | ReadChanges of a small store beside 2.5 million tuples | 1.8 s | 22 ms |
+| kept segments | the same again | 1.8 s | 6.8 ms |
+| reading ahead | 500 pages of ReadChanges of the large store | 42 s | 0.8 s |
+| an agent's threads | batches of 100 checks a second | 6,200 | 43,900 |
+
+`bench models` shows one more. With 10 million grants, a check in a call of 100 takes 0.38 to 0.54 µs now that the call fetches ahead, against 1.03 to 1.12 µs alone. In 0.1 the two were within 15%.
+Under the hospital's model no gain showed. A backup now fetches 4 audit segments at once, which was not timed.
+
+## The read index
+
+A leader's lease would save one round trip, but a paused leader would answer from before its successor's writes. The floor without it is 2 round trips at the leader and 3 at a follower, or about 0.25 and 0.35 ms here.
+Readers share a read index and a pin, so the leader and the state's lock each deal with one at a time. The reverse index is waited for outside that lock. A backlog of up to 256 edges is still applied under it.
+
+## Long lists
+
+| option | verdict |
+| --- | --- |
+| Page by id | Not built. Rows are promised in byte order. |
+| Stream one pinned list | Not built. Today's clients would stay quadratic. |
+| Keep the pin between pages | Not built. A later page could show access that has been revoked, and the pin holds memory. |
+| Keep candidates under the cursor's text | Not built. Two clients can have the same cursor, and the later one would miss a row from before it began. |
+| **Keep candidates, and put a position in the cursor** | Chosen. Each page still decides its rows at its own position. |
+
+What is left is flat in a profile: deciding each row, and 6 names of JSON. In a store, the walk and the model's evaluation double that.
+AuthZEN's searches still look at the whole list for each page, and a store's walk still gives up at a million steps.
+
+## Slow questions
+
+No question can be told to be slow beforehand, and more threads alone only raise the number that it takes to stall the rest. So one that has run for 10 ms moves to a second lane.
+
+## ReadChanges
+
+Starting at the store's creation time was rejected, since leaders' clocks differ and an entry could be missed. Segments of 0.1 have no stores in their filters, and are still read.
+The first search of a sealed segment pays for decompressing and verifying all of it, which is why it misses 10 ms.
