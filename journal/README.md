@@ -59,6 +59,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Disk repair](disk-repair.md) | Every start repairs the disk from the other nodes before Raft runs. | stands |
 | [Starting without an operator](unattended-recovery.md) | A node can finish its repair while another node is absent. | stands |
 | [Starting after a power cut](starting.md) | A node grants no lease until its state is loaded, so the loading was made quicker. | stands |
+| [Snapshots and idempotency keys](snapshots-and-keys.md) | A rush puts snapshots off, a node that is catching up keeps its entries, and old keys live in files. | stands |
+| [Reads leave the log](reads.md) | A question uses a read index, and a long list keeps its candidates from page to page. | stands |
 | [The archive](archive.md) | Committed entries are copied off the nodes, and a restore keeps servers refusing until they are released. | stands |
 | [Founding records](founding-records.md) | A cache answers only from the one history that no record replaces, and replaced nodes retire. | stands |
 | [Poison entries](poison-entries.md) | An entry that crashes every node is skipped by founding the cluster anew. | stands |

@@ -2,28 +2,28 @@
 
 **Decision.** A question to a node asks the leader for a read index, pins the state, and waits until that position is in force. A long list keeps its sorted candidates from page to page.
 
-**Status: stands.** A short question and a list of grants are about at their targets of 0.5 ms and 1 s on a busy machine. A list in a store takes twice its target.
+**Status: stands.** A short question and a list of grants met their targets of 0.5 ms and 1 s in the better of two runs on a busy machine. A list in a store, and a first ReadChanges, missed theirs.
 
 In 0.1 every question was an entry, and waited for every cache. These are runs of `inforce-lab bench reads` on a shared machine of 32 cores, at a load of 55 to 250, which moves the figures by a factor of 2 or more.
-They are not alternated, and 0.1 had the higher load. Each row shows one change.
+They are not alternated, and 0.1 had the higher load. Each row shows one change. The second run of the new code also fetches a store's rows ahead.
 
-| change | measure | 0.1 | now |
+| change | measure | 0.1 | now, in two runs |
 | --- | --- | --- | --- |
-| read index | a short question to the leader; to a follower | 4.8; 4.7 ms | 0.51; 0.61 ms |
-| the same | questions a second, from 64 clients | 2,700 | 14,700 |
-| a lane for slow questions | a short one beside two slow ones | 36 ms | 1.0 ms |
-| kept candidates | all 500,000 holders by grants; in a store | 8.7; 28 s | 1.07; 2.2 s |
-| stores in the audit trail's filters | ReadChanges of a small store beside 2.5 million tuples | 1.8 s | 22 ms |
-| kept segments | the same again | 1.8 s | 6.8 ms |
-| reading ahead | 500 pages of ReadChanges of the large store | 42 s | 0.8 s |
-| an agent's threads | batches of 100 checks a second | 6,200 | 43,900 |
+| read index | a short question to the leader; to a follower | 4.8; 4.7 ms | 0.51 and 0.30; 0.61 and 0.41 ms |
+| the same | questions a second, from 64 clients | 2,700 | 14,700 and 16,500 |
+| a lane for slow questions | a short one beside two slow ones | 36 ms | 1.0 and 0.57 ms |
+| kept candidates | all 500,000 holders by grants; in a store | 8.7; 28 s | 1.07 and 0.84; 2.2 and 1.4 s |
+| stores in the audit trail's filters | ReadChanges of a small store beside 2.5 million tuples | 1.8 s | 22 and 23 ms |
+| kept segments | the same again | 1.8 s | 6.8 and 2.8 ms |
+| reading ahead | 500 pages of ReadChanges of the large store | 42 s | 0.8 and 0.5 s |
+| an agent's threads | batches of 100 checks a second | 6,200 | 43,900 and 21,600 |
 
 `bench models` shows one more. With 10 million grants, a check in a call of 100 takes 0.38 to 0.54 µs now that the call fetches ahead, against 1.03 to 1.12 µs alone. In 0.1 the two were within 15%.
 Under the hospital's model no gain showed. A backup now fetches 4 audit segments at once, which was not timed.
 
 ## The read index
 
-A leader's lease would save one round trip, but a paused leader would answer from before its successor's writes. The floor without it is 2 round trips at the leader and 3 at a follower, or about 0.25 and 0.35 ms here.
+A leader's lease would save one round trip, but a paused leader would answer from before its successor's writes. The floor without it is 2 round trips at the leader and 3 at a follower, or about 0.22 and 0.33 ms here.
 Readers share a read index and a pin, so the leader and the state's lock each deal with one at a time. The reverse index is waited for outside that lock. A backlog of up to 256 edges is still applied under it.
 
 ## Long lists

@@ -58,9 +58,9 @@ The table alone, on real files and with a simulated clock. The CPU time includes
 | 5,000 a second, never sealed, after 20 minutes | 291 MB | | 1.4 µs |
 | 5,000 a second, after 20 minutes | 40 MB | 0.26 GB | 0.5 µs |
 | after 80 and after 140 minutes | 96 and 97 MB | 0.84 and 0.86 GB, in 23 to 25 files | 1.1 and 1.2 µs |
-| 80,000 a second, after 15 minutes | 278 MB | 3.1 GB | 0.9 µs |
+| 80,000 a second, after 20 minutes | 353 MB | 4.1 GB | 0.9 µs |
 
-Sealing adds 0.2 to 0.35 µs on a snapshot's thread, and writes each key 2 to 2.6 times. A whole hour at 80,000 a second should take about 1.1 GB of memory and 14 to 16 GB of disk.
+Sealing adds 0.2 to 0.35 µs on a snapshot's thread, and writes each key 2 to 2.6 times. A whole hour at 80,000 a second should take about 1.2 GB of memory and 14 to 16 GB of disk.
 A start verifies all these files, so after such an hour it reads that much more.
 
 ## At 300 million facts

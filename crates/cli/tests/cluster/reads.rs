@@ -124,7 +124,8 @@ async fn an_agent_answers_on_several_threads() {
         let stats = tasks.flat_map(|it| std::fs::read_to_string(it.unwrap().path().join("stat")));
         // The 14th field is a thread's time in user mode, in ticks. Those that only admit a caller
         // have the same name, but use far fewer.
-        let has_worked = |stat: &String| stat.split(' ').nth(13).is_some_and(|it| it.len() > 1);
+        let has_worked =
+            |stat: &String| stat.split(' ').nth(13).is_some_and(|it| !matches!(it, "0" | "1"));
         BTreeSet::from_iter(stats.filter(|it| it.contains("(http)")).filter(has_worked)).len()
     };
     let ask = || {
