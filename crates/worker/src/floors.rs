@@ -13,7 +13,7 @@ use crate::error::Refusal;
 const MAX_ORIGINS: usize = 16;
 
 /// K4: a cache with a lease has all that its nodes had applied [`MAX_LEASE`] ago (N2). The rest is
-/// slack for clocks, and for nodes that apply an entry later than the neighbour's feeder did.
+/// slack for clocks, and for nodes that apply an entry later than the neighbour's relay did.
 const LONGEST_HONEST_LAG: Duration = MAX_LEASE.saturating_add(Duration::from_millis(500));
 
 /// A floor for each origin, since positions of different origins are not comparable (H1).
