@@ -88,7 +88,6 @@ struct Stay {
     /// Until then a transfer excuses late grants.
     flowing_until: Moment,
     followed_at: Moment,
-
     was_empty: bool,
     asked_round: u64,
     /// The oldest round that it was asked to confirm and has not, and since when it has sent no lease.
@@ -322,8 +321,11 @@ impl Homes {
         self.review_site(now);
         let home = self.stay.as_ref().map(|stay| stay.contact);
         let best = self.best(now, cache, is_overdue || has_stalled);
-        let is_busy = self.stay.as_ref().is_some_and(|stay| now < stay.flowing_until)
-            && self.home().is_some_and(|home| home.is_well(now) && now >= home.compacted_until);
+        // Each move gives up the answer that is on its way, which may take the relay a whole cycle.
+        let is_busy = self.stay.as_ref().zip(self.home()).is_some_and(|(stay, home)| {
+            let is_at_work = now < stay.flowing_until.max(stay.since + 2 * home.cycle);
+            is_at_work && home.is_well(now) && now >= home.compacted_until
+        });
         if is_overdue || has_stalled || best != home && !is_busy {
             self.move_to(now, best, has_stalled || best != home);
         }
@@ -400,7 +402,6 @@ impl Homes {
             fed_at: now,
             flowing_until: Moment::ZERO,
             followed_at: now,
-
             was_empty: false,
             asked_round: 0,
             confirming: None,

@@ -132,11 +132,14 @@ impl<M: Model> World<M> {
 
     /// It is paused over and over, for any time. No pause costs more than one short lease.
     fn flapping_cache(&mut self, culprit: ServerId, lease: Duration) -> Outcome {
+        // A relay allows twice what the median server asks for, which a fixed lease may make long.
+        let is_any_fixed = self.servers.iter().any(|server| server.host.lease.is_some());
+        let longest = if is_any_fixed { 2 * LONGEST_LEASE } else { LONGEST_LEASE };
         for _ in 0..12 {
             let pause = self.env.dice.spell(lease * 3 / 2 + ms(400));
             self.pause(culprit, pause);
             let good_spell = self.env.dice.spell(ms(1_000));
-            self.watch(&[culprit], pause + good_spell, lease + LONGEST_LEASE * 5 / 4)?;
+            self.watch(&[culprit], pause + good_spell, lease + longest * 5 / 4)?;
         }
         Ok(Some(Count::FlappingCachesWaitedOut))
     }
