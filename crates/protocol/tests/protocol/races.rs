@@ -139,6 +139,20 @@ fn a_relay_passes_on_the_floor_of_the_leases_that_it_grants_from() {
     }
 }
 
+/// N2: the write came into force while the relay had no lease.
+#[test]
+fn a_relay_that_comes_back_gets_the_floor_that_the_nodes_have_vouched_for() {
+    let (mut world, relay) = behind_one_relay(3, true, Settings::default());
+    world.freeze([At::Relay(relay)]);
+    world.write();
+    world.hold(|_, _, it| it.is_range());
+    world.release_member(At::Relay(relay));
+    for _ in 0..500 {
+        world.run(ms(1));
+        assert_eq!(world.check(0), None);
+    }
+}
+
 /// T2.
 #[test]
 fn a_cache_that_arrives_late_gets_the_floor_that_the_relay_has_reported() {
@@ -202,6 +216,24 @@ fn a_relay_leaves_only_once_its_leases_have_ended_and_grants_none_meanwhile() {
         assert_eq!(world.check(0), None);
         assert!(world.write() <= ms(1));
     }
+}
+
+/// T6: the cache has not heard that the relay is leaving.
+#[test]
+fn a_cache_that_goes_on_asking_does_not_keep_a_relay_from_leaving() {
+    let (mut world, relay) = behind_one_relay(3, true, Settings::default());
+    world.tell_relay(relay, |upstream, now| upstream.leave(now));
+    world.hold(|_, to, _| to == CACHE);
+    for _ in 0..100 {
+        for (_, _, message) in &mut world.held {
+            if let Message::FromRelay(FromRelay::Grant(grant)) = message {
+                grant.readiness = inforce_protocol::Readiness::Ready;
+            }
+        }
+        deliver_held(&mut world, |_, to, _| to == CACHE);
+        world.run(ms(50));
+    }
+    assert!(world.relays[relay].has_left);
 }
 
 /// The raw clock stops while the machine sleeps, and the other does not.
@@ -281,6 +313,28 @@ fn a_reverted_relay_has_a_record_of_every_lease_that_its_nonces_back() {
     world.held.clear();
     world.hold(move |from, to, it| [from, to].contains(&CACHE) || to == here && is_grant(it));
     assert!(world.write() >= ms(100));
+}
+
+/// T10: the run that is undone began rounds with the same numbers.
+#[test]
+fn a_reverted_relay_takes_no_reply_to_a_round_that_it_has_forgotten() {
+    let (mut world, relay) = behind_one_relay(3, false, Settings::default());
+    let here = At::Relay(relay);
+    let image = world.relays[relay].clone();
+    let taken = world.now;
+    world.hold(move |_, to, it| to == here && is_grant(it));
+    world.run(ms(300));
+    let replies = std::mem::take(&mut world.held);
+    world.hold(move |from, to, _| [from, to].contains(&here));
+    world.write();
+    world.run(ms(600));
+    revert(&mut world, relay, &image, taken);
+    world.hold(move |from, to, _| to == here && from != CACHE);
+    for _ in 0..300 {
+        world.run(ms(1));
+        replies.iter().for_each(|(from, to, it)| world.deliver(*from, *to, it.clone()));
+        assert_eq!(world.check(0), None);
+    }
 }
 
 /// T11: in the run that is undone it grants, and in the other it reports.
