@@ -26,6 +26,7 @@ const OWN_WINDOW_BYTES: usize = 32 << 20;
 /// A node that is silent for this long is passed over for the next.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Each fetch costs the nodes handshakes, and a cache may name any position.
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Past {
@@ -132,16 +133,15 @@ pub(crate) async fn keep_fetching(relay: Arc<Relay>) -> Infallible {
             Some((kept.origin, from..kept.window.start())).filter(|(_, gap)| !gap.is_empty())
         });
         let Some((origin, gap)) = gap else { continue };
-        let Some(fetched) = fetch_from_any(&relay, origin, &gap).await else {
-            sleep(FETCH_AGAIN_AFTER).await;
-            continue;
-        };
-        if let Some(kept) = past.kept.lock().as_mut().filter(|_| past.epoch() == epoch) {
+        if let Some(fetched) = fetch_from_any(&relay, origin, &gap).await
+            && let Some(kept) = past.kept.lock().as_mut().filter(|_| past.epoch() == epoch)
+        {
             match fetched {
                 Ok(earlier) if earlier.start() == gap.start => kept.window.prepend(earlier),
                 _ => kept.compacted = Some(gap.start),
             }
         }
+        sleep(FETCH_AGAIN_AFTER).await;
     }
 }
 
