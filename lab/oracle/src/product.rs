@@ -244,17 +244,17 @@ impl Product {
         }
     }
 
-    /// A reader of the cache, whose clock has come to the node's.
-    fn reader_now(&self) -> Reader {
+    /// A reader of the cache, whose clock has come to `now_ms`.
+    fn reader_at(&self, now_ms: u64) -> Reader {
         let gate = self.cache.gate();
         gate.set_deadline(boottime() + Duration::from_secs(3_600));
-        gate.set_overdue(WallTime::showing(self.node.machine.now_ms, boottime()));
+        gate.set_overdue(WallTime::showing(now_ms, boottime()));
         self.cache.reader()
     }
 
     /// Asks the cache at the node's time, when no expiry has been committed yet.
     pub(crate) fn check_overdue(&self, checks: impl Iterator<Item = Check>) -> Vec<Overdue> {
-        let reader = self.reader_now();
+        let reader = self.reader_at(self.node.machine.now_ms);
         let ask = |check, context| {
             let answer = match self.read_from(&reader, check, context) {
                 Ok(allowed) => Some(Ok(allowed)),

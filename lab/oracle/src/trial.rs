@@ -134,7 +134,7 @@ impl Trial {
             Step::OffboardAndBury(name, new) => self.offboard_and_bury(name, new, &mut next)?,
             Step::Wait => {
                 overdue.0 = self.product.check_overdue(world.checks());
-                overdue.1.extend(world.checks().step_by(3).map(|it| self.product.plan(it)));
+                overdue.1.extend(world.checks().step_by(3).map(|it| self.product.plan_overdue(it)));
                 true
             }
             Step::Restart => self.product.restart().map(|()| true)?,

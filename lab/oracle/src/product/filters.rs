@@ -1,7 +1,7 @@
 //! The filters that a worker plans from the cache.
 
 use inforce_index::relate::{Scope, Unanswerable};
-use inforce_index::{Began, FilterQuestion, ReadError};
+use inforce_index::{Began, FilterQuestion, ReadError, Reader};
 use inforce_model::filter::{Columns, Filter};
 
 use super::Product;
@@ -14,10 +14,19 @@ pub(crate) struct Planned {
 }
 
 impl Product {
-    /// Plans at the node's time, whether or not the cache has the expiries up to then. A row of
-    /// grants has its resource's whole name as its id.
+    /// Plans from the cache as it is. A reader's clock runs in real time, so it starts before
+    /// every expiry, and none falls due however long this takes.
     pub(crate) fn plan(&self, check: Check) -> Planned {
-        let reader = self.reader_now();
+        self.plan_from(&self.reader_at(0), check)
+    }
+
+    /// Plans at the node's time, when no expiry has been committed yet.
+    pub(crate) fn plan_overdue(&self, check: Check) -> Planned {
+        self.plan_from(&self.reader_at(self.node.machine.now_ms), check)
+    }
+
+    /// A row of grants has its resource's whole name as its id.
+    fn plan_from(&self, reader: &Reader, check: Check) -> Planned {
         let mut filter = Filter::Nothing;
         let mut ask = |[subject, action, kind]: [&str; 3], scope: Option<Scope<'_>>| {
             let question =
