@@ -92,6 +92,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Bound relations](bound-relations.md) | Only the directory changes a relation that is bound to it. | stands |
 | [Conditions](conditions.md) | Workers evaluate a tested subset of CEL, within a budget. | stands |
 | [Judging a model before it is written](model-diff.md) | A node lays the proposed model over a pin, and samples beyond a count of work. | stands |
+| [Filters and links](filters.md) | A server plans a condition for the application's own query, and a check brings the links that live in its rows. | stands |
 | [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
 | [Reading files](reading-files.md) | Text is decoded in one way, CSV that needs a guess is refused, and an export marks its end. | stands |
 | [Lists that cover stores](lists-cover-stores.md) | Lists of access cover every store, and name what they could not decide. | stands |
