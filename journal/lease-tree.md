@@ -36,7 +36,7 @@ The first plan gave every cache 30 ms. On shared hosts a fixed 25 ms had lapsed 
 
 - **A hostile server can delay every write by about 100 ms, for ever.** It need only stay within its lease. Suppression held it to an eighth of the time, but took 1,000 lines and kept refusing healthy servers. Revoke its certificate.
 - **A server that flaps costs one lease each time**, where its third fault used to be its last. But that lease is 25 ms, and not 100 or more.
-- **Nodes that are cut off from each other serve nobody through their own relays.** A cache that reached each directly used to go on. Only the flat path could keep that.
+- **Nodes that are cut off from each other serve nobody through their own relays.** A cache that reached each directly used to go on. That is [an open bug](bugs/split_nodes_serve_nobody.md).
 - **A fixed lease is at most 1.76 s**, which is what a relay can count of 2 s.
 
 ## Waits
@@ -66,3 +66,4 @@ The simulation found no stale answer. It, the timed tests and `verify` found the
 | A cache without a lease asked only for confirmations, so that a deaf one would collect none. | Those pass the pacer, and a bottleneck made checks wait for over 1 s. | It asks for leases. |
 | The first round trip after a thaw counted as distance. | One pause of 3 s lengthened the lease to 100 ms. | One sample replaces no other. |
 | A relay or cache gave up only when the last node said that its log was compacted. | If that node died or lagged instead, it waited for ever. | It looks again. |
+| A cache moved whenever another relay looked better. | Between two far relays without clocks, it moved faster than either could ask the nodes (seeds 148 and 1774). | A new home has two of its cycles to answer. |

@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 8 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 234 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 6 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 235 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -279,7 +279,8 @@ A promise about time or recovery was broken.
 | [One hostile server can keep healthy ones from loading or catching up](one_server_fills_a_nodes_link.md) | fixed |
 | [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | fixed |
 | [A new agent went back to other servers after one had spoilt its first download](spoilt_first_download_is_shared_again.md) | mended |
-| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | mended |
+| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
+| [Servers refuse while the nodes are cut off from each other](split_nodes_serve_nobody.md) | **open** |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |

@@ -1,6 +1,6 @@
 # A very distant server refuses for some seconds when its feeder freezes
 
-State: mended by [the lease tree](../lease-tree.md), which suppresses nobody and lets a check wait for a lease that has already ended. The three tests that were expected to fail now pass, in the protocol's `distance.rs`. A lone server among near ones still needs a relay or a longer lease beyond about 400 ms. The rest of this page is from before.
+State: open in part. Most of it was mended by [the lease tree](../lease-tree.md), which suppresses nobody and lets a check wait for a lease that has already ended. The three tests that were expected to fail now pass, in the protocol's `distance.rs`. A lone server among near ones still needs a relay or a longer lease beyond about 400 ms, which `known_issue_a_lone_cache_at_800_ms_refuses_when_its_relay_freezes` shows. The rest of this page is from before.
 
 **How it showed.** A server that was 400 ms from the nodes answered again 4.2 s after its feeder froze. Promise 16 says that the failure of a minority makes no healthy server refuse.
 

@@ -52,6 +52,13 @@ fn nor_does_it_refuse_when_its_relay_freezes() {
 }
 
 #[test]
+#[should_panic(expected = "a healthy server refuses")]
+fn known_issue_a_lone_cache_at_800_ms_refuses_when_its_relay_freezes() {
+    let lapse = lapse_after_a_freeze(|| one_far(800, 8, DEFAULT_LONGEST_LEASE), 0);
+    assert!(lapse < GRACE_PERIOD, "a healthy server refuses, after {lapse:?}");
+}
+
+#[test]
 fn its_checks_need_not_wait_if_the_operator_lets_every_write_wait_for_it() {
     let mut world = one_far(200, 8, MAX_LEASE);
     let wait = world.keep_writing(ms(10), ms(4_000));

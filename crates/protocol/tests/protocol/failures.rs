@@ -43,6 +43,33 @@ fn when_a_node_dies_with_its_relay_no_check_waits_and_writes_wait_once() {
     }
 }
 
+/// How long the leases of a cache with so many site `relays` lapse, while no node's machine hears another's.
+fn lapse_while_the_nodes_are_split(relays: usize) -> Duration {
+    let mut world = World::new(3);
+    let site = if relays > 0 { world.add_site(relays, ms(1)) } else { Vec::new() };
+    world.add_caches(1, &site);
+    world.settle();
+    let machine = |it| match it {
+        At::Node(node) | At::Relay(node) if node < 3 => Some(node),
+        _ => None,
+    };
+    world.hold(move |from, to, _| machine(from).zip(machine(to)).is_some_and(|(a, b)| a != b));
+    world.run(ms(3_000));
+    world.longest_lapse([0])
+}
+
+#[test]
+fn a_sites_servers_answer_while_the_nodes_are_cut_off_from_each_other() {
+    assert_eq!(lapse_while_the_nodes_are_split(2), Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "a healthy server refuses")]
+fn known_issue_other_servers_refuse_while_the_nodes_are_cut_off_from_each_other() {
+    let lapse = lapse_while_the_nodes_are_split(0);
+    assert!(lapse < inforce_protocol::GRACE_PERIOD, "a healthy server refuses, after {lapse:?}");
+}
+
 #[test]
 fn a_relay_that_is_cut_off_from_the_nodes_loses_its_caches_before_any_lease_lapses() {
     for settings in [Settings::default(), fixed(ms(500))] {
