@@ -38,6 +38,10 @@ const GRACE_WORDS: usize = 1 << 14;
 const YOUNG_WORDS: usize = 1 << 20;
 const YOUNG_ONE_IN: usize = 16;
 
+/// A batch frees so many blocks and hints, and twice as many as the last one replaced. So the end of
+/// a long pin holds up no batch, and garbage still goes faster than it comes.
+const FREED_AT_ONCE: usize = 4_096;
+
 /// What one batch made useless to readers at its position and later.
 #[derive(Default)]
 pub(crate) struct Garbage {
@@ -51,6 +55,10 @@ pub(crate) struct Garbage {
 }
 
 impl Garbage {
+    fn items(&self) -> usize {
+        self.extents.len() + self.hints.len()
+    }
+
     fn retire(&mut self, extent: Extent) {
         self.extents.extend((extent != Extent::NONE).then_some(extent));
         self.words += extent.words as usize;
@@ -124,17 +132,20 @@ impl Store {
         Ok(())
     }
 
-    /// Frees the garbage whose grace is over, except what the state at `oldest_needed` uses.
+    /// Frees some garbage whose grace is over, except what the state at `oldest_needed` uses.
     pub(crate) fn reclaim(
         &mut self,
         region: &Region,
         oldest_needed: Position,
     ) -> Result<(), WriteError> {
-        while self.is_grace_over()
+        let mut left = FREED_AT_ONCE + 2 * self.garbage.back().map_or(0, Garbage::items);
+        while left > 0
+            && self.is_grace_over()
             && let Some(garbage) = self.garbage.pop_front_if(|it| it.position <= oldest_needed)
         {
             region.header()?.horizon().publish(garbage.position.0);
             before_reuse();
+            left = left.saturating_sub(garbage.items());
             self.garbage_words -= garbage.words;
             garbage.extents.into_iter().for_each(|extent| self.heap.free(extent));
             for (nth, &(space, hint)) in garbage.hints.iter().enumerate() {
