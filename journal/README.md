@@ -36,6 +36,9 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | built, in [the lease tree](lease-tree.md) |
 | [The relay's runtime](relay-runtime.md) | A thread with its own epoll gives the turns, whichever thread has news sends it on, and each server gets one share of the bandwidth. | stands |
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | checked, and not built |
+| [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
+| [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | partly replaced by [planning beside the log](staging.md) |
+| [Planning beside the log](staging.md) | The leader plans a large request on a fork, and logs the result in pieces. Small ones spend fuel, and tables grow in steps. | stands |
 
 ## Servers and nodes that fail
 

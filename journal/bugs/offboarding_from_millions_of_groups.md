@@ -1,8 +1,8 @@
 # A `revoke_all` of a subject in millions of groups holds the log for too long
 
-State: open.
+State: mended.
 
-It is mended in part. The case that showed it now passes, but the time still grows with the subject's groups.
+The search is now [done beside the log](../staging.md), which `an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in` tests. The rest of this page is from before that.
 
 **How it showed.** One person joined millions of groups, none of them locked out, and was then offboarded while small writes went on. No request may hold the log for over 1 s, and promise 5 gives a small write 2 s. No answer was wrong.
 Each figure is the longest wait of a small write in one run, with 1 node on a busy machine.

@@ -1,4 +1,4 @@
-//! Tells what redefining a role would cost, which depends on the actions that it has.
+//! Tells what redefining a role would cost. Like each `*_briefly`, it only replays release 0.1.
 
 use inforce_index::{Relation, Space};
 

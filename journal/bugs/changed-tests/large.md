@@ -24,3 +24,12 @@ These changed when [the early sending of a delta was undone](../skipped_entry_wa
 | `a_second_thread_changes_nothing` | It no longer compares the early delta with the final one. | As strict, since there is no early delta. It still compares the encoded delta, the effects, the size, the next expiry and the snapshot between one thread and two. It still demands that the delta is not empty, and that the other work has run. |
 
 `requests_up_to_the_limits_stay_within_their_budget`, which CI does not run, now has a thread give freed memory back, as a node does. It used to [charge that to whichever request came by](../one_request_holds_the_log.md#the-second-attempt). Its limits, seeds and requests are unchanged. No second reader has checked this yet.
+
+## With stages
+
+| test | change |
+| --- | --- |
+| `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` | It is now `the_largest_request_holds_the_log_no_longer_than_a_small_one`, with the same request and both bounds. They apply to the longest of its entries, and each delta is bounded too. |
+| `known_issue_an_offboarding_reads_every_group_of_its_subject` | The search still reads them, but not on the log. The state's `an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in` and `the_log_takes_the_result_of_a_search_and_does_not_search` take its place. |
+| `a_second_thread_changes_nothing`, and the 3 tests of `Threads` | They went with the second thread, as did the oracle's use of it. |
+| `a_small_delta_is_quick_unless_it_might_make_a_large_table_grow` | It is now `a_large_table_grows_a_little_with_each_delta_and_loses_no_name`, with the same names and renames besides. Every delta must be quick, and take few pages. |
