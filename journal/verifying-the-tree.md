@@ -15,6 +15,20 @@ Before, "one lease" was the longest that a majority of the nodes had granted to 
 Two bounds are wider than they were, and both follow from the mechanism. With a fixed lease, a server may now answer into an outage for as long as its relay's lease lasts, and dead nodes do not say how long that was, so the checker allows 2 s.
 And a relay that dies may have granted leases that no look saw, so a server's lease counts as at least 110 ms. No lease of the flat design was under 100 ms, so that is as strict as before.
 
+One bound became narrower by accident. A burst used to lengthen leases to 500 ms, so `verify`'s requests of 2,000 changes had 750 ms in all. With leases that stay short they had 360, and a run failed when one took 400 ms.
+Small writes at later positions had been acknowledged 250 ms before it, so no cache had delayed it, and only its own reply was slow. Such a request now gets 390 ms for its receipt, which makes 750 again. The writes beside it get nothing more.
+
+## What the first runs found
+
+| seen | cause |
+| --- | --- |
+| A healthy server with a fixed lease refused when its relay was cut from the nodes. | It stayed with that relay until the relay's own lease had ended. Mended. |
+| A server 85 ms from the nodes waited for up to 860 ms, while one of its two relays was out. | After one late turn it preferred a node's relay to the one that was left. Mended. |
+| Twice, all servers' checks waited for 120 to 350 ms, about 0.1 s after an old leader came back from a cut of 10 s. Once, servers in two places waited for up to 460 ms. | **Not known.** The load average was 200 to 330 on 32 cores, and the same seeds pass at lower loads. All links run through 2 threads of the laboratory, which no stall monitor watches. |
+| With no clock anywhere, rounds of 8 checks took over 300 ms, and more checks were refused than answered. | Probably the same load, since such a round is about 70 wake-ups in a row. It too passes at lower loads. |
+
+A trial monitor showed that the proxies' threads do stall for 100 ms and more on a starved machine. We did not keep it, because a product that flooded the proxies would then excuse itself.
+
 ## A promise that the tree narrows
 
 The fault "cut all nodes from each other" used to cost no refusal, because each cache reached every node itself. A node's own relay then holds one lease of three.

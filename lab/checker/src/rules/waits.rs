@@ -18,6 +18,10 @@ const MAX_LEASE: Duration = Duration::from_secs(2);
 const UNDELAYED: Duration = Duration::from_millis(250);
 /// What a model may take on top, if it is the first to follow tuples that must then be copied.
 const COPYING: Duration = Duration::from_secs(3);
+/// A request of more changes than this has a long receipt, which only its own reply waits for.
+const BURST: usize = 1_000;
+/// What that may take on top. With the shortest lease, such a request has 750 ms in all.
+const LONG_RECEIPT: Duration = Duration::from_millis(390);
 /// A request of more changes than this may make every cache slow.
 const LARGE: usize = 10_000;
 /// What a large request may add to its own wait and to those behind it, by holding the log.
@@ -46,9 +50,11 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
     let conditions = &checker.conditions;
     let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
     let copying = copying(checker);
-    let large = checker.requests.stories.iter().filter(|it| it.request.changes.len() > LARGE);
-    let large_ids: HashSet<_> = large.clone().map(|story| story.request.id).collect();
-    let large = Spans::of(large.flat_map(|story| &story.attempts).map(|attempt| attempt.span));
+    let over =
+        |size| checker.requests.stories.iter().filter(move |it| it.request.changes.len() > size);
+    let bursts: HashSet<_> = over(BURST).map(|story| story.request.id).collect();
+    let large =
+        Spans::of(over(LARGE).flat_map(|story| &story.attempts).map(|attempt| attempt.span));
     let mut longest = None;
     for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
         let span = attempt.span;
@@ -63,7 +69,9 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
             delay = MAX_LEASE;
         }
         let running = conditions.running_time(span);
+        let is_burst = bursts.contains(&attempt.request);
         let own = UNDELAYED
+            + LONG_RECEIPT * u32::from(is_burst)
             + stage.travel
             + HOLDING * u32::from(meets_large)
             + COPYING * u32::from(copying.contains(&attempt.request));
@@ -79,10 +87,7 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
         report.add(Count::WaitsTimedInSilence, !silenced.is_empty());
         report.add(Count::WaitsTimedByShortLease, !silenced.is_empty() && delay < SHORT_LEASE);
         report.add(Count::WaitsTimedBehindRelays, !relays.is_empty());
-        report.add(
-            Count::WaitsTimedBesideLarge,
-            meets_large && !large_ids.contains(&attempt.request),
-        );
+        report.add(Count::WaitsTimedBesideLarge, meets_large && !is_burst);
         longest = longest.max(Some((running, span.length())));
     }
     report.longest_wait = longest.map(|(running, wait)| (wait, running));

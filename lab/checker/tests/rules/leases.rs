@@ -1,6 +1,6 @@
 //! Runs in which leases adapt, which are judged by what the nodes granted.
 
-use inforce_checker::{Rule, history::*};
+use inforce_checker::{Rule, history::*, ward::Op};
 
 use crate::history::*;
 
@@ -167,4 +167,17 @@ fn an_unreachable_server_may_cost_a_write_its_own_lease_and_no_other() {
         history.write(50, span(11_000, 11_371), vec![]);
         history.breaks(&[Rule::Wait]);
     }
+}
+
+#[test]
+fn a_burst_has_time_for_its_receipt_and_gives_none_to_the_writes_beside_it() {
+    let beside_a_burst = |burst_ends, small_ends| {
+        let mut history = adaptive(|_, _, _| 25);
+        history.write(40, span(10_000, burst_ends), vec![Op::Revoke { grant: CHART }; 2_000]);
+        history.write(41, span(10_000, small_ends), vec![]);
+        history
+    };
+    beside_a_burst(10_750, 10_360).passes();
+    beside_a_burst(10_751, 10_360).breaks(&[Rule::Wait]);
+    beside_a_burst(10_750, 10_361).breaks(&[Rule::Wait]);
 }
