@@ -10,7 +10,7 @@ test("a frozen server is shown refusing, and its wait is charted", async ({ page
   await expect(section(page, "Nodes").getByText("Leader")).toHaveCount(1);
   await expect(page.getByRole("heading", { name: "Sites" })).toBeHidden();
   await expect(page.locator(".figures")).toContainText(
-    LEASES_ARE_FIXED ? "Median lease2.0 sAll are as long" : /Median lease\d+ ms/,
+    LEASES_ARE_FIXED ? "Median lease1.8 sAll are as long" : /Median lease\d+ ms/,
   );
   await whileFrozen(cluster.servers[1], async () => {
     // Through another node than the console's.
