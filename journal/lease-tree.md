@@ -67,3 +67,10 @@ The simulation found no stale answer. It, the timed tests and `verify` found the
 | The first round trip after a thaw counted as distance. | One pause of 3 s lengthened the lease to 100 ms. | One sample replaces no other. |
 | A relay or cache gave up only when the last node said that its log was compacted. | If that node died or lagged instead, it waited for ever. | It looks again. |
 | A cache moved whenever another relay looked better. | Between two far relays without clocks, it moved faster than either could ask the nodes (seeds 148 and 1774). | A new home has two of its cycles to answer. |
+
+## What has been run
+
+Seeds 0 to 2,999 of the simulation pass in all three scenes, and no run has given a stale answer. A seed now takes about 0.35 s of a core, where it took 0.16 s. No wider search has been made since the tree.
+About one seed in 1,000 failed for lack of progress in the last sweeps before that, so other seeds may still do so.
+
+Each mutant of the tree has failed the protocol's tests or the simulation, in a build that switches them on one at a time. Three survived at first, and each got a test in `races.rs`.

@@ -389,8 +389,11 @@ impl Process {
 
     /// Asks a node for what a server lacks and the relay has not got.
     fn fetch(&self, env: &mut Env, machine: &Machine, server: ServerId, wanted: Wanted) {
-        let nodes = Vec::from_iter(self.dials.links().map(|(node, _)| node));
-        if self.head.is_some() && !nodes.is_empty() {
+        let Some(head) = &self.head else { return };
+        // A real relay goes on to the next node if one is of another history.
+        let linked = self.dials.links().map(|(node, _)| node);
+        let nodes = Vec::from_iter(linked.filter(|node| head.members.contains(node)));
+        if !nodes.is_empty() {
             let node = env.dice.pick(&nodes);
             env.tell_node(machine.at.party(), node, ToNode::Fetch(machine.at, server, wanted));
         }
