@@ -38,3 +38,22 @@ A removal that may lift a block on rows is now `unverified`. A receipt still doe
 
 The ledger's tests draw models and histories at random, and compare each row of each filter with a check. One run compared 16,800 rows with stored links and 6,524 with supplied ones, and found no difference.
 Few of those filters had a `not_in`, so the traps also have tests by hand. The oracle judges filters after each step, and while an expiry is overdue. The conformance suite runs the SQL on SQLite and PostgreSQL.
+
+## How fast it is
+
+One run of `cargo xtask lists`' script, with release builds of `68bf9924`, PostgreSQL 15 and a million charts in 1,000 wards. **Other work kept the machine at a load of 135 to 322 on 32 cores.**
+A page is the first 50 charts by name, from Python, with its plan or its list. Each page cell spans the medians of three turns, and the plan's is the worst of three. Every page was right.
+
+| who | plan in Rust, µs | page by SQL, ms | by SQLAlchemy, ms | by OpenFGA's ListObjects, ms |
+| --- | --- | --- | --- | --- |
+| sees none | 4.1 | 0.05 to 0.14 | 0.7 to 1.3 | 4.4 to 6.6 |
+| doctor, 59 charts | 18 | 0.63 to 0.69 | 1.3 to 1.4 | 5.6 to 6.2 |
+| nurse, 2 wards and 8 blocks | 7.5 | **26 to 51** | 37 to 48 | 28 to 39 |
+| auditor, 25 wards | 8.6 | 1.2 to 5.2 | 2.9 to 5.1 | 304 to 363 |
+| officer, all 1,000 wards | 170 | 1.8 to 2.5 | 2.3 to 4.8 | HTTP 500, whose cause we did not seek |
+
+The targets were 50 µs for a nurse's plan, 1 ms for 1,000 wards, and 10 ms for the page of somebody who sees none, 59 or all. The medians meet them. The two plans' p99 were 81 µs and 2.7 ms.
+
+The nurse's page is slow, and no quicker than OpenFGA's. A bare `ward = ANY(…)` on the same table took 40 ms. PostgreSQL walks the index of names and discards some 50,000 rows, where it could sort the two wards' charts.
+
+Without the comment, pages took about as long, and the doctor's was 0.2 ms quicker. So this run shows the comment's cost, and not its use.
