@@ -76,3 +76,20 @@ Passing each such cache through to a node would have sent the same bytes over th
 ## What nodes no longer do
 
 They keep no record of a cache. `status` asks the relays for their lists, and a relay that has missed one such survey is not waited for again until it answers.
+
+## What was measured
+
+Each row is one run, on 32 cores that other work kept at a load of 60 to 170. So the waits are far longer than on a quiet machine, and only the comparisons say something.
+
+| | cc27b581 | with relays |
+| --- | --- | --- |
+| 3 caches, a lone write at the leader: median | 3.2 ms | 2.9 ms |
+| 3 caches, 500 writes a second: median | 3.8 ms | 2.1 ms |
+| the nodes' CPU in that run | 1.79 cores | 1.66 |
+| of that, the threads for leases, ranges and vouches | 0.41 | 0.34 |
+| 300 agents in a storm: median and p99 | 20 and 98 ms | 17 and 66 |
+
+The aim for the nodes' CPU was 0.4 cores. Most of the rest is Raft, the API and the state machine. Sending vouches only to nodes with a waiting write would save perhaps 0.04 cores, and was not built.
+In a profile at 400 agents, 57% of the time of the threads for turns was the kernel's.
+
+A site of 8 servers, 85 ms away on a line of 100 Mbit/s, was cut off for 10 minutes at 500 writes a second. All answered again 2.9 s after its return, in a debug build.
