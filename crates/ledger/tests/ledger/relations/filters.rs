@@ -151,6 +151,19 @@ fn a_forgotten_link_is_noticed_among_more_parents_than_a_check_follows_one_by_on
 }
 
 #[test]
+fn a_forgotten_link_is_noticed_in_a_plain_group_that_the_user_has_no_way_up_to() {
+    let mut node = Node::new();
+    let lines = ["team#member: [user,team#member]", "chart#blocked: [team#member]"];
+    node.model(&Model::parse(&lines).json()).unwrap();
+    node.supply("supply", "team#member").unwrap();
+    node.write((0..40).map(|team| format!("team:{team}#member blocked chart:1"))).unwrap();
+    assert_eq!(
+        node.check_given(None, "user:ana blocked chart:1", &Given::default()),
+        Err(missing("team#member"))
+    );
+}
+
+#[test]
 fn links_count_in_place_of_stored_tuples() {
     let mut node = hospital();
     node.write(["ward:4 ward chart:1"]).unwrap();
