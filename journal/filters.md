@@ -37,7 +37,8 @@ A removal that may lift a block on rows is now `unverified`. A receipt still doe
 ## The evidence
 
 The ledger's tests draw models and histories at random, and compare each row of each filter with a check. One run compared 16,800 rows with stored links and 6,524 with supplied ones, and found no difference.
-Few of those filters had a `not_in`, so the traps also have tests by hand. The oracle judges filters after each step, and while an expiry is overdue. The conformance suite runs the SQL on SQLite and PostgreSQL.
+Few of those filters had a `not_in`, so six mutants break the rules for tombstones, rounds, many values and forgotten links. One survived, a forgotten link in a plain group, and now has a test.
+The first test to catch the one for many values failed only on its counts of what it had covered. The oracle judges filters after each step, and while an expiry is overdue. The conformance suite runs the SQL on SQLite and PostgreSQL.
 
 ## How fast it is
 
