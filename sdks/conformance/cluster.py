@@ -39,9 +39,9 @@ class Cluster:
         self.cache = self.agent["cache"]
         self._stack = stack
 
-    def write(self, *changes, **request):
+    def write(self, *changes, node=-1, **request):
         body = {"id": uuid.uuid4().hex, "changes": changes, **request}
-        return eventually(lambda: self._post(f"{self.urls[-1]}/v1/changes", body))
+        return eventually(lambda: self._post(f"{self.urls[node]}/v1/changes", body))
 
     def allows(self, subject, action, resource):
         """The agent's own answer, once it has one."""

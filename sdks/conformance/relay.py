@@ -20,12 +20,14 @@ def relay(url, *, lose_replies=False, tls=None):
     def serve(client):
         client = tls.wrap_socket(client, server_side=True) if tls else client
         sockets.extend([client, server := socket.create_connection((node.hostname, node.port))])
-        peers = {client: server} if lose_replies else {client: server, server: client}
+        peers = {client: server, server: client}
         while True:
             for source in select.select(list(peers), [], [])[0]:
                 if not (data := source.recv(1 << 16)):
                     return
-                peers[source].sendall(data)
+                # A node that has just stalled turns writes away, and the client must try again.
+                if source is client or not lose_replies or data.startswith(b"HTTP/1.1 503"):
+                    peers[source].sendall(data)
 
     in_background(accept)
     try:

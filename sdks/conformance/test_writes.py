@@ -133,6 +133,8 @@ def test_a_retry_does_not_undo_what_came_after_the_lost_reply(sdk, cluster, ana)
 
 
 def test_an_attempt_in_doubt_leaves_the_whole_write_in_doubt(sdk, cluster, ana):
+    # An earlier test has frozen that node, which must be taking writes again.
+    cluster.write(revoke(ana), node=0)
     with ThreadPoolExecutor() as pool:
         with relay(cluster.urls[0], lose_replies=True) as lossy:
             writing = pool.submit(
