@@ -42,7 +42,7 @@ pub struct Report {
 /// A relay's part of a [`Census`](crate::Census).
 ///
 /// A cache changes its home just when a write is held up, so both homes may report for it, or neither.
-/// It is therefore counted where it is *registered*, which follows its home only once that has settled.
+/// It is therefore counted where it is *registered*, which seldom changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headcount {
     /// The caches that are registered with the relay, wherever their home is.

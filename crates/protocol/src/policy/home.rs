@@ -31,7 +31,7 @@ const FLOWING: Duration = Duration::from_millis(250);
 /// So a check waits for little more than one round trip, and a silent home is soon noticed.
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(50);
 
-/// The cache is counted at its home once it has been there for this long.
+/// A cache that needs another registrar takes its home, once it has been there for this long.
 const REGISTERS_AFTER: Duration = Duration::from_secs(1);
 
 /// A relay that lacks the log which the cache needs is asked again after this long, if no other has sent it.
@@ -331,11 +331,15 @@ impl Homes {
         }
     }
 
-    /// Both relays are told at once.
+    /// A write that meets a change of registrar may count the cache twice, so it keeps its first for as
+    /// long as that is well, and has a link that is meant to last. Both relays are told at once.
     fn register(&mut self, now: Moment) {
         let is_elsewhere = |stay: &&mut Stay| Some(stay.contact) != self.registrar;
         let Some(stay) = self.stay.as_mut().filter(is_elsewhere) else { return };
-        if self.registrar.is_none() || now >= stay.since + REGISTERS_AFTER {
+        let is_in_site = !self.contacts[stay.contact].is_node();
+        let is_unfit = |it: &Contact| !it.is_well(now) || it.is_node() && is_in_site;
+        let is_settled = now >= stay.since + REGISTERS_AFTER;
+        if self.registrar.is_none_or(|old| is_settled && is_unfit(&self.contacts[old])) {
             self.registrar.replace(stay.contact).inspect(|&old| self.contacts[old].probe_now());
             stay.owed.get_or_insert(false);
         }

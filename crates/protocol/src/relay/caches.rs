@@ -21,6 +21,9 @@ const SILENT_EACH: usize = 128;
 /// A cache without a lease that was served this lately only has checks that wait.
 const RENEWING: Duration = Duration::from_millis(250);
 
+/// A cache that has been silent for this long is counted at its last home.
+const GONE_AFTER: Duration = Duration::from_secs(30);
+
 pub(super) type CacheRow = Row<(CacheName, Incarnation), Cache>;
 
 /// One incarnation of a cache.
@@ -71,8 +74,11 @@ impl CacheRow {
         self.about.is_home && self.about.agent_status != AgentStatus::Replaced
     }
 
-    fn is_registered(&self) -> bool {
-        self.about.health.is_registered && self.about.agent_status != AgentStatus::Replaced
+    /// A cache that is gone cannot register again if its registrar restarts, so its last home takes over.
+    fn is_registered(&self, now: Moment) -> bool {
+        let Cache { heard_at, is_home, health, agent_status, .. } = self.about;
+        let is_here = if now >= heard_at + GONE_AFTER { is_home } else { health.is_registered };
+        is_here && agent_status != AgentStatus::Replaced
     }
 
     /// It has been granted a lease with this `floor`.
@@ -163,12 +169,17 @@ impl Caches {
         self.has_changed = [true; 2];
     }
 
-    pub(super) fn census(&mut self, history: &LogPrefix, position: Position) -> Headcount {
+    pub(super) fn census(
+        &mut self,
+        now: Moment,
+        history: &LogPrefix,
+        position: Position,
+    ) -> Headcount {
         let mut census = Headcount::default();
         for &number in &self.homes {
             let row = &mut self.book[number];
             row.account.match_report(history);
-            census.registered += u32::from(row.is_registered());
+            census.registered += u32::from(row.is_registered(now));
             census.at_home += u32::from(row.is_counted());
             census.fenced += u32::from(row.is_counted() && row.account.applied() < position);
         }
@@ -242,7 +253,7 @@ impl Caches {
             BTreeSet::from_iter(excess.map(|&(server, _, incarnation)| (server, incarnation)));
         self.book.forget(now, |row| {
             let is_long_gone = now.since(row.about.heard_at) > REMEMBER_SILENT;
-            let is_unwanted = !(row.is_counted() || row.is_registered())
+            let is_unwanted = !(row.is_counted() || row.is_registered(now))
                 || is_long_gone
                 || excess.contains(&row.key);
             row.about.links == 0 && row.is_silent(now) && is_unwanted

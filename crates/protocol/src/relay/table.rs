@@ -312,7 +312,7 @@ impl Table {
         if std::mem::take(&mut self.caches.has_changed[0]) || vouch != self.slot.vouch {
             // Without a vouch, no cache of its own is being fed.
             let position = vouch.unwrap_or(self.history.position().next());
-            self.slot.census = self.caches.census(&self.history, position);
+            self.slot.census = self.caches.census(now, &self.history, position);
         }
         if self.pacer.followers == 0 {
             self.longest = Longest::default();
