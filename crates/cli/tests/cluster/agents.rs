@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use inforce_faults::{Flow, ProcessFault, Wipe};
 use inforce_local::Process;
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, MAX_LEASE};
@@ -33,6 +34,22 @@ async fn a_stopping_agent_gives_up_its_leases() {
     assert_counted(&reply, 1, 0);
     assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
     assert_eq!(worker.check(&ana).await, Refused);
+}
+
+#[tokio::test]
+async fn an_agent_that_stops_after_its_relay_has_died_does_not_stay_listed() {
+    let cluster = Cluster::start(1).await;
+    let listed = async |node| cluster.client.only(node).status().await.unwrap().caches;
+    let mut seen = Vec::new();
+    eventually("every node lists it at the same relay", async || {
+        seen = join_all((0..3).map(&listed)).await.concat();
+        seen.len() == 3 && seen.iter().all(|cache| cache.relay == seen[0].relay)
+    })
+    .await;
+    let home = cluster.nodes().iter().position(|node| node.name == seen[0].relay).unwrap();
+    cluster.nodes()[home].kill();
+    cluster.server(0).stop().await;
+    eventually("it is gone", async || listed((home + 1) % 3).await.is_empty()).await;
 }
 
 #[tokio::test]

@@ -29,12 +29,20 @@ impl Leases {
     }
 
     /// Asks the relays for their caches. A cache is listed by each relay that knows it.
+    ///
+    /// Those of a silent relay refuse by now only if their site has no other. If it has, they have
+    /// moved there, or have left.
     pub(crate) async fn caches(&self) -> Vec<(RelayId, Option<SiteName>, CacheView)> {
-        let list = |SurveyedCaches { relay, site, at, caches, is_fresh, .. }| {
+        let answers = self.granting.survey(SURVEY_PATIENCE).await;
+        let list = |&SurveyedCaches { relay, site, at, ref caches, is_fresh, .. }| {
             let age = if is_fresh { Duration::ZERO } else { at.elapsed() };
-            Vec::from_iter(caches.iter().map(|&cache| (relay, site, aged(cache, age))))
+            let is_served = answers.iter().any(|it| it.is_fresh && it.site == site);
+            let is_elsewhere =
+                |it: &CacheView| is_served && !it.refusing && aged(*it, age).refusing;
+            let listed = caches.iter().filter(|cache| !is_elsewhere(cache));
+            Vec::from_iter(listed.map(|&cache| (relay, site, aged(cache, age))))
         };
-        self.granting.survey(SURVEY_PATIENCE).await.into_iter().flat_map(list).collect()
+        answers.iter().flat_map(list).collect()
     }
 
     /// Asks for the caches whenever their numbers have changed. If a site is then cut off, the status
