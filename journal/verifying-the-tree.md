@@ -27,6 +27,10 @@ Small writes at later positions had been acknowledged 250 ms before it, so no ca
 | Twice, all servers' checks waited for 120 to 350 ms, about 0.1 s after an old leader came back from a cut of 10 s. Once, servers in two places waited for up to 460 ms. | **Not known.** The load average was 200 to 330 on 32 cores, and the same seeds pass at lower loads. All links run through 2 threads of the laboratory, which no stall monitor watches. |
 | With no clock anywhere, rounds of 8 checks took over 300 ms, and more checks were refused than answered. | Probably the same load, since such a round is about 70 wake-ups in a row. It too passes at lower loads. |
 
+A later set of 9 runs shared the machine with compilers, simulations and other clusters whose nodes had a higher priority, and 8 failed rules about time. None gave a stale or wrong answer.
+One breach of `Refuse` was the checker's mistake. A server with a lease of 184 ms was cut off just as every node was killed, so no look saw that lease, and it counted as 110 ms. It now counts as the longest.
+Two others are **not explained**. In one, the replacement of the leader on the roster did not complete in 30 s. In the other, a healthy server refused as `catching_up` while a node was deaf.
+
 A trial monitor showed that the proxies' threads do stall for 100 ms and more on a starved machine. We did not keep it, because a product that flooded the proxies would then excuse itself.
 
 ## A promise that the tree narrows

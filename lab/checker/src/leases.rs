@@ -24,6 +24,8 @@ pub(crate) struct Lengths<'a> {
     /// How many nodes must have seen a lease for it to count.
     quorum: usize,
     least: Duration,
+    /// How long a lease may be that was granted while no node answered, if any can be.
+    unwatched: Option<Duration>,
     /// For each node, in order.
     looks: Vec<Vec<Look<'a>>>,
 }
@@ -41,7 +43,13 @@ impl<'a> Lengths<'a> {
             _ => None,
         });
         let looks = by_node(leases, LONGEST_OF_A_SERVER);
-        Self { fixed: stage.lease, quorum: 1, least: UNSEEN, looks }
+        Self {
+            fixed: stage.lease,
+            quorum: 1,
+            least: UNSEEN,
+            unwatched: Some(LONGEST_OF_A_SERVER),
+            looks,
+        }
     }
 
     /// One node that is frozen, and of whose leases nothing is known, excuses nothing.
@@ -51,7 +59,13 @@ impl<'a> Lengths<'a> {
             _ => None,
         });
         let looks = by_node(leases, LONGEST_OF_A_RELAY);
-        Self { fixed: None, quorum: stage.nodes / 2 + 1, least: Duration::ZERO, looks }
+        Self {
+            fixed: None,
+            quorum: stage.nodes / 2 + 1,
+            least: Duration::ZERO,
+            unwatched: None,
+            looks,
+        }
     }
 
     /// The parts of `cut` in which these holders, or if there are none all, have no lease, if no
@@ -65,6 +79,13 @@ impl<'a> Lengths<'a> {
         let mut looks: Vec<_> = (self.looks.iter().enumerate())
             .flat_map(|(node, looks)| bearing_on(looks, cut).iter().map(move |look| (node, look)))
             .collect();
+        let start = Span { from: cut.from, to: cut.from };
+        // Relays go on granting while every node is down, and nobody sees those leases.
+        if let Some(longest) = self.unwatched
+            && !looks.iter().any(|(_, look)| look.leases.span.contains(start))
+        {
+            return vec![Span { from: cut.from + longest, ..cut }];
+        }
         looks.sort_by_key(|(_, look)| look.leases.span.from);
         let next_looks = looks.iter().skip(1).map(|(_, look)| look.leases.span.from);
         let mut ends = vec![Moment(0); self.looks.len()];

@@ -58,6 +58,14 @@ fn a_lease_that_no_look_saw_is_no_longer_than_the_default_cap() {
 }
 
 #[test]
+fn a_server_that_is_cut_off_while_no_node_answers_may_hold_the_longest_lease() {
+    let mut history = silenced(|_, _, _| 25);
+    let is_lost = |it: &Leases| (at(9_700)..at(12_000)).contains(&it.span.to);
+    history.events.retain(|event| !matches!(event, Event::Leases(it) if is_lost(it)));
+    must_refuse_from(history, 11_500);
+}
+
+#[test]
 fn a_servers_long_lease_counts_if_any_node_saw_it_and_only_until_it_ends() {
     let seen_by_one = |node, _, ms| if node == 0 && ms == 9_500 { 1_000 } else { 100 };
     must_refuse_from(silenced(seen_by_one), 10_500);
