@@ -80,6 +80,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The cost of a seek](seeks.md) | A search within a set keeps its cursor in registers. | stands |
 | [The ledger](ledger.md) | Ids and the age of idempotency keys depend on the log alone. | stands |
 | [Walks with no bound](unbounded-walks.md) | A check of grants follows any number of groups, roles and parents. | stands |
+| [One scheduler for writes](scheduling-writes.md) | The leader has four lanes, whose windows follow the delay, and an entry gets the fuel that it is charged for. | stands |
+| [Cheaper single writes](cheap-writes.md) | Waiting requests share messages and syncs, and each keeps an entry of its own. | stands |
 | [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |
 | [Large removals](large-removals.md) | A removal of any size ends at one position, and is swept later. | stands |
 | [What lasts](what-lasts.md) | Each administrator pays for what they add to the state, which has a ceiling. | stands |

@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 5 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 236 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 3 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 238 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -262,9 +262,9 @@ A promise about time or recovery was broken.
 | [A follower that lagged replied late to a write that was in force](lagging_follower_replies_late.md) | mended |
 | [A follower that lagged missed a new leader's word that a write was in force](leaders_word_comes_too_soon.md) | mended |
 | [Costly dry runs passed for brief ones, and held up lock-outs](dry_runs_pass_for_brief.md) | mended |
-| [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | **open** |
+| [An offboarding from thousands of groups can wait for one of each other caller](costly_lockout_waits_for_other_callers.md) | mended |
 | [A `revoke_all` of a subject in millions of groups holds the log for too long](offboarding_from_millions_of_groups.md) | mended |
-| [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | **open** |
+| [A write that the leader paces waits for the servers twice](paced_write_waits_twice.md) | mended |
 | [With a bare majority, a clock that the log shows to be wrong still delays expiries and renewals](clock_before_the_log_counts.md) | mended |
 | [A burst to 9,600 caches on a slow network has held writes for over 2 s](large_fleets_miss_their_bounds.md) | mended |
 | [A few TCP timeouts, or one long stall, got a server suppressed](tcp_timeouts_suppress.md) | mended |

@@ -1,6 +1,7 @@
 # An offboarding from thousands of groups can wait for one of each other caller
 
-State: open.
+State: mended, by [the scheduler](../scheduling-writes.md). Each search now runs beside the log and beside the others, so they share the leader's cores and none holds the log.
+The test is `a_costly_lock_out_waits_for_no_other_callers_search`, in the node's `tests/costly.rs`. Large renames still [take turns](one_request_holds_the_log.md). The rest of this page is from before.
 
 It is [mended for the most part](cheap_requests_wait_among_costly_ones.md). A deactivation or a deletion by the identity provider now ends the person's access without waiting among the costly requests, and so does a `revoke_all` of any number of grants and tuples.
 

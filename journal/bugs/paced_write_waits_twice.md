@@ -1,6 +1,7 @@
 # A write that the leader paces waits for the servers twice
 
-State: open.
+State: mended, by [the scheduler](../scheduling-writes.md). Small writes have windows of their own, and bulk goes on while a server that has turned slow holds up its first piece.
+The test is `no_write_waits_twice_for_a_server_that_has_turned_slow`, in the node's `scheduler/tests.rs`. The rest of this page is from before.
 
 **How it showed.** `inforce-lab verify` with 1,200 servers and seed 43375345 broke `Wait` once in 42,390 timed waits, on a release build of c3176e68. [The run](../runs/fault-test-runs.md#at-full-size-after-the-fixes) broke no other rule.
 Just after 300 caches had been killed with leases of 1.5 s, one write took 1.92 s, where the rule allows that lease and 250 ms.

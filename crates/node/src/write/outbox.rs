@@ -17,6 +17,7 @@ use inforce_ledger::Outcome;
 use inforce_log::{Log, MAX_COMMAND_BYTES, ProposeError, Submission};
 use inforce_protocol::Position;
 use inforce_rights::Refusal;
+use inforce_state::command::MAX_UNSTAGED_BYTES;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -35,10 +36,10 @@ const GATHER: Duration = Duration::from_millis(1);
 /// A batch that takes longer to be in force leaves each request to wait by itself.
 const WAIT_TOGETHER: Duration = Duration::from_millis(100);
 
-/// What a lane, and all staged requests, may have at the leader. Together they leave room in the
+/// What a tray, and that of large requests, may have at the leader. Together they leave room in the
 /// log's 256 MiB, so that nothing waits there, where it could not be passed. A caller may have half.
-const LANE_BYTES: usize = 16 << 20;
-const STAGED_BYTES: usize = 2 * MAX_COMMAND_BYTES;
+const TRAY_BYTES: usize = 16 << 20;
+const LARGE_BYTES: usize = 2 * MAX_COMMAND_BYTES;
 
 /// The log counts this much more for each submission.
 const SUBMISSION_BYTES: usize = 8 << 10;
@@ -49,14 +50,16 @@ pub(crate) struct Outbox(Arc<Shared>);
 struct Shared {
     log: Log,
     leases: Arc<Leases>,
-    /// One for each lane, and the last for staged requests.
+    /// One for each lane, one for [`COSTLY`] requests and one for [`LARGE`] ones.
     trays: Mutex<[Tray; TRAYS]>,
     allowances: [Allowance; TRAYS],
     filled: Notify,
 }
 
-const TRAYS: usize = Lane::ALL.len() + 1;
-const STAGED: usize = TRAYS - 1;
+/// The trays of the two kinds of staged request. A short one must not wait for room behind long ones.
+const COSTLY: usize = Lane::ALL.len();
+const LARGE: usize = COSTLY + 1;
+const TRAYS: usize = LARGE + 1;
 
 #[derive(Default)]
 struct Tray {
@@ -87,7 +90,7 @@ type Applied = Vec<(Request, Position, Bytes)>;
 impl Outbox {
     pub(crate) fn start(on: &Handle, log: Log, leases: Arc<Leases>) -> Self {
         let allowances = std::array::from_fn(|tray| {
-            let bytes = if tray == STAGED { STAGED_BYTES } else { LANE_BYTES };
+            let bytes = if tray == LARGE { LARGE_BYTES } else { TRAY_BYTES };
             Allowance { callers: Quotas::new(bytes / 2), all: Semaphore::new(bytes) }
         });
         let trays = Mutex::default();
@@ -100,7 +103,11 @@ impl Outbox {
     /// Takes one attempt of `proposal` through the scheduler and the log.
     pub(super) async fn submit(&self, proposal: &Proposal) -> Result<Proposed, WriteError> {
         let demand = proposal.demand();
-        let tray = if proposal.is_staged() { STAGED } else { demand.lane as usize };
+        let tray = match proposal.is_staged() {
+            false => demand.lane as usize,
+            true if proposal.command.len() <= MAX_UNSTAGED_BYTES => COSTLY,
+            true => LARGE,
+        };
         let ticket = Ticket::take();
         let (done, outcome) = oneshot::channel();
         let request = Request {
@@ -175,7 +182,7 @@ impl Shared {
         for request in waiting {
             load += request.demand.load();
             let fits = |batch: &&mut Vec<Request>| {
-                index != STAGED && load <= PIECE && batch[0].demand.caller == request.demand.caller
+                index < COSTLY && load <= PIECE && batch[0].demand.caller == request.demand.caller
             };
             if let Some(batch) = batches.last_mut().filter(fits) {
                 batch.push(request);
@@ -226,7 +233,7 @@ impl Shared {
         let work = batch.iter().map(|it| it.demand.work).sum();
         let note = Note {
             demand: Demand { entries: batch.len(), work, ..first.demand.clone() },
-            is_staged: tray == STAGED,
+            is_staged: tray >= COSTLY,
             may_be_dropped: batch.iter().all(|it| it.ticket.is_some()),
         };
         let note = postcard::to_stdvec(&note).expect("a note is plain data").into();

@@ -22,6 +22,9 @@ use crate::bench::scale::phases::Phases;
 use crate::bench::usage::cpu_time;
 use crate::chance;
 
+/// One would limit the rate, and more would take cores from the nodes.
+const CLIENT_THREADS: usize = 2;
+
 /// A node vouches for nothing in its first 2 s, and the servers' first leases are long.
 const SETTLING: Duration = Duration::from_millis(2_500);
 
@@ -89,7 +92,10 @@ enum Case {
 pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
     let usual = Case::value_variants().iter().filter(|&&it| it != Case::Import);
     let cases = if args.cases.is_empty() { usual.copied().collect() } else { args.cases.clone() };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(CLIENT_THREADS)
+        .enable_all()
+        .build()?;
     let mut report = Report::new(show);
     for case in cases {
         runtime.block_on(measure(case, args, &mut report))?;
