@@ -42,10 +42,11 @@ The figures are from the model in `scheduler/tests.rs`: a log that applies 800,0
 
 | rule | without it | with it |
 | --- | --- | --- |
-| The size is the measured rate times the delay, plus 3 ms or a fifth | 4 pieces at a time take 9 s for 250 pieces at a round trip of 150 ms (calculated) | under 1 s, and a lock-out waits under 160 ms |
+| The size is the measured rate times the delay, plus a little for queues | 4 pieces at a time take 9 s for 250 pieces at a round trip of 150 ms (calculated) | under 1 s, and a lock-out waits under 160 ms |
 | The delay is the mean of work that went nearly alone | On paper, the least delay would take a feed's jitter for a queue, and the window would stay at its floor | |
+| Queues may hold 20 ms on the way to the caches, or twice the jitter | We first allowed 3 ms. With a delay that varies by 30 ms, 250 pieces took 1.48 s, and the benchmark `overload` timed out on a busy machine | 0.59 s, together with a floor of 4 pieces in the log and not 2 |
 | While the first entry on an empty stretch is late, its age counts as the delay | A server that turns slow is waited for once to measure it, and once more | with a lag of 1.33 s, a burst takes under 1.5 s |
-| At most 24 pieces go onto an empty stretch | On a line of 30,000 changes a second at 150 ms, the first guess of the rate put over 1 s ahead of a lock-out | 0.92 s on the first request. Later ones reach 0.39 s as they start, and then 0.24 s, of which 0.19 is the line's own |
+| At most 24 pieces go onto an empty stretch | On a line of 30,000 changes a second at 150 ms, the first guess of the rate put over 1 s ahead of a lock-out | 0.92 s on the first request. With the first allowance, later ones reached 0.39 s as they start, and then 0.24 s, of which 0.19 is the line's own |
 
 We had expected the last row's later requests to stay at 0.24 s throughout. They do not, because a whole window leaves at once. Pacing the first window would mend that, and was not built.
 A server that turns slow in the middle of a large request can still be waited for twice by that request, and by other bulk.

@@ -36,11 +36,18 @@ const CHANGE_BYTES: usize = 64;
 /// slow server delays it once. A cache on a link of 1 MB a second must get this much within a lease.
 const BURST: usize = 24 * PIECE;
 
-/// The most that a lane may have in the log, however slow the disks and links: about 100 ms of work.
-const MOST_UNAPPLIED: usize = 64 * PIECE;
+/// What a lane may have in the log: about 100 ms of work at most, however slow the disks and links.
+const UNAPPLIED: Bounds = Bounds {
+    least: 4 * PIECE,
+    blind: 64 * PIECE,
+    most: 64 * PIECE,
+    queue: Duration::from_millis(3),
+};
 
-/// The most bulk that may be waiting for the caches, however distant those are.
-const MOST_BULK: usize = 256 * PIECE;
+/// The bulk that may be waiting for the caches. Their ranges and reports go in rounds, so its delay
+/// varies by some milliseconds with nothing queued.
+const NOT_IN_FORCE: Bounds =
+    Bounds { least: 2 * PIECE, blind: BURST, most: 256 * PIECE, queue: Duration::from_millis(20) };
 
 /// What has waited this long for its turn is turned away.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -121,11 +128,8 @@ struct Waiting<T> {
 
 impl<T> Default for Scheduler<T> {
     fn default() -> Self {
-        let unapplied = |least| Bounds { least, blind: MOST_UNAPPLIED, most: MOST_UNAPPLIED };
-        let burst = Bounds { least: BURST, blind: BURST, most: BURST };
-        let small = || Line::new(unapplied(4 * PIECE), burst);
-        let not_in_force = Bounds { least: 2 * PIECE, blind: BURST, most: MOST_BULK };
-        let bulk = Line::new(unapplied(2 * PIECE), not_in_force);
+        let small = || Line::new(UNAPPLIED, Bounds { least: BURST, most: BURST, ..NOT_IN_FORCE });
+        let bulk = Line::new(UNAPPLIED, NOT_IN_FORCE);
         Self { lines: [small(), small(), small(), bulk] }
     }
 }

@@ -130,6 +130,19 @@ fn pieces_do_not_crawl_to_a_distant_site() {
     assert!(world.longest("root") <= 160 * MS);
 }
 
+/// Reports come back in rounds, so most pieces are late although nothing queues.
+#[test]
+fn pieces_do_not_crawl_when_the_delay_jitters() {
+    let mut world = World::new(MS, 1_500_000.0);
+    world.send(250, Lane::Bulk, "import", PIECE);
+    for round in 0..1_000 {
+        world.site.delay = MS * (round * 7 % 30);
+        world.pass(3 * MS);
+    }
+    let took = world.longest("import");
+    assert!(world.scheduler.is_idle() && took <= 750 * MS, "{took:?}");
+}
+
 /// The line carries about 8 Mbit a second. The first request finds that out.
 #[test]
 fn pieces_do_not_fill_a_thin_line_ahead_of_a_lock_out() {

@@ -10,10 +10,7 @@ use std::time::{Duration, Instant};
 /// What a stretch is taken to carry in a second, until it has been measured.
 const FIRST_RATE: f64 = 400_000.0;
 
-/// The queues may hold this much time, or a [share](QUEUE_SHARE) of the delay if that is more.
-const QUEUE: Duration = Duration::from_millis(3);
-
-/// The window can grow by this much in each round trip.
+/// The queues may hold this share of the delay, and the window can grow by it in each round trip.
 const QUEUE_SHARE: f64 = 0.2;
 
 /// The bounds of a window's size.
@@ -24,6 +21,8 @@ pub(super) struct Bounds {
     /// It can double in each round trip.
     pub(super) blind: usize,
     pub(super) most: usize,
+    /// What the queues may hold however short the delay is.
+    pub(super) queue: Duration,
 }
 
 pub(super) struct Window {
@@ -35,6 +34,8 @@ pub(super) struct Window {
     rate: f64,
     /// In seconds.
     delay: f64,
+    /// How far a lone delay is from that, on average. Being late by so little shows no queue.
+    jitter: f64,
     /// When work set out on the empty stretch, if none has arrived since.
     first_sent: Option<Instant>,
 }
@@ -51,7 +52,15 @@ pub(super) struct Share {
 impl Window {
     pub(super) fn new(bounds: Bounds) -> Self {
         assert!(0 < bounds.least && bounds.least <= bounds.blind && bounds.blind <= bounds.most);
-        Self { bounds, proven: 0, taken: 0, rate: FIRST_RATE, delay: 0.0, first_sent: None }
+        Self {
+            bounds,
+            proven: 0,
+            taken: 0,
+            rate: FIRST_RATE,
+            delay: 0.0,
+            jitter: 0.0,
+            first_sent: None,
+        }
     }
 
     /// Whether more may be sent, however much.
@@ -63,7 +72,7 @@ impl Window {
         // a burst once, and not once for each window.
         let waited = self.first_sent.map_or(0.0, |sent| (now - sent).as_secs_f64());
         let most = self.bounds.most.min(self.bounds.blind + self.proven);
-        self.taken < most.min((self.rate * with_queue(self.delay.max(waited))) as usize)
+        self.taken < most.min((self.rate * self.with_queue(self.delay.max(waited))) as usize)
     }
 
     pub(super) fn take(&mut self, now: Instant, work: usize) -> Share {
@@ -83,12 +92,13 @@ impl Window {
         if self.delay == 0.0 {
             self.delay = took;
         } else if went_alone || took < self.delay {
-            self.delay +=
-                (took - self.delay) * (work as f64 / self.bounds.least as f64).min(1.0) / 2.0;
+            let gain = (work as f64 / self.bounds.least as f64).min(1.0) / 2.0;
+            self.jitter += ((took - self.delay).abs() - self.jitter) * gain / 2.0;
+            self.delay += (took - self.delay) * gain;
         }
         let at_least = depth as f64 / took;
         let at_most = depth.max(self.taken) as f64 / took;
-        let has_queued = !went_alone && took > with_queue(self.delay);
+        let has_queued = !went_alone && took > self.with_queue(self.delay);
         self.proven += if has_queued { 0 } else { work };
         let measured = if has_queued { self.rate.min(at_most) } else { self.rate.max(at_least) };
         self.rate += (measured - self.rate) * (4.0 * work as f64 / depth.max(1) as f64).min(1.0);
@@ -100,8 +110,8 @@ impl Window {
         self.taken = self.taken.checked_sub(share.work).expect("a share is given back once");
         self.first_sent = None;
     }
-}
 
-fn with_queue(delay: f64) -> f64 {
-    delay + QUEUE.as_secs_f64().max(delay * QUEUE_SHARE)
+    fn with_queue(&self, delay: f64) -> f64 {
+        delay + self.bounds.queue.as_secs_f64().max(delay * QUEUE_SHARE).max(2.0 * self.jitter)
+    }
 }
