@@ -51,6 +51,12 @@ The figures are from the model in `scheduler/tests.rs`: a log that applies 800,0
 We had expected the last row's later requests to stay at 0.24 s throughout. They do not, because a whole window leaves at once. Pacing the first window would mend that, and was not built.
 A server that turns slow in the middle of a large request can still be waited for twice by that request, and by other bulk.
 
+## Pacing has a limit
+
+At first a staged request went at the pace of the slowest line to its end. With one server at 600 kB a second, a request of 10 MB then took 17 s, and a burst of revocations waited 16 s for the stage. That broke promise 5.
+No design keeps both that promise and such a line empty. The promise goes first, so pacing ends 1 s after a request's arrival. That also frees a queue of large requests from the caches' round trips.
+Requests that are not staged, such as an import's, are paced throughout.
+
 ## What cannot be staged
 
 A change to a model, and a provider's request that moves many facts, are still one entry. The leader lets in one at a time. If it took over 20 ms, the next waits until it is in force, since the caches may need as long.

@@ -184,7 +184,7 @@ impl Proposal {
             Attempt::First => size,
             Attempt::WithMostFuel | Attempt::Staged => size.max(MAX_FUEL as usize / FUEL_A_CHANGE),
         };
-        Demand { lane, caller: self.caller.clone(), entries: 1, work }
+        Demand { lane, caller: self.caller.clone(), entries: 1, work, paced_until: None }
     }
 
     /// Its entry has run out of fuel. Returns whether there is another attempt.

@@ -15,6 +15,7 @@ mod tests;
 mod turns;
 mod window;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,11 @@ const UNAPPLIED: Bounds = Bounds {
 const NOT_IN_FORCE: Bounds =
     Bounds { least: 2 * PIECE, blind: BURST, most: 256 * PIECE, queue: Duration::from_millis(20) };
 
+/// For how long after its arrival a staged request goes at the pace of the slowest line. Promise 5
+/// lets no server delay it for long, nor the next request, which waits for the stage. After that the
+/// log alone paces it, and a server that falls too far behind refuses.
+pub(crate) const PACING: Duration = Duration::from_secs(1);
+
 /// What has waited this long for its turn is turned away.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
@@ -78,12 +84,15 @@ pub(crate) struct Demand {
     pub(crate) entries: usize,
     /// That of all the entries.
     pub(crate) work: usize,
+    /// For a piece: from then on its lane no longer waits for the caches. See [`PACING`].
+    #[serde(skip)]
+    pub(crate) paced_until: Option<Instant>,
 }
 
 impl Demand {
     /// That of one entry which no client has asked for.
     pub(crate) fn of_node(lane: Lane, work: usize) -> Self {
-        Self { lane, caller: "".into(), entries: 1, work }
+        Self { lane, caller: "".into(), entries: 1, work, paced_until: None }
     }
 
     /// What the entries cost the log.
@@ -115,6 +124,8 @@ pub(crate) struct Scheduler<T> {
 /// One lane.
 struct Line<T> {
     waiting: Turns<Waiting<T>>,
+    /// The [`Demand::paced_until`] of each piece that waits.
+    deadlines: VecDeque<Instant>,
     unapplied: Window,
     not_in_force: Window,
 }
@@ -124,6 +135,7 @@ struct Waiting<T> {
     load: usize,
     work: usize,
     since: Instant,
+    is_piece: bool,
 }
 
 impl<T> Default for Scheduler<T> {
@@ -136,8 +148,12 @@ impl<T> Default for Scheduler<T> {
 
 impl<T> Scheduler<T> {
     pub(crate) fn push(&mut self, now: Instant, demand: &Demand, entry: T) {
-        let waiting = Waiting { entry, load: demand.load(), work: demand.work, since: now };
-        self.lines[demand.lane as usize].waiting.push(&demand.caller, demand.load(), waiting);
+        let is_piece = demand.paced_until.is_some();
+        let waiting =
+            Waiting { entry, load: demand.load(), work: demand.work, since: now, is_piece };
+        let line = &mut self.lines[demand.lane as usize];
+        line.deadlines.extend(demand.paced_until);
+        line.waiting.push(&demand.caller, demand.load(), waiting);
     }
 
     /// The next entry that may go to the log. Room also comes with time alone, so this must be
@@ -145,7 +161,8 @@ impl<T> Scheduler<T> {
     pub(crate) fn pop(&mut self, now: Instant) -> Option<(T, Slip)> {
         let lane = Lane::ALL.into_iter().find(|&it| self.lines[it as usize].is_ready(now))?;
         let line = &mut self.lines[lane as usize];
-        let Waiting { entry, load, work, .. } = line.waiting.pop()?;
+        let Waiting { entry, load, work, is_piece, .. } = line.waiting.pop()?;
+        line.deadlines.pop_front_if(|_| is_piece);
         let unapplied = line.unapplied.take(now, load);
         Some((entry, Slip { lane, unapplied, not_in_force: line.not_in_force.take(now, work) }))
     }
@@ -183,10 +200,13 @@ impl<T> Scheduler<T> {
 impl<T> Line<T> {
     fn new(unapplied: Bounds, not_in_force: Bounds) -> Self {
         let [unapplied, not_in_force] = [unapplied, not_in_force].map(Window::new);
-        Self { waiting: Turns::default(), unapplied, not_in_force }
+        Self { waiting: Turns::default(), deadlines: VecDeque::new(), unapplied, not_in_force }
     }
 
     fn is_ready(&self, now: Instant) -> bool {
-        !self.waiting.is_empty() && self.unapplied.has_room(now) && self.not_in_force.has_room(now)
+        let is_overdue = self.deadlines.front().is_some_and(|&it| it <= now);
+        !self.waiting.is_empty()
+            && self.unapplied.has_room(now)
+            && (is_overdue || self.not_in_force.has_room(now))
     }
 }

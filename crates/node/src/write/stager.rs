@@ -27,7 +27,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::intake::{Batch, Intake, Logged, Unlogged};
-use super::scheduler::{Demand, Lane, PIECE};
+use super::scheduler::{Demand, Lane, PACING, PIECE};
 use super::{Writer, wait_until_in_force};
 use crate::shared_state::SharedState;
 
@@ -160,6 +160,7 @@ impl Shared {
     /// Runs a request's job to its end, and takes the request out to answer it as soon as it can.
     async fn run(&self, unanswered: &mut Option<Batch>) -> Result<(), Unlogged> {
         let batch = unanswered.as_ref().expect("it has just come");
+        let paced_until = Instant::now() + PACING;
         let demand = batch.note.demand.clone();
         let kind = usize::from(demand.lane <= Lane::Revocation);
         let caller = Payer::Caller(demand.caller.clone());
@@ -182,7 +183,7 @@ impl Shared {
                     _stage = Some(self.admit(unanswered.as_ref(), stage).await?);
                 }
                 Next::Propose(piece) => {
-                    let proposed = self.intake.propose(demand_of(&piece), piece);
+                    let proposed = self.intake.propose(demand_of(&piece, paced_until), piece);
                     pending.push(Box::pin(async { proposed.await.is_ok() }));
                 }
                 Next::Plan(planner) => {
@@ -244,12 +245,16 @@ impl Shared {
 }
 
 /// All of a stage's entries take one caller's turns, which keeps them in order. No name has a NUL.
-fn demand_of(piece: &[u8]) -> Demand {
+fn demand_of(piece: &[u8], paced_until: Instant) -> Demand {
     let work = match Command::decode(piece) {
         // The request's bytes are only stored, and no cache gets them.
         Ok((Command::Stage(StageCommand::Step { step: Step::Bytes, .. }), _)) => PIECE / 16,
         Ok((Command::Stage(StageCommand::Open { .. } | StageCommand::Abort), _)) => 1,
         _ => PIECE,
     };
-    Demand { caller: "\0".into(), ..Demand::of_node(Lane::Bulk, work) }
+    Demand {
+        caller: "\0".into(),
+        paced_until: Some(paced_until.into_std()),
+        ..Demand::of_node(Lane::Bulk, work)
+    }
 }

@@ -8,7 +8,7 @@ const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(100);
 
 fn demand(lane: Lane, caller: &str, work: usize) -> Demand {
-    Demand { lane, caller: caller.into(), entries: 1, work }
+    Demand { lane, caller: caller.into(), entries: 1, work, paced_until: None }
 }
 
 /// Works off what it is given in order, and delivers it a fixed time later.
@@ -158,6 +158,24 @@ fn pieces_do_not_fill_a_thin_line_ahead_of_a_lock_out() {
         assert!(waited <= 2 * round_trip + 120 * MS, "{waited:?}, where a piece takes 34 ms");
         assert!(world.longest("import") <= 10_000 * MS, "the line alone takes 8.5 s");
     }
+}
+
+#[test]
+fn a_thin_line_holds_up_a_staged_request_and_the_next_only_for_a_while() {
+    let mut world = World::new(MS, 30_000.0);
+    let paced_until = Some(world.now + PACING);
+    for _ in 0..250 {
+        let entry = Entry { caller: "stage", work: PIECE, sent: world.now };
+        let demand = Demand { paced_until, ..demand(Lane::Bulk, "stage", PIECE) };
+        world.scheduler.push(world.now, &demand, entry);
+    }
+    world.pass(PACING - MS);
+    assert!(world.site.on_the_way.len() <= 5, "it was not paced");
+    world.pass(400 * MS);
+    assert!(world.scheduler.is_idle(), "the line alone would take 8.5 s");
+    world.send(1, Lane::Bulk, "import", PIECE);
+    world.pass(10 * MS);
+    assert!(!world.scheduler.is_idle(), "other bulk is no longer paced");
 }
 
 /// The server keeps each entry out of force for two thirds of what promise 5 allows it.
