@@ -33,3 +33,7 @@ These changed when [the early sending of a delta was undone](../skipped_entry_wa
 | `known_issue_an_offboarding_reads_every_group_of_its_subject` | The search still reads them, but not on the log. The state's `an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in` and `the_log_takes_the_result_of_a_search_and_does_not_search` take its place. |
 | `a_second_thread_changes_nothing`, and the 3 tests of `Threads` | They went with the second thread, as did the oracle's use of it. |
 | `a_small_delta_is_quick_unless_it_might_make_a_large_table_grow` | It is now `a_large_table_grows_a_little_with_each_delta_and_loses_no_name`, with the same names and renames besides. Every delta must be quick, and take few pages. |
+| `only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_ahead` | Its users are in 18,000 groups, not 30,000 and 60,000. From 20,000 on the provider's search gives up, and so is not costly. |
+| `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` | It asks the audit trail for one change of each entry, so that all 6 fit on a page. |
+| `a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_server` | Its server has a lease of 1 s. It needs the sweep to run within one lease, and adaptive ones have become too short for that. |
+| `a_backup_from_inside_a_stage_has_none_of_the_request_and_the_archive_has_all` | Backups begin with the request and follow each other, since one that began after the first pieces could miss the stage. |

@@ -182,6 +182,8 @@ async fn a_model_that_waits_for_a_copy_is_sent_again_without_waiting_for_a_serve
     let cluster = Cluster::start_with(|it| {
         it.servers = 1;
         it.server.proxied = true;
+        // The sweep must have time to copy within one lease.
+        it.server.lease = Some(Duration::from_secs(1).try_into().unwrap());
     })
     .await;
     let mut unfollowed = hospital();

@@ -497,7 +497,8 @@ async fn costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_which
     futures_util::future::join_all(requests.iter().map(rename)).await;
     cluster.network.heal();
 
-    let newest = cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+    let query = AuditQuery { changes_each: Some(1), ..AuditQuery::default() };
+    let newest = cluster.client.audit(&query).await.unwrap().entries;
     let times = Vec::from_iter(newest[..requests.len()].iter().map(|entry| entry.time));
     assert!(times.windows(2).all(|it| it[0] >= it[1] + DELAY), "together: {times:?}");
 }

@@ -200,17 +200,29 @@ async fn a_backup_from_inside_a_stage_has_none_of_the_request_and_the_archive_ha
     let _archiver = cluster.archiver().await;
     for round in 0..5 {
         let request = hiring(round);
-        let backup =
-            async { cluster.inforce(&format!("backup {round}.bak --json")).run().await.json() };
-        let (reply, backup) =
-            cluster.inside_a_stage(round, cluster.insist(0, &request), backup).await;
-        if backup["position"].as_u64().unwrap() >= reply.write.position.0 {
+        // One takes several round trips too, so they begin with the request and follow each other.
+        let first_inside = cluster.write([]).await.position.0 + 15;
+        let taken = Cell::new(None);
+        let backups = async {
+            for nth in 0.. {
+                let command = format!("backup {round}-{nth}.bak --json");
+                let position = cluster.inforce(&command).run().await.json()["position"].as_u64();
+                if position >= Some(first_inside) {
+                    return taken.set(position.map(|it| (nth, it)));
+                }
+            }
+        };
+        let write = async { tokio::join!(cluster.insist(0, &request), backups).0 };
+        let is_taken = eventually("a backup is taken", async || taken.get().is_some());
+        let (reply, ()) = cluster.inside_a_stage(round, write, is_taken).await;
+        let (nth, position) = taken.get().unwrap();
+        if position >= reply.write.position.0 {
             continue;
         }
         cluster.wait_for_archive().await;
         for (flags, rounds) in [("--replay", round + 1), ("", round)] {
             cluster.lose_every_disk();
-            restore(&cluster, 0..3, &format!("{round}.bak {flags} {CONFIRMED}"))
+            restore(&cluster, 0..3, &format!("{round}-{nth}.bak {flags} {CONFIRMED}"))
                 .run()
                 .await
                 .succeeded();

@@ -188,8 +188,9 @@ async fn only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_
     let writes = commands.filter(|(_, command, _)| matches!(command, Command::Write { .. }));
     assert_eq!(Vec::from_iter(writes.map(|(way, ..)| way)), [Way::WithLittleFuel]);
 
-    let renamed = hire("bo", 30_000).await;
-    let deleted = hire("cy", 60_000).await;
+    // From 20,000 groups on, the provider's search gives up and suspends the user.
+    let renamed = hire("bo", 18_000).await;
+    let deleted = hire("cy", 18_000).await;
     for (id, costly) in
         [(renamed, dismiss(renamed, "former-bo")), (deleted, Operation::Delete(deleted))]
     {
