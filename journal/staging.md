@@ -3,7 +3,7 @@
 **Decision.** No entry does more than a few milliseconds of work. Small requests spend deterministic fuel. For any other, the leader runs the ordinary judging and planning code on a fork of the state,
 logs the resulting edges in pieces that change no answer, and commits them with one small entry, if nothing that it read has changed.
 
-**Status: stands.** [The rules](../docs/rules.md#a-staged-request) say what holds. A provider's request and a change to a model are still one entry.
+**Status: stands.** [The rules](../docs/rules.md#a-staged-request) say what holds. A provider's request, a change to a model and [a burst of revocations](#a-burst-is-one-entry-again) are still one entry.
 
 ## The problem
 
@@ -69,6 +69,13 @@ The joins' longest entry was a surprise. When a long pin ended, the next batch f
 the joins' longest entry took 2.8 to 4.3 ms, the grants' 3.6 to 4.8 ms and the revocations' 1.7 to 1.9 ms.
 
 That subject's `revoke_all` took 9 to 10 ms as one entry. Now it runs out of fuel after 1.9 to 2.3 ms, and applies in 0.3 ms once it has been searched. Fuel bounds the first, and the second reads at most 2,000 of its groups.
+
+## A burst is one entry again
+
+At first every long request was staged. With 1,200 servers on one quiet machine of 32 cores, a burst of 20,000 revocations then took 850 to 2,200 ms, where 0.1 took 260 to 460, in 3 alternating runs.
+Each change took 6.5 to 10.7 bytes instead of 4.2, and healthy servers refused in 2 of the 3 runs. Other changes had also come in between, so staging is not proved to be the only cause. But it has every cache write each edge twice, and on a node alone that had looked cheap.
+
+So a request of only `revoke` changes, up to 25,000 and 2 MiB, is one entry, with fuel in proportion. If a scope makes that run out, it is staged after all. By the table above it holds the log for about 20 ms.
 
 ## Tables that grow in steps
 

@@ -1,6 +1,7 @@
 //! The leader's side of a large or costly request: says what to log next. It does no I/O.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use inforce_audit::InForceStamp;
@@ -10,10 +11,18 @@ use super::hold::{Hold, NARROW_SETBACKS};
 use super::planner::Course;
 use super::{Plan, Planner, Search, StageCommand, Step, abort};
 use crate::State;
-use crate::command::{Command, MAX_UNSTAGED_BYTES};
+use crate::command::{Command, MAX_FUEL, MAX_UNSTAGED_BYTES};
 
 /// The bytes of the staged entry that one piece brings.
 const PART_BYTES: usize = 32 << 10;
+
+/// A *burst* is a request of so many plain revocations, in at most so many bytes. It is one entry,
+/// which holds the log for about 20 ms, since a stage would have every cache write each edge twice.
+const BURST_CHANGES: RangeInclusive<usize> = 2_001..=25_000;
+const BURST_BYTES: usize = 2 << 20;
+
+/// A revocation takes 15. The rest is for judging a scope.
+const BURST_FUEL_PER_CHANGE: u32 = 25;
 
 /// After so many spoilt plans, a job that needs no stage takes it all the same. Other jobs' commits
 /// then wait too.
@@ -68,6 +77,8 @@ enum Outgoing {
 enum Phase {
     /// The entry is logged as it is, since only a write of facts can be planned apart.
     Whole,
+    /// It is logged with this fuel, and staged only if that runs out.
+    Burst(u32),
     AskingForStage,
     /// Opens a stage, once what is left of the last has been cleared away.
     Opening,
@@ -88,6 +99,9 @@ impl Job {
     pub fn new(entry: Bytes, id: u64) -> Self {
         let phase = match Command::decode(&entry) {
             Ok((Command::Write { .. }, rest)) if stands_alone(rest) => Phase::Whole,
+            Ok((Command::Write { .. }, rest)) if let Some(fuel) = fuel_of_burst(rest) => {
+                Phase::Burst(fuel)
+            }
             Ok((Command::Write { .. }, _)) if entry.len() > MAX_UNSTAGED_BYTES => {
                 Phase::AskingForStage
             }
@@ -111,7 +125,7 @@ impl Job {
     /// A job that stages a write however short it is, so that a test's go the way of long ones.
     pub fn with_stage(entry: Bytes, id: u64) -> Self {
         let job = Self::new(entry, id);
-        let is_staged = job.phase == Phase::Unplanned;
+        let is_staged = job.phase != Phase::Whole;
         Self { phase: if is_staged { Phase::AskingForStage } else { job.phase }, ..job }
     }
 
@@ -162,6 +176,11 @@ impl Job {
         }
         match self.phase {
             Phase::Whole => return Some(Next::Finish(self.entry.clone())),
+            Phase::Burst(fuel) => {
+                self.phase = Phase::AskingForStage;
+                let entry = [Command::Fueled(fuel).encode(), self.entry.clone()].concat();
+                return Some(Next::Finish(entry.into()));
+            }
             Phase::AskingForStage => {
                 self.phase = Phase::Opening;
                 self.has_stage = true;
@@ -277,4 +296,13 @@ impl Job {
 fn stands_alone(write: &[u8]) -> bool {
     let Ok((_, 1, change)) = Request::without_changes(write) else { return false };
     postcard::from_bytes::<Op<'_>>(change).is_ok_and(|it| it.stands_alone())
+}
+
+/// The fuel for an encoded write, if it is a burst.
+fn fuel_of_burst(write: &[u8]) -> Option<u32> {
+    let (_, count, _) = Request::without_changes(write).ok()?;
+    let is_of_size = write.len() <= BURST_BYTES && BURST_CHANGES.contains(&count);
+    let changes = is_of_size.then(|| Request::decode(write))?.ok()?.changes;
+    let is_plain = changes.iter().all(|it| matches!(it, Op::Revoke { .. }));
+    is_plain.then_some(MAX_FUEL + count as u32 * BURST_FUEL_PER_CHANGE)
 }

@@ -89,6 +89,36 @@ fn a_short_request_that_comes_to_many_edges_is_staged() {
     assert!(!leader.allows("ana") && leader.longest_delta <= 4_200);
 }
 
+#[test]
+fn a_burst_of_plain_revocations_is_one_entry_unless_its_scope_is_costly() {
+    let revocations = |count| (0..count).map(|n: u32| on_ward("revoke", n));
+    let mut leader = Leader::new();
+    leader.given(grants(0..25_001));
+    for entry in
+        [write(revocations(25_001)), write(revocations(20_000).chain([of("revoke_all", 7)]))]
+    {
+        assert!(matches!(Job::new(entry, 0).next(&leader.state), Next::Stage));
+    }
+    let mut job = Job::new(write(revocations(25_000)), 0);
+    assert_eq!(reply(&leader.step(&mut job).expect("it was staged")), APPLIED);
+    assert!(!leader.allows(24_999) && leader.allows(25_000));
+    assert!(leader.next_of(&mut job).is_none() && !leader.state.needs_sweep());
+
+    let maria = leader.appoint("maria", json!({"change_under": ["70000"]}));
+    let name = |n: u32| if n == 0 { "ward".to_owned() } else { n.to_string() };
+    let link = |n| json!({"op": "set_parent", "resource": name(n), "parent": name(n + 1)});
+    leader.given(
+        (0..70_000).flat_map(|n| {
+            [link(n), json!({"op": "set_parent", "resource": name(n), "parent": "!"})]
+        }),
+    );
+    let changes = Vec::from_iter((23_000..25_001).map(|n| on_ward("revoke", n)));
+    let mut job = Job::new(write_as(&maria, json!({"changes": changes})), 0);
+    assert!(leader.step(&mut job).is_none() && leader.allows(25_000), "its search had no bound");
+    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert!(!leader.allows(25_000));
+}
+
 /// Whether a logged entry applies depends on these. If one changes after a release, that needs a new
 /// edition.
 #[test]
