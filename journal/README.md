@@ -51,6 +51,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
+| [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
 | [Restarting an agent](restarting-an-agent.md) | A stopped agent's checks wait for its successor. | stands |
 | [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |
 | [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
