@@ -16,7 +16,7 @@ Two bounds are wider than they were, and both follow from the mechanism. With a 
 And a relay that dies may have granted leases that no look saw, so a server's lease counts as at least 110 ms. No lease of the flat design was under 100 ms, so that is as strict as before.
 
 One bound became narrower by accident. A burst used to lengthen leases to 500 ms, so `verify`'s requests of 2,000 changes had 750 ms in all. With leases that stay short they had 360, and a run failed when one took 400 ms.
-Small writes at later positions had been acknowledged 250 ms before it, so no cache had delayed it, and only its own reply was slow. Such a request now gets 390 ms for its receipt, which makes 750 again. The writes beside it get nothing more.
+Small writes at later positions had been acknowledged 250 ms before it, so no cache had delayed it, and only its own reply was slow. Such a request now gets at least 750 ms again. We first added 390 ms to any bound, which a second reader found to loosen the one for fixed leases. The writes beside it get nothing more.
 
 ## What the first runs found
 

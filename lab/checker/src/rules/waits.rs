@@ -20,8 +20,8 @@ const UNDELAYED: Duration = Duration::from_millis(250);
 const COPYING: Duration = Duration::from_secs(3);
 /// A request of more changes than this has a long receipt, which only its own reply waits for.
 const BURST: usize = 1_000;
-/// What that may take on top. With the shortest lease, such a request has 750 ms in all.
-const LONG_RECEIPT: Duration = Duration::from_millis(390);
+/// What such a request may take in all, however short the leases are.
+const WITH_A_LONG_RECEIPT: Duration = Duration::from_millis(750);
 /// A request of more changes than this may make every cache slow.
 const LARGE: usize = 10_000;
 /// What a large request may add to its own wait and to those behind it, by holding the log.
@@ -71,11 +71,11 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
         let running = conditions.running_time(span);
         let is_burst = bursts.contains(&attempt.request);
         let own = UNDELAYED
-            + LONG_RECEIPT * u32::from(is_burst)
             + stage.travel
             + HOLDING * u32::from(meets_large)
             + COPYING * u32::from(copying.contains(&attempt.request));
-        report.require(Rule::Wait, running <= delay + own, || {
+        let bound = (delay + own).max(WITH_A_LONG_RECEIPT * u32::from(is_burst));
+        report.require(Rule::Wait, running <= bound, || {
             let id = attempt.request;
             let outcome = &attempt.outcome;
             format!(

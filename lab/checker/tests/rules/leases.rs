@@ -185,6 +185,9 @@ fn a_burst_has_time_for_its_receipt_and_gives_none_to_the_writes_beside_it() {
         history.write(41, span(10_000, small_ends), vec![]);
         history
     };
+    let mut fixed = History::sound();
+    fixed.write(40, span(10_000, 10_751), vec![Op::Revoke { grant: CHART }; 2_000]);
+    fixed.breaks(&[Rule::Wait]);
     beside_a_burst(10_750, 10_360).passes();
     beside_a_burst(10_751, 10_360).breaks(&[Rule::Wait]);
     beside_a_burst(10_750, 10_361).breaks(&[Rule::Wait]);
