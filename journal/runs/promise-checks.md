@@ -737,3 +737,92 @@ Those 8 answers were stale. The scene restores one backup twice, cuts one server
 Here the servers' handshakes, which pass through the harness, kept timing out. The old nodes heard only after about 10.6 s, and the server answered from them for 0.15 s just before. So those 10 s are the test's allowance, and no bound that the product keeps. The run counts as failed.
 
 On 8d965878 and a quiet machine, `cargo xtask soak verify` passed all 9 stages in 423 s, and the 28 cases that fail on cc27b581, but for the distant server, passed. The code's author ran those, so they are no independent check.
+
+## Relays, stages and filters: 02915c75 and 39c7e661
+
+Somebody who wrote none of the code made these runs, on release builds, beside other builds and tests on the same 32 cores. The three runs of 68bf9924 used a debug build, to try the checker.
+**No write was lost, and no answer was stale or wrong**, in 35 runs with 5,636,197 decisions, 199,367 acknowledged writes and 616 faults. No small write waited over 2 s under steady nodes, and no expiry was over 1 s late, even behind requests of 250,000 changes.
+
+| finding | what happened | since then |
+| --- | --- | --- |
+| Promise 16 is broken while the nodes are all cut off from each other. | Servers without a site's relays refused for all 7 s of the cut, in `no-leader` and `overdue`. cc27b581 passed both. | It is [a known issue](../../README.md#known-issues). |
+| Promise 5 was broken by one slow server. | With one line of 600 kB a second beside 3 quick ones, a request of 10 MB took 17.2 s on 39c7e661, and 20,000 revocations behind it 16.2 s. With the slow server alone, they took 16.5 and 15.7 s, against 2.6 and 1.4 s on cc27b581. With no slow line, 39c7e661 took 3.0 and 2.0 s. The load was about 250. | 5002ce06 bounds the pacing. |
+| A staged request makes a grant whose expiry passes while it is staged. | The documents say that such a grant acts as a revocation. Instead an expiry ended it, about 5 ms later in the 7 cases that were traced. No check or filter allowed by one. | |
+
+### What the checker gained
+
+| addition | does |
+| --- | --- |
+| sites | Any scenario can have 2 sites of 2 separate relays. A relay's fault excuses no refusal, and `Lease` allows a relay's lease only while one is failing. |
+| `site-relays`, `site-losses`, `site-storm` | One relay at a time is killed, stopped, frozen or cut off. A site is cut off, loses both relays, or has them thaw inside a cut. Nodes, relays and servers fail side by side. |
+| `staged`, `staged-faults` | Requests of 5,000 to 40,000 changes, with preconditions, lost replies and dry runs, write the facts that small writes keep changing. The second adds elections, bad disks and a power cut. |
+| `keys` | Every node loses its disk in turn amid snapshots, and then the power fails. Every scenario now ends by sending up to 150 old ids again for each node. |
+| filters | Three servers are asked for plans, for grants and under a model, with and without columns. Each filter is judged as the checks that it implies. |
+| `Safeguard` | A request that lifts a lock-out must not apply, and no other may be refused as one. |
+
+It catches all 31 doctored records of its self-test. No limit changed, and nobody else has checked these additions. The judge changed twice after a failure, and the three records pass when judged again:
+
+- `Safeguard` wrongly took a `join` and a `leave` in one request for a lifted lock-out, although the subject was locked out at no position.
+- `Expiry` took the end of a grant that was made after its expiry for an early one. That is the third finding, which the judge now reports apart. It showed in all 4 runs of `staged` and `staged-faults`.
+
+### The scenarios
+
+| commit | scenario | nodes | sites | clock | seed | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 68bf9924 | `brief` | 3 | 2 | `steady` | 55552 | 90 to 92 | 46,092 | 1,362 | passed |
+| 68bf9924 | `staged` | 3 | 0 | `steady` | 142859 | 90 to 147 | 98,925 | 2,089 | **failed** `Expiry` |
+| 68bf9924 | `site-relays` | 3 | 2 | `steady` | 110163 | 94 to 132 | 232,468 | 4,581 | passed |
+| 02915c75 | `staged-faults` | 3 | 0 | `none` | 197041 | 78 to 85 | 148,878 | 3,822 | passed |
+| 02915c75 | `site-losses` | 5 | 2 | `steady` | 258981 | 75 to 85 | 283,624 | 9,906 | passed |
+| 02915c75 | `keys` | 3 | 0 | `none` | 290044 | 75 to 101 | 91,895 | 2,705 | passed |
+| 02915c75 | `site-storm` | 3 | 2 | `none` | 184051 | 96 to 101 | 198,183 | 4,104 | passed |
+| 02915c75 | `chaos` | 5 | 2 | `steady` | 298311 | 87 to 96 | 167,229 | 4,892 | passed |
+| 02915c75 | `large` | 5 | 0 | `none` | 165701 | 87 to 146 | 178,019 | 7,892 | passed |
+| 02915c75 | `no-leader` | 3 | 0 | `steady` | 153432 | 87 to 122 | 50,802 | 1,806 | **failed** `Available` |
+| 02915c75 | `mixed` | 3 | 0 | `steady` | 35013 | 87 to 143 | 396,083 | 8,396 | passed |
+| 02915c75 | `no-leader` | 5 | 2 | `none` | 274921 | 122 to 141 | 53,444 | 2,576 | **failed** `Available` |
+| 02915c75 | `amnesia` | 5 | 0 | `none` | 88234 | 141 to 312 | 100,664 | 5,449 | **failed** `Safeguard` |
+| 02915c75 | `power-cut` | 3 | 2 | `steady` | 301866 | 143 to 320 | 97,981 | 3,019 | passed |
+| 02915c75 | `site-losses` | 3 | 2 | `none` | 35960 | 146 to 300 | 214,825 | 5,886 | **failed** `Safeguard` |
+| 02915c75 | `staged-faults` | 5 | 2 | `steady` | 260580 | 261 to 312 | 165,852 | 6,298 | passed |
+| 02915c75 | `replay` | 3 | 0 | `steady` | 110762 | 254 to 320 | 139,084 | 3,942 | passed |
+| 02915c75 | `offboard` | 5 | 0 | `steady` | 184746 | 230 to 300 | 274,245 | 11,866 | passed |
+| 02915c75 | `mass-expiry` | 3 | 0 | `none` | 183625 | 261 to 262 | 64,065 | 2,292 | passed |
+| 02915c75 | `flapping` | 5 | 0 | `steady` | 324246 | 241 to 254 | 201,502 | 4,366 | passed |
+| 02915c75 | `limping` | 3 | 0 | `none` | 116922 | 152 to 262 | 351,531 | 5,510 | passed |
+| 39c7e661 | `mixed` | 5 | 0 | `none` | 83896 | 134 to 152 | 299,569 | 11,567 | passed |
+| 39c7e661 | `chaos` | 3 | 0 | `none` | 216311 | 152 to 169 | 107,188 | 2,600 | passed |
+| 39c7e661 | `large` | 3 | 2 | `steady` | 70323 | 150 to 152 | 181,339 | 5,180 | passed |
+| 39c7e661 | `snapshots` | 5 | 0 | `steady` | 60599 | 134 to 169 | 176,603 | 7,219 | passed |
+| 39c7e661 | `waves` | 3 | 2 | `none` | 161678 | 147 to 150 | 210,099 | 2,988 | passed |
+| 39c7e661 | `fleet` | 5 | 0 | `steady` | 56920 | 134 to 149 | 212,474 | 5,680 | passed |
+| 39c7e661 | `roster` | 3 | 2 | `steady` | 288818 | 134 to 143 | 59,102 | 1,737 | passed |
+| 39c7e661 | `burst` | 5 | 0 | `steady` | 113811 | 144 to 147 | 68,205 | 23,302 | passed |
+| 39c7e661 | `overdue` | 3 | 0 | `none` | 126394 | 139 to 149 | 31,575 | 1,180 | **failed** `Available` |
+| 39c7e661 | `pauses` | 5 | 0 | `none` | 223857 | 142 to 143 | 124,642 | 7,823 | passed |
+| 39c7e661 | `long-faults` | 3 | 2 | `steady` | 218140 | 84 to 144 | 120,595 | 6,065 | passed |
+| 39c7e661 | `keys` | 5 | 2 | `steady` | 134578 | 110 to 139 | 159,950 | 7,761 | passed |
+| 39c7e661 | `site-relays` | 5 | 2 | `none` | 212775 | 84 to 142 | 201,446 | 9,199 | passed |
+| 39c7e661 | `staged` | 3 | 0 | `steady` | 203405 | 70 to 110 | 128,019 | 4,307 | passed |
+
+### The known bugs
+
+Of the 200 cases, 196 ran at a load of 50 to 320: 55 on 02915c75, and 141 on 39c7e661. At the first attempt 190 passed, none failed, and 6 set no scene. `server_at_85_ms_refuses` and `one_request_holds_the_log` now pass.
+There was no time for `revoke_all_of_millions`, `burst_of_single_revocations`, `bursts_swamp_slow_links` or `expiry_waits_behind_large_requests`.
+
+| case | why it set no scene | later, on 39c7e661 |
+| --- | --- | --- |
+| `long_range_never_arrives` | Its write got no reply in 30 s. | That led to the second finding. |
+| `paused_node_undoes_deactivation`, `reverted_node_forgets_revocation` | Their emulated nodes did not serve in time, at a load of 240 to 300. | Both passed. |
+| `mass_expiry_is_late` | Its grants were not in place in time. | It passed, as did cc27b581. |
+| `unknown_outcome_is_retried` | It needs `--clock steady`. | It passed with that. |
+| `repeated_expiry_says_unchanged` | An agent's `--lease 1500ms` now needs `--longest-lease` on the nodes. It set none with `--clock steady` either, and passed on cc27b581. | It passed with that flag, as did the 3 other cases that fix a long lease. |
+
+The control of `broken_export_imports_new_grant` passed, once it knew the export's new header.
+Two more new cases sent 20,000 changes over lines of 150 kB a second, at a load of about 300, and told the builds apart no better than noise. With 1 slow server of 4, the longest wait was 2.75 s on 02915c75 and 2.82 s on cc27b581, so both **failed** a limit of 2.6 s.
+The control took 1.24 s. With only slow servers, it was 2.26 s on 39c7e661 and 2.22 s on cc27b581.
+
+### What these runs do not show
+
+**No stage of the soak ran**, neither `simulation` nor `verify`, since the machine was overloaded until the time was up. No link of a scenario was delayed, so the sites were all near.
+The rules about time excuse the machine's stalls, which were many, so their passes are weaker than on a quiet one.
