@@ -2,7 +2,7 @@
 
 **Decision.** Waiting requests go to the leader in batches, which share their messages, syncs and wake-ups. Each request keeps an entry of its own, and every node still works out every receipt.
 
-**Status: stands.** Most of its targets are missed, and [the end of this page](#what-is-left) says where the time still goes.
+**Status: stands.** Its targets are missed, and [the end of this page](#what-is-left) says where the time still goes.
 
 ## The problem
 
@@ -36,6 +36,20 @@ The kept changes were built together. They were not measured one by one, but eac
 | the leader's machine | 29 | 22 | larger batches |
 | the leader's vouches | 5 | 6 | It now runs the outbox and the intake. |
 | writes a second | 14,000 | 27,500 | The load was 42 for the first run, and 8 for the second. |
+
+Release builds show less. These are `bench writes` with 3 servers on 6 shared cores, and each cell lists its runs.
+The first pair of columns was taken in turn at a load of 75 to 125. The second was at 10 to 55, and its new build was the static one, which also has relays and came before the last change to the windows.
+
+| | 0.1 | new | 0.1 | new, with relays |
+| --- | --- | --- | --- | --- |
+| single writes a second | 25,200; 14,900 | 13,600; 19,900 | 28,000; 38,000 | 30,400; 33,600 |
+| the nodes' CPU for each, µs | 165; 171 | 149; 142 | 156; 125 | 146; 136 |
+| 20,000 single revocations, ms | 671; 803 | 904; 784 | | 620; 613 |
+| one write on an idle cluster, ms | 4.9; 4.9 | 5.3; 5.4 | 6.1; 3.6 | |
+| cores at 500 writes a second | 2.2; 1.5 | 1.6; 1.7 | 2.3; 2.0 | |
+| a small write beside 250,000 changes, p99, ms | 658 to 1,090 | 52 to 83 | | 29 to 54 |
+
+So only the last row has clearly gained. The import, and the burst with 36 servers over TLS, were not measured again.
 
 ## What is left
 
