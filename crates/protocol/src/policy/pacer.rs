@@ -19,9 +19,13 @@ const WIDEST_GAP: Duration = Duration::from_millis(1);
 pub const LONGEST_ROUND: Duration = Duration::from_millis(250);
 
 /// However thinly a large fleet is spread over relays, a round has this much for each of its caches,
-/// up to a limit. The slowest of them all takes that long anyway.
+/// up to a limit. A write waits for the slowest thread of all, so quicker ones only take its CPU time.
 const FOR_EACH_IN_THE_FLEET: Duration = Duration::from_micros(5);
-const MOST_FOR_THE_FLEET: Duration = Duration::from_millis(6);
+const MOST_FOR_THE_FLEET: Duration = Duration::from_millis(18);
+
+/// Beyond this many caches, turns at that pace saturate a machine, so each further one adds more.
+const CROWD: u32 = 600;
+const FOR_EACH_BEYOND_A_CROWD: Duration = Duration::from_micros(20);
 
 /// The turns of this much time may be taken at once besides one round's, so a small fleet never waits.
 const CREDIT: Duration = Duration::from_millis(2);
@@ -46,7 +50,8 @@ const WIDEST_STEP: u32 = 3;
 
 /// The shortest round in a fleet of this many caches.
 pub(crate) fn least_round(fleet: u32) -> Duration {
-    (FOR_EACH_IN_THE_FLEET * fleet).min(MOST_FOR_THE_FLEET)
+    let for_crowd = FOR_EACH_BEYOND_A_CROWD * fleet.saturating_sub(CROWD);
+    (FOR_EACH_IN_THE_FLEET * fleet + for_crowd).min(MOST_FOR_THE_FLEET)
 }
 
 /// The timetable of one thread's messages.
