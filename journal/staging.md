@@ -44,7 +44,7 @@ which would have made nodes spend different amounts, and so disagree on whether 
 
 **The predictors stay, for replay only.** An entry of 0.1 that was taken for cheaper than it was applied nothing, so its outcome depends on them.
 
-**The directory hears of a large request after its commit**, 2,000 changes to a sweep. Meanwhile a provider may only remove. For those moments, a user whom the request deactivated by hand is locked out but still shown as active.
+**The directory hears of a large request after its commit**, 2,000 changes to a sweep. A provider's operation runs those sweeps first. Removals used to go ahead, until a second reader saw that deleting `ana` could offboard a new group `Ana`. The same reader saw that the table of repeats dated a change by its sweep, which could let a retry undo a revocation. It now takes the commit's position. For those moments, a user whom the request deactivated by hand is locked out but still shown as active.
 
 ## What the oracle found
 

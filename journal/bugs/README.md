@@ -315,6 +315,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Pooling the tests, and committing their seeds](changed-tests/pooling.md)
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
+- [The tree, stages and reads: a second reading](changed-tests/second-reading-of-the-tree.md)
 - [The fixes to very large requests](changed-tests/large.md)
 - [The allowance for skew between hosts](changed-tests/skew.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)

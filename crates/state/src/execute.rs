@@ -270,7 +270,12 @@ impl State {
         let applied = self.ledger.apply_with(position, unix_ms, request, findings, begin_receipt);
         let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {
-            self.follow(credential == Credential::Root, request, &request.changes);
+            self.follow(
+                credential == Credential::Root,
+                request,
+                &request.changes,
+                self.ledger.position(),
+            );
         }
         delta.merge(effect);
         Ok(Some(Ok(outcome)))

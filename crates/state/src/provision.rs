@@ -72,7 +72,7 @@ impl State {
         operation: &Operation,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        if self.is_directory_behind() && !operation.is_protective() {
+        if self.is_directory_behind() {
             consequences.work += self.ledger.take_fuel();
             self.sweep_stage(at, consequences)?;
             return encode(&Ok(Ok(Progress::Partial)));

@@ -85,7 +85,7 @@ impl Recent {
 
     /// No hash is listed twice at one position, so `last` depends on `oldest_first` alone.
     fn note(&mut self, seen: Sighting) {
-        if self.last_seen(seen.hash, seen.log_seconds) != Some(seen.position) {
+        if self.last_seen(seen.hash, seen.log_seconds) < Some(seen.position) {
             self.push(seen);
         }
     }
@@ -129,10 +129,10 @@ impl Repeats {
         self.senders.contains_key(sender)
     }
 
-    /// Takes note of a request that `ledger` has just applied.
-    pub(crate) fn note(&mut self, request: &Request<'_>, ledger: &Ledger) {
+    /// Takes note of a request that `ledger` has applied at `position`, perhaps before later ones.
+    pub(crate) fn note(&mut self, request: &Request<'_>, position: Position, ledger: &Ledger) {
         let now = ledger.log_seconds();
-        let sighting = |hash| Sighting { hash, position: ledger.position(), log_seconds: now };
+        let sighting = |hash| Sighting { hash, position, log_seconds: now };
         self.writes.forget_old(now);
         self.changes.forget_old(now);
         if let Some(hash) = hash_of_write(request, ledger) {
@@ -182,6 +182,15 @@ fn hash(seed: u64, texts: &[&str]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_change_that_is_noted_late_hides_no_later_one() {
+        let mut recent = Recent::default();
+        for position in [7, 3].map(Position) {
+            recent.note(Sighting { hash: 1, position, log_seconds: 0 });
+        }
+        assert_eq!(recent.last_seen(1, 0), Some(Position(7)));
+    }
 
     #[test]
     fn a_full_table_forgets_its_oldest_hashes_as_one_from_a_snapshot_would() {

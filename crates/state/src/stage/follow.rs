@@ -1,7 +1,7 @@
 //! Tells the directory and the table of repeats of a staged request's changes, a few in each sweep.
 //!
-//! Neither decides a check. Until the directory has heard them all, a provider may only take access
-//! away.
+//! Neither decides a check. A provider's operation first has the directory hear the rest, since even
+//! a deletion must know which names are groups.
 
 use std::io;
 
@@ -24,6 +24,7 @@ const LOOKED_AHEAD: usize = 2;
 /// The changes that are still to be followed.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Following {
+    committed: Position,
     actor: String,
     is_root: bool,
     has_memberships: bool,
@@ -64,7 +65,7 @@ impl State {
     ) -> io::Result<()> {
         let is_root = credential == Credential::Root;
         if let Some(request) = if_short(encoded) {
-            self.follow(is_root, &request, &request.changes);
+            self.follow(is_root, &request, &request.changes, position);
             return Ok(());
         }
         let (request, left, changes) =
@@ -73,7 +74,14 @@ impl State {
             let actor = request.actor.to_owned();
             let encoded = encoded.slice_ref(changes);
             let staging = self.staging.as_mut().expect("it has been committed");
-            staging.following = Some(Following { actor, is_root, has_memberships, left, encoded });
+            staging.following = Some(Following {
+                committed: position,
+                actor,
+                is_root,
+                has_memberships,
+                left,
+                encoded,
+            });
         }
         Ok(())
     }
@@ -102,7 +110,7 @@ impl State {
             preconditions: Vec::new(),
             changes: changes[..count].to_vec(),
         };
-        self.follow(following.is_root, &request, &changes);
+        self.follow(following.is_root, &request, &changes, following.committed);
         let left = following.left - count;
         let encoded = following.encoded.slice_ref(unfollowed);
         let staging = self.staging.as_mut().expect("it was being followed");
@@ -110,13 +118,19 @@ impl State {
         Ok(())
     }
 
-    /// Takes note of the changes of `request`, which the ledger has. `ahead` starts with them.
-    pub(crate) fn follow(&mut self, is_root: bool, request: &Request<'_>, ahead: &[Op<'_>]) {
+    /// Takes note of the changes of `request`, which the ledger has applied at `applied`. `ahead` starts with them.
+    pub(crate) fn follow(
+        &mut self,
+        is_root: bool,
+        request: &Request<'_>,
+        ahead: &[Op<'_>],
+        applied: Position,
+    ) {
         self.directory.note_groups(&request.changes);
         if is_root {
             self.directory.forget_vacated(ahead);
         }
         self.directory.follow(&request.changes, &self.ledger);
-        self.repeats.note(request, &self.ledger);
+        self.repeats.note(request, applied, &self.ledger);
     }
 }

@@ -288,7 +288,7 @@ fn a_scope_pays_for_a_staged_request_as_for_one_entry() {
 }
 
 #[test]
-fn a_provider_may_only_remove_until_the_directory_has_heard_of_a_staged_request() {
+fn a_provider_waits_until_the_directory_has_heard_of_a_staged_request() {
     let mut leader = Leader::new();
     let [(ana, hire_ana), (bo, hire_bo)] = ["ana", "bo"].map(hire);
     for operation in [hire_ana, hire_bo] {
@@ -297,13 +297,18 @@ fn a_provider_may_only_remove_until_the_directory_has_heard_of_a_staged_request(
     let last = [join("ana", inforce_api::DEACTIVATED), join("porter", "night")];
     let entry = write((0..9_000).map(|n| join(n, "staff")).chain(last));
     assert_eq!(leader.finish(&mut Job::new(entry, 0)), APPLIED);
-    assert!(is_done(&leader.log(&leader.provision(&Operation::Delete(bo)))));
+    let deletion = leader.provision(&Operation::Delete(bo));
+    assert!(
+        !is_done(&leader.log(&deletion)),
+        "it cannot know yet which of bo's spellings are groups"
+    );
     leader.restart(None);
     let namesake = leader.provision(&hire("night").1);
     let mut answer = || postcard::from_bytes::<Answer>(&leader.log(&namesake)).unwrap().unwrap();
     assert!(matches!(answer(), Ok(Progress::Partial)));
     let decided = std::iter::repeat_with(answer).find(|it| !matches!(it, Ok(Progress::Partial)));
     assert!(decided.unwrap().is_err(), "a user took the name of a group");
+    assert!(is_done(&leader.log(&deletion)));
     let view = inforce_scim::View {
         base: String::new(),
         projection: Default::default(),
