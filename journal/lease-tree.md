@@ -52,6 +52,27 @@ The first plan gave every cache 30 ms. On shared hosts a fixed 25 ms had lapsed 
 | one cache of 9 is 85 to 800 ms away | no longer, after the first | its own, for a round trip and 60 ms |
 | 20,000 revocations, 9,600 caches, 100 relays with 80 MB/s each | under 250 ms | no |
 
+## On real processes
+
+`inforce-lab bench steady storm burst --servers 1200 --grants 500000 --seconds 8 --seed 5` ran on an idle machine of 32 cores, with steady clocks and only the nodes' relays. Each build took turns with `cc27b581`, 3 times, and every run is listed. No answer was stale or wrong.
+
+| ms | `cc27b581`, beside the last | `22b8416b` | `c5c61cc3` | target |
+| --- | --- | --- | --- | --- |
+| steady, median | 32.5, 28.5, 28.5 | 47.1, 47.6, 55.4 | 26.8, 26.3, 25.8 | 12 |
+| steady, p99 | 224, 31.5, 31.8 | 95, 90, 102 | 54.7, 31.6, 31.0 | |
+| storm, p99 | 99.5, 98.7, 98.0 | 137, 116, 115 | 68.8, 56.8, 56.8 | 40 |
+| the slowest burst of 20,000 | 478, 265, 262 | 934, 847, 2,194 | 729, 450, 443 | 120 |
+| healthy checks refused in bursts, of 100,000 | 0 | 3,039, 0, 1,515 | 0 | 0 |
+| a check's call in the steady run, p99 in µs | 7 | 12 to 15 | 43 to 49 | |
+| cores, in all | 20 to 22 | 27 | 24 | no more |
+
+Two changes lie between the last two columns, and were not timed apart. Only the second touches bursts.
+
+- **The least round went from 6 to 18 ms for this fleet.** We expected shorter rounds to shorten waits. But 6 ms saturates one machine, and leases of 31 to 120 ms show that the threads' pacers then drifted apart. A write waits for the slowest.
+- **A burst of plain revocations is one entry again.** Staged, it made each cache write every edge twice.
+
+Why bursts and a check's p99 are still worse than before is not known. Nothing has been timed with 9,600 caches, with distant sites or on separate machines.
+
 ## Wrong guesses
 
 The simulation found no stale answer. It, the timed tests and `verify` found these in the policy:

@@ -107,9 +107,9 @@ const CONSOLE: Stage = Stage::timed("console", || {
 .needs(&[Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] }])
 .after(&[BINARIES, CONSOLE_TOOLS]);
 
-/// A run uses 1 core on average, but it is held to 250 ms.
+/// A run uses 2 to 4 cores on average, and it is held to 250 ms.
 const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    with_binaries(name, run).cores(3)
+    with_binaries(name, run).cores(7)
 }
 
 fn verify(seed: u64, flags: &str) -> Result<()> {

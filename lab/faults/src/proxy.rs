@@ -31,7 +31,10 @@ static WORST_LATENESS_US: AtomicU64 = AtomicU64::new(0);
 /// Proxies run apart from their owner, whose own load must not look like a slow network.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut runtime = Builder::new_multi_thread();
-    runtime.worker_threads(2).thread_name("proxy").enable_all();
+    // The proxies stand for a network, which busy nodes do not slow down. So they take the nodes'
+    // priority where that is allowed.
+    let keep_up = || _ = rustix::process::setpriority_process(None, -10);
+    runtime.worker_threads(2).thread_name("proxy").on_thread_start(keep_up).enable_all();
     runtime.build().expect("the proxies' runtime starts")
 });
 
