@@ -826,3 +826,17 @@ The control took 1.24 s. With only slow servers, it was 2.26 s on 39c7e661 and 2
 
 **No stage of the soak ran**, neither `simulation` nor `verify`, since the machine was overloaded until the time was up. No link of a scenario was delayed, so the sites were all near.
 The rules about time excuse the machine's stalls, which were many, so their passes are weaker than on a quiet one.
+
+### The repeat on c5c61cc3
+
+The same reader ran 4 scenarios on the static release binary, at a load of 18 to 94. All passed, with 1,020,232 decisions, 31,981 writes and 74 faults.
+
+| scenario | nodes | `--clock` | seed |
+| --- | --- | --- | --- |
+| `mixed` | 3 | `none` | 267083 |
+| `large` | 5 | `steady` | 182225 |
+| faults inside stages, with sites | 5 | `none` | 11479 |
+| losses of sites | 3 | `steady` | 162059 |
+
+Of the 14 cases of lost changes, 11 ran and passed. Those of stale answers did not run again, and there was no soak.
+Beside one slow line, a request of 10 MB took 2.7 s and 20,000 revocations 1.6 s, where they had taken 17.2 and 16.2 s. A deactivation beside 250,000 joins took at most 0.36 s.
