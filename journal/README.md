@@ -20,6 +20,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | --- | --- | --- |
 | [Leases from a majority](majority-leases.md) | A cache needs leases from a majority of the nodes, and the leader has no special part. | stands, for relays, as changed by [the lease tree](lease-tree.md) |
 | [The lease tree](lease-tree.md) | Only relays hold leases from the nodes, and a cache holds a short one from a relay. Nobody is suppressed. | stands |
+| [Why the rules hold](why-the-rules-hold.md) | The manual states the safety rules, and this page argues for them. | stands |
+| [The policy's thresholds](policy-thresholds.md) | The lease tree and the beat were tuned with these values. | stands |
 | [A fixed lease of 500 ms](lease-length.md) | The default lease was fixed at 500 ms. | replaced by [short leases](short-leases.md) and [one control loop](one-control-loop.md) |
 | [One control loop](one-control-loop.md) | Subscribers take turns, and the feeder sets the length of a lease from its round. | partly replaced by [the lease tree](lease-tree.md) |
 | [Short leases](short-leases.md) | Renewals travel with the feed of changes, so a lease can be as short as 100 ms. | partly replaced by [one control loop](one-control-loop.md) |
@@ -28,6 +30,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Pacing](pacing.md) | A feeder sent each range to all its subscribers at once, and then paused. | replaced by [one control loop](one-control-loop.md) |
 | [Overload](overload.md) | Caches asked overloaded nodes less often, and the nodes slowed their feeds and writers. | partly replaced by [one control loop](one-control-loop.md) |
 | [Reports](reports.md) | A cache reports only to its feeder, which passes reports on in bulk. | replaced by [the lease tree](lease-tree.md) |
+| [Failures with distant sites](distant-failures.md) | A follower opens a failover's connections while its leader is only late. | stands |
 | [Bursts](bursts.md) | Changes travel as sorted ids, and a large range is applied on a spare thread, which lets others go first. | stands |
 | [The cost of waking a cache](waking.md) | Vouches have a thread of their own, and each wake-up of a cache is made cheaper. | stands |
 | [Packet loss](packet-loss.md) | Links retransmit after 20 ms, and a slow dial is raced by a second. | stands |
@@ -38,7 +41,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | checked, and not built |
 | [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | partly replaced by [planning beside the log](staging.md) |
-| [Planning beside the log](staging.md) | The leader plans a large request on a fork, and logs the result in pieces. Small ones spend fuel, and tables grow in steps. | stands |
+| [Planning beside the log](staging.md) | The leader plans a large request on a fork, and logs the result in pieces. Small ones spend fuel, and tables grow in steps. | stands, with [guards](guards.md) |
+| [Guards and a staged directory](guards.md) | Every node watches what a plan has read, so no write stops for a commit. A provider's requests are staged too. | stands |
 
 ## Servers and nodes that fail
 
@@ -52,6 +56,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
 | [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
+| [A common beat](the-beat.md) | All relays keep one beat, as quick as the measured queueing allows, and their threads are staggered within it. | stands |
+| [Turns as datagrams](datagrams.md) | Turns by UDP shortened no wait between machines, so all go through TLS. | removed |
 | [Restarting an agent](restarting-an-agent.md) | A stopped agent's checks wait for its successor. | stands |
 | [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |
 | [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
@@ -83,6 +89,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Walks with no bound](unbounded-walks.md) | A check of grants follows any number of groups, roles and parents. | stands |
 | [One scheduler for writes](scheduling-writes.md) | The leader has four lanes, whose windows follow the delay, and an entry gets the fuel that it is charged for. | stands |
 | [Cheaper single writes](cheap-writes.md) | Waiting requests share messages and syncs, and each keeps an entry of its own. | stands |
+| [What a write costs](cost-of-a-write.md) | One thread syncs the log, a lane has one batch on its way, and plain receipts need no search. | stands |
 | [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |
 | [Large removals](large-removals.md) | A removal of any size ends at one position, and is swept later. | stands |
 | [What lasts](what-lasts.md) | Each administrator pays for what they add to the state, which has a ceiling. | stands |
@@ -96,9 +103,13 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Wide checks](wide-checks.md) | A check skips the usersets that cannot lead to its user, and each other one pays for its own work. | stands |
 | [Tombstones](tombstones.md) | An offboarding leaves a tombstone for each tuple that could deny. | stands |
 | [Bound relations](bound-relations.md) | Only the directory changes a relation that is bound to it. | stands |
+| [Shared memberships](shared-memberships.md) | All bound stores read one copy of the memberships, and a prefix hides only names. | stands |
+| [Owners](owners.md) | An owner is answered from a state that has only their stores, and only on listed routes. | stands |
 | [Conditions](conditions.md) | Workers evaluate a tested subset of CEL, within a budget. | stands |
 | [Judging a model before it is written](model-diff.md) | A node lays the proposed model over a pin, and samples beyond a count of work. | stands |
+| [Scopes](scopes.md) | A server may hold only some stores. Nodes cut each entry into parts, and relays select them. | stands |
 | [Filters and links](filters.md) | A server plans a condition for the application's own query, and a check brings the links that live in its rows. | stands |
+| [Holds in the SDKs](holds-in-the-sdks.md) | Each language has its own small client, and only the application's code confirms that a session has closed. | stands |
 | [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
 | [Reading files](reading-files.md) | Text is decoded in one way, CSV that needs a guess is refused, and an export marks its end. | stands |
 | [Lists that cover stores](lists-cover-stores.md) | Lists of access cover every store, and name what they could not decide. | stands |
@@ -110,6 +121,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | --- | --- | --- |
 | [The HTTP API](http-front.md) | Clients use HTTP/2, and rights are judged in the log. | stands |
 | [Retry budgets](retry-budgets.md) | A client limits its writes in flight and its retries, so that it does not add to an overload. | stands |
+| [Holds](holds.md) | Each cache's tally of the sessions that a write closed travels ahead of its report, and only that write waits. | stands |
 | [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
 | [Verdicts](verdicts.md) | A change counts as unchecked until a search has proved its effect. | stands |
 | [True verdicts](true-verdicts.md) | `verified` means that a removal hit, left nothing and let nobody in. | stands |
@@ -132,6 +144,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Sites for operators](sites-for-operators.md) | A relay's certificate names its site, and a server's site is only a setting. | stands |
 | [Links](links.md) | Every link uses mutual TLS, with P-256 and X25519. | stands |
 | [Enrolment](enrolment.md) | A server makes its own key, and trades a short-lived token for a certificate. | stands |
+| [Kubernetes](kubernetes.md) | The nodes check a pod's service account token themselves. | stands |
 | [Admission control on links](admission-control.md) | Handshakes, links and leases are rationed, so that one server cannot hurt the rest. | stands |
 | [A server's other users](local-users.md) | Only users who may read the region can ask its agent, and no stranger can supply it. | stands |
 | [One budget for each caller](budgets.md) | Whatever a client makes the HTTP server hold is charged to that caller. | stands |
@@ -156,6 +169,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Testing restores and pauses](testing-restores-and-pauses.md) | The judge excuses a stale answer only where nobody could have known, by its own account of who heard from whom. | stands |
 | [Judging from outside](judging-from-outside.md) | A checker judges recorded answers by position, with no common clock. | stands |
 | [The oracle](oracle.md) | One randomized test holds every tool to a brute-force model. | stands |
+| [What the tests demand](what-the-tests-demand.md) | A random test must show that it tested something, and excuses only what it has measured. | stands |
 | [Testing the leases that ship](testing-default-leases.md) | The cluster tests run with adaptive leases, and again with fixed ones. | stands |
 | [Local fleets](local-fleets.md) | The demo, the tests and the benchmark start their clusters with the same code. | stands |
 | [The benchmark's harness](benchmark-harness.md) | Each worker verifies its own answers, by position. | stands |
@@ -168,6 +182,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | page | decision | status |
 | --- | --- | --- |
 | [The design study](design-study.md) | The risky parts were tried in models and throwaway programs before they were built. | stands |
+| [Cases that no design can decide](undecidable-cases.md) | A failure is a limit only if two situations look alike and call for opposite actions. | stands |
 | [The review of a6aca4c](review-of-a6aca4c.md) | After 41 defects and runs on 306 machines, features stopped until release 0.1. | stands |
 
 ## Bugs
@@ -185,13 +200,20 @@ These pages decide nothing. They record what was run and what happened, failures
 | page | records |
 | --- | --- |
 | [Release 0.1](runs/release-0.1.md) | the repeated runs of the release's candidates, up to `2b091fcb` |
+| [Release 0.2 on separate machines](runs/release-0.2.md) | 60 million grants, 10,000 servers, faults and the default clock |
+| [Release 0.2 on one machine](runs/release-0.2-one-machine.md) | each benchmark in turns with 0.1 |
+| [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
+| [The upgrade from 0.1](runs/upgrade-from-0.1.md) | both real binaries under systemd, the mistakes, and 0.1's documents against 0.2 |
+| [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
 | [Checks of the promises](runs/promise-checks.md) | every check from outside, by somebody who wrote none of the code, and each promise that it found broken |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
+| [The lease tree on separate machines](runs/tree-on-machines.md) | 10,000 caches behind relays, in one site and in 8 |
 | [A search among the fixes](runs/second-search.md) | what a reader of the fixes tried against them, what that found, and what held |
 | [A search among clocks and founding records](runs/clocks-and-foundings.md) | what a reader tried against paused machines and restores, what broke, and what is left |
 | [The cost of the fixes for pauses and restores](runs/cost-of-pauses-and-foundings.md) | a benchmark beside 0.1.0, with and without clocks |
+| [10,000 and 50,000 caches in virtual time](runs/virtual-fleets.md) | waits and refusals while relays die and a site is cut off |
 | [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |
 | [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
 

@@ -126,5 +126,16 @@ The spines come from the API, at about 150 bytes each. The backup's file has the
 
 ## The cost benchmark
 
-The table of costs in [the audit page](../docs/audit.md) came from `cargo bench -p inforce-audit`. Nothing ran that benchmark, so it was deleted.
+These costs are for a trail of 1 hour at 500 changes a second. Each request had one change, a random id, a short reason, and names of about 20 bytes.
+
+| what | cost |
+| --- | --- |
+| disk space on each node | 48.6 bytes for each change, which is **2.1 GB a day**, or 770 GB a year |
+| verifying that hour | 1.5 to 1.6 s |
+| searching it for a subject that is not there | 6 ms |
+| searching it for a rare subject | 47 to 94 ms |
+| searching it for a subject that is in every segment | 1.4 to 1.9 s |
+| explaining a check of an hour ago | 76 to 155 ms |
+
+The table came from `cargo bench -p inforce-audit`. Nothing ran that benchmark, so it was deleted.
 It was last in `a6aca4c`, and the format of a segment has not changed since.

@@ -3,7 +3,7 @@
 **Decision.** A relation that is bound to the directory's groups is a view of them. It must be empty when it is bound, only the directory changes it,
 and unbinding empties it. [Relations](relations.md#following-the-directory) says why its tuples are stored and not computed.
 
-**Status: stands.**
+**Status: stands**, but all bound stores now [share one copy](shared-memberships.md).
 
 Nothing on this page was timed.
 

@@ -114,4 +114,4 @@ A request applies at one position, so an expiry that falls due meanwhile waits u
 | Refuse only the checks that rest on an overdue grant | On paper. It would turn a late expiry into a refusal under any load, but leases would have to carry the time, which changes the rules. |
 | Stage a large request in small entries, and show it with a last one | On paper. It is the only option that bounds every wait, and it needs a second kind of invisible edge in the index. |
 
-No constant factor can keep a promise about time under every load. The last option is the one to build, and until then [the guarantees](../docs/guarantees.md#known-defects) list the defect.
+No constant factor can keep a promise about time under every load. The last option is the one to build, and until then [the guarantees](../docs/guarantees.md#not-promised) list the defect.

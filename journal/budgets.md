@@ -1,7 +1,7 @@
 # One budget for each caller
 
 **Decision.** The HTTP server charges each caller for all the memory that their requests and replies hold, in bytes. It does so outside the router, so
-no route can forget to. [SECURITY.md](../SECURITY.md#one-budget-for-each-caller) has the limits.
+no route can forget to. [SECURITY.md](../docs/quotas.md#one-budget-for-each-caller) has the limits.
 
 **Status: stands.** The write window that [a lock-out had to pass](#a-lock-out-behind-large-requests) has since been [removed](one-control-loop.md#what-each-mechanism-is-worth).
 

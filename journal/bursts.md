@@ -1,9 +1,9 @@
 # Getting a burst to every cache
 
-**Decision.** Changes travel as sorted differences of small ids, at about 4 bytes for a revocation. A cache receives and applies a large range on a
-spare thread with long time slices, 2,048 changes at a time, so that its renewals are not held up.
+**Decision.** Changes travel as sorted differences of small ids, at about 4 bytes for a revocation, and a set that is emptied travels as its owner alone. A cache applies a large range on a
+spare thread with long time slices, 256 changes at a time, so that its renewals are not held up.
 
-**Status: stands.** How quickly a feeder sends a burst is now decided by [one control loop](one-control-loop.md).
+**Status: stands.** [The last section](#under-the-lease-tree) is about the present code.
 
 All figures here are ours, from `inforce-lab bench burst burst-large` with 450 agents on 12 cores of a busy machine,
 one run of two bursts each, unless said. [benchmark-runs.md](runs/benchmark-runs.md) has the full fleet.
@@ -104,3 +104,37 @@ What we wanted was for checks and renewals to go *first*, and not for the spare 
 
 No variant refused a healthy check. We took long slices, which have the waits of the usual priority and the checks of nice 7. An older kernel should behave like the middle column, but we have not measured one.
 The last row shows no difference beyond its scatter.
+
+## Under the lease tree
+
+With relays, 20,000 revocations to 1,200 agents took 443 to 729 ms on a quiet machine of 32 cores, where `cc27b581` took 262 to 478. The target is 120, and **it is still missed**.
+
+**The roofline.** We had reckoned with 32 cores, which gives a cache 3 ms. But a timeline of samples showed checks and ordinary turns taking 24 of them throughout, so each millisecond in a cache costs the burst 150 ms.
+The rest is serial, and the same for any fleet. These are CPU times from a profile of 6 bursts on a shared machine, in a build without LTO.
+
+| step | ms | what became of it |
+| --- | --- | --- |
+| the client writes JSON | 8 | |
+| a node parses it and encodes the entry | 24 | |
+| the log asks whether the receipt needs the reverse index | 14 | Above 4,096 changes it pins that index without asking. |
+| the log applies the entry | 32 | |
+| the receipt, while the caches apply | 58 | It has the node's priority. At the usual one it did not run until the caches had finished. |
+| each cache starts a thread, and decodes and removes 20,000 edges | 2.3 | See below. |
+
+**Emptied sets.** When a clinic closes, its subjects lose all that they hold. The node now sees that once, and sends each such set as a gap between two ids. The benchmark's burst then fits into an ordinary turn, and needs no thread.
+The delta in the node's memory still lists every edge, so the reverse index and the trail did not change. Among the parts for scopes, only that of the grants is shortened: a set of tuples can span two stores' parts, and one must not empty what the other has just filled.
+
+**Scattered bursts.** That does nothing for a burst that takes one grant from each of 20,000 subjects, so the benchmark gained `burst-scattered`. Each cache then writes 20,000 records.
+We expected page faults, but about 90% of the samples were outside the kernel, and half were in unpacking and packing leaves, even as bare keys. A leaf without deadlines is now spliced: the bits between two changes are copied as they are.
+
+| the slowest of 2 bursts, 3 alternating runs, ms | `cc27b581` | emptied sets, bare keys and the unasked pin |
+| --- | --- | --- |
+| `burst` | 491, 260, 262 | 451, 262, 217 |
+| bytes for a revocation and a cache, other traffic included | 4.1 to 4.4 | 0.35 to 0.51 |
+| the p99 of the single writes beside it | 402, 266, 280 | 240, 110, 90 |
+| `burst-scattered` | not in that build | 1,442, 898, 1,104 |
+
+No check was refused. The three changes were not timed apart, and the splice and the receipt's priority came after these runs.
+With those, and with turns on a common beat, `413f355a` took 458, 160 and 175 ms, and scattered 1,128, 727 and 862. The first run on a fresh machine has been the slowest for every build.
+
+**What is left.** The receipt looks up every name again, and the node parses 60,000 names into allocations of their own. In a scattered burst, caches that have finished go on taking turns, which cost more CPU time than the applying did.

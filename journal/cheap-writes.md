@@ -2,7 +2,7 @@
 
 **Decision.** Waiting requests go to the leader in batches, which share their messages, syncs and wake-ups. Each request keeps an entry of its own, and every node still works out every receipt.
 
-**Status: stands.** Its targets are missed, and [the end of this page](#what-is-left) says where the time still goes.
+**Status: stands.** Its targets are missed, and [the end of this page](#what-is-left) says where the time still goes. [What a write costs](cost-of-a-write.md) has what came next.
 
 ## The problem
 

@@ -35,7 +35,7 @@ At a load of 13 and with 200 agents, 0.1 took 119 µs. The changes below were ma
 | libc and the clock | 7 |
 
 No function of the product takes over 6%. **The path was meant to allocate nothing, and still does**, at a cost of about 5%: rustls makes a buffer for each record, and decoding a range and applying it make more.
-So even a cache with no code of its own would cost 40 µs on that machine. A large gain can come only from fewer turns, or from datagrams, which were not tried.
+So even a cache with no code of its own would cost 40 µs on that machine. A large gain can come only from [fewer turns](the-beat.md). [Datagrams](datagrams.md) gave little.
 
 ## Counting a cache that moves
 

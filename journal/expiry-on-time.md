@@ -17,6 +17,14 @@ A server counts a node's time from when it sent its request, and adds 3 ms for r
 A check that may not wait can therefore be refused just before the time. `verify` holds such a refusal against the server, so its probes that wait for no lease now do wait for an expiry.
 A server that trusts no clock takes the time from the replies that admit the check, which were asked for after the check began.
 
+## A grant that is added after its time
+
+An outside check saw a request add a grant 17 ms after its expiry, by the trail's time, and an expiry end it 10 ms later. It had waited for a frozen leader.
+A leader dates an entry by its own clock, but ends grants by a majority's, and its readings of those are late if they have lain in a socket. That fits the record, though the run kept no stamp to prove it.
+
+Ending the grant by the leader's own time would let one fast clock turn a renewal into a revocation, against promise 15. So it is added, and is from its first moment an overdue grant like any other: no check is decided by it (C8).
+`a_grant_that_is_added_after_its_time_decides_no_check` shows that for one entry and for a stage.
+
 ## A clock that is behind
 
 | option | outcome |
@@ -45,3 +53,18 @@ One interval, from the earliest to the latest that the time may be, was to repla
 - `not_early` adds an allowance for a reading's way to `latest`. Audit stamps need that. In leases it would make checks wait up to 500 ms sooner.
 
 So the interval was not built.
+
+## Each case, as built
+
+| situation | what happens |
+| --- | --- |
+| The time comes, and the cluster has a leader. | The revocation commits within 1 s, however many grants are due. It reaches the servers like a lock-out, and until then the next row applies. |
+| The time has come, and a server still lacks the revocation. | **A check whose answer the expiry would change waits for it.** From 1 s after the time, as when there is no leader, it is refused as `expiry_overdue`, and an alert follows. The wait can begin up to a round trip early. Other checks are answered at once. |
+| The same holds for a node that is asked for a check, a list or an explanation, or to break the glass. | If the expiry would change the answer, it waits, and answers 503 after 6 s. |
+| The grant is renewed before its revocation reaches the log. | The old expiry does not remove it. |
+| A grant is made with an `expires_at` that has already passed, by a majority's clocks. | It acts as a `revoke`. |
+| One clock is under 5 s off, be it the leader's or another's. | Grants end on time if a majority's clocks are right and running. Otherwise they end late, and never early, and the checks that depend on them are refused meanwhile. |
+| One node's clock is over 0.5 s before the log's last entry, or before a time that the nodes have already agreed on. | That node goes by another's clock, so grants end on time even with a bare majority. |
+| One node's clock is more than 5 s from the median of all the nodes' clocks. | That node uses the median instead, for expiries, tokens and the audit trail. It also raises an alert. |
+| Half of the clocks disagree with the other half, as 1 against 1 while a third node is down. | The half that has not jumped counts. A node that has been silent for 2 s has no vote. If the halves have drifted apart, or have disagreed since the nodes started, the earlier time counts, because an early expiry cannot be undone. The other half raises the alert. Checks that an expiry by the later time would change are then refused, as `expiry_overdue`. |
+| Most nodes' clocks are wrong. | Grants are revoked early if the clocks are ahead, and late if they are behind. Keep the nodes' clocks synchronised. |

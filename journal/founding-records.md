@@ -1,7 +1,7 @@
 # Founding records
 
 **Decision.** A cache answers from a history only if, among the founding records that it has seen, that is the only one not replaced. A node that sees itself replaced retires.
-A restore is a rehearsal unless the operator says otherwise. The rules are [H1, H5 and H6](../docs/rules.md#histories). Status: stands.
+A restore is a rehearsal unless the operator says otherwise. The rules are [H1, H5 and H6](../docs/rules-histories.md). Status: stands.
 
 ## The problem
 

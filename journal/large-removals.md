@@ -182,3 +182,19 @@ So an expiry now enters the log on time. It still takes effect after the request
 - A group's memberships are in its members' records too. SCIM therefore takes 50,000 out at each position, which it may, since a provider's request is not one write.
 - A mass expiry is now one audit record, whose memory is linear in its size. Past 128 MiB a watcher gets only a count of its effects, as for `revoke_all`. Expiries used to be split so that this never happened.
 - Deleted stores and unbound relations keep their passes over all tuples. They never held the log, and no index lists tuples by label.
+
+## How each kind of removal is done
+
+| what is removed | how | how long the log is held |
+| --- | --- | --- |
+| the grants and the groups of a subject, by `revoke_all` or SCIM | One mark ends the whole set. | the same for any number. A long [search for a lock-out to keep](../docs/grants.md) runs beside the log. |
+| the tuples that name a subject or its usersets, by `revoke_all` or SCIM | One mark on the subject makes each count as removed, or as a tombstone. | the same for any number |
+| grants and tuples that expire | One entry moves the log's clock past them all. | the same for any number |
+| the context of a tuple that is deleted or written again | The whole context ends at once. | the same for any size |
+| the members of a group that the identity provider deletes or replaces, and the tuples whose object it deletes | 50,000 go [at each position](../docs/scim.md). | a few milliseconds at a time, since each part is staged |
+| the actions of roles that are defined again | A request is refused if its roles have over 250,000 actions in all. A single role always fits. | as long as for a request at the limits |
+| the tuples of a deleted store, or of an unbound relation | The sweep removes them. | about 10 ms at a time |
+
+The receipt of a `revoke_all` reads each membership and tuple that it removes, up to [a bound](../docs/receipts.md). That delays only its own reply, and the removal is in force meanwhile.
+
+A receipt is computed on a separate thread from the log's, and a node that starts does not wait for it, unless it is tracing a repeated crash. The exception is the receipt of a single grant or revocation, which is computed on the log's thread if none of its searches needs over 1,024 reads.

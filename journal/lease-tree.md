@@ -2,7 +2,7 @@
 
 **Decision.** Only relays hold leases from the nodes, and a cache holds one short lease from one relay. Every node has a relay inside it. The flat path is gone, with relayed requests, suppression, the rota and rescues.
 
-**Status: stands.** [The rules](../docs/rules.md#a-relay-protocolrelay) and [the policy](../docs/policy.md) describe it, [a model](relay-rules.md) checked it first, and [the relay's runtime](relay-runtime.md) has the threads.
+**Status: stands.** [The rules](../docs/rules.md#a-relay) and [the policy](../docs/policy.md) describe it, [a model](relay-rules.md) checked it first, and [the relay's runtime](relay-runtime.md) has the threads.
 Figures here are in virtual time, from `crates/protocol/tests`, where nothing takes CPU time. They compare rules, and forecast nothing.
 
 ## The problem
@@ -36,7 +36,7 @@ The first plan gave every cache 30 ms. On shared hosts a fixed 25 ms had lapsed 
 
 - **A hostile server can delay every write by about 100 ms, for ever.** It need only stay within its lease. Suppression held it to an eighth of the time, but took 1,000 lines and kept refusing healthy servers. Revoke its certificate.
 - **A server that flaps costs one lease each time**, where its third fault used to be its last. But that lease is 25 ms, and not 100 or more.
-- **Nodes that are cut off from each other serve nobody through their own relays.** A cache that reached each directly used to go on. That is [an open bug](bugs/split_nodes_serve_nobody.md).
+- **Nodes that are cut off from each other serve nobody through their own relays.** A cache that reached each directly used to go on. [Partial leases](bugs/split_nodes_serve_nobody.md) have since mended that.
 - **A fixed lease is at most 1.76 s**, which is what a relay can count of 2 s.
 
 ## Waits

@@ -75,3 +75,37 @@ The naive evaluator computes the well-founded model by two nested fixed points, 
 
 - A cycle through an exclusion was explained as a block with no tuples, or with a tombstone that led only into that cycle.
 - A check skips the tombstone of a link that leads nowhere, to save a cache miss. An exclusion beyond such a link then listed it as live. A recorder now has every tuple judged.
+
+## The rules in full, as built
+
+A check evaluates each relation on each object once, so its time is in proportion to the number of tuples that it reaches. It reads the object's own tuples first, and then follows usersets and links breadth-first.
+It stops as soon as the answer is certain, and skips any branch that can no longer change the answer.
+For example, under `reader: staff from unit or treats`, a doctor who treats the patient is allowed however deep or wide the tree of units is.
+
+A branch can be true, false or **undecided**. An undecided branch stays undecided when `but not` subtracts it, and a check that ends undecided is denied.
+
+| if the check meets | then |
+| --- | --- |
+| a cycle, such as two units that are each other's parent | Nothing changes. A cycle adds nobody, so it neither grants nor blocks. |
+| a cycle through a `but not`, as when a document's readers are blocked from it | That branch is undecided. |
+| a tombstone | That branch is undecided if the tombstone leads to this user. Otherwise the tombstone is ignored. |
+| a condition that cannot be evaluated | The check is an error, but only if the tuple leads to this user and nothing else settles the answer. |
+
+A **plain group** is a relation that admits only users and its own userset, with or without conditions. An example is `define member: [user, group#member]`.
+Plain groups may nest to any depth, because a check searches them upwards from the user. As long as the user is in at most 1,024 groups, it does not matter how many groups are on an object, or inside another group.
+The check looks only at the conditions and tombstones that lie between the user and a group that it needs.
+
+In a wide check, a relation that only lists users, such as `member: staff or locum`, is also searched from the user, so the other teams are skipped. Any other userset or link takes about 0.3 µs.
+
+A check allocates no memory unless it meets a condition, has contextual tuples, visits about 100 or more relations on objects, or has a user who is in over 1,024 of the directory's groups.
+
+### What a scoped administrator may not add
+
+- giving one object more than 128 usersets or links of one kind;
+- adding a userset or a link that leaves its object, or any under it, below more than 20 levels of them. The longest way up counts, and if there is a cycle, each object above that leads on counts as a level;
+- adding one that leaves such an object with more than 768 relations above it. Each userset and link above it counts for all the relations of the type that it leads to;
+- adding a membership of a plain group that leaves a user or a group in more than 768 of them in that store, directly or through others, or with over 12,288 memberships on the way. Only relations that some relation admits as a userset count;
+- adding so many, or above so many objects, that testing those limits takes over 1,000,000 reads. That is enough to move a ward of about 50,000 patients.
+  A request whose new tuples all name a `user:…` without a relation gets only 10,000 reads, plus 64 for each change. That matters only if the model follows links to the type `user`, or if many of those users are each in hundreds of groups. Send smaller requests then.
+
+Those limits keep other people's checks quick, and from failing as `too_complex`. They never apply to a deletion, and plain groups do not count as levels or as relations above an object.

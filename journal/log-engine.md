@@ -4,7 +4,7 @@
 the disk, and all of Raft's messages use one kind of connection.
 
 **Status: stands.** [Slow writes](slow-writes.md) later shortened elections, and [starting](starting.md#bounding-the-replays-work) added a reason to
-take a snapshot.
+take a snapshot. raft-log now only reads the files, and [we write them](cost-of-a-write.md).
 
 ## The problem
 

@@ -40,3 +40,17 @@ OpenFGA lets two stores have one name, since its clients use ids. We let the nam
 | **An error while there are two, and the name never passes to the newer** | Chosen. The name's record in the index says so, which costs a check one comparison. |
 
 The price is that whoever may create a store can stop the checks that use another's name. They have the right `change`, and so could delete that store anyway.
+
+## The spelling of a suspension
+
+The spelling of a suspension matters only if you have made plain grants to the subject `user:ana`. This table shows who is locked out in each case:
+
+| after | `ana`, and `user:ana` in every store | a check of grants for `user:ana` |
+| --- | --- | --- |
+| `suspend user:ana` | locked out | locked out |
+| `suspend ana` | locked out | as before |
+| both, and then `resume user:ana` | locked out | as before |
+| both, and then `resume ana` | locked out | locked out |
+
+`resume` undoes just what `suspend` of the same spelling did. A receipt or an explanation spells a suspension as it was given, so that is the name to resume.
+The same goes for `team:night` and `team/night`. A wildcard such as `user:*`, and a userset, cover nothing else.

@@ -82,3 +82,7 @@ That is 99.8% without the experiment, and 98.6% with it. `$expression` puts a co
 would have to compile what a tuple says. We left it out while OpenFGA does.
 
 The 7 come from proposing and checking. OpenFGA's ListUsers fails at any condition that it passes without its parameter, and ours only if some user's answer depends on it.
+
+## An incomplete item in a batch of AuthZEN's
+
+An item that lacks a part, for which the batch gives no default, is `false` with a `context.error`. Revisions of AuthZEN's certification scenario disagree about a missing part. inforce follows c-3-4-1, and not c-3-4-4, which wants a 400 for the whole batch.

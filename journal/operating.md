@@ -75,3 +75,57 @@ such as "no leader is known" are needed in their order to read an election.
 ## Left open
 
 A restarting agent's workers refuse until its successor has loaded. [Versions](versions.md) has how releases run side by side.
+
+## What the operator's pages leave out
+
+The operator's pages had 34,000 words, and much of that described mechanisms about which an operator can do nothing. They now keep the steps, the warnings and the limits.
+The tables of routes went, since `/v1/openapi.json` has them all. These details of release 0.2.0 are kept here instead.
+
+### The machines' sizes
+
+The sizes leave room over what we measured before [the fixes of release 0.1](bugs/costs.md). A node's memory peaked at 2.6 GB with 60 million grants. In a separate run, 3 nodes used 6.5 cores in all for 1,200 servers.
+
+### A node's start
+
+A starting node loads its last snapshot and replays the log after it, and only then grants leases. Until it is ready, it turns each write away as `not_applied` after 250 ms, so that the client uses another node.
+It votes and takes entries while it loads, so after a power cut the first node to finish leads at once. A request of over 2 MiB is not parsed until the servers that
+waited for the node have caught up, or for 2 s after it began to grant leases.
+
+To keep the replay short, a node writes a snapshot after 125,000 entries or 32 MiB. It writes one sooner if the entries since the last snapshot were slow to apply.
+The threshold is the CPU time that a snapshot takes to write, but at least 0.3 s and at most 1 s.
+With 60 million grants and 500 changes a second, a node writes a compressed snapshot of about 0.4 GB every 4 minutes. Raising `--snapshot-every` gives fewer such writes, and a longer replay.
+
+While writes come faster than that, a snapshot can wait, for 1 s for each 8 MB of the last one at most. It comes within 4 s of the rush's end.
+
+| the rush | the log to replay, if the power fails during it |
+| --- | --- |
+| makes the state grow, as an import does | at most 160 MiB, which is about 3 million grants, 250,000 entries, and what took 4 s of CPU time to apply |
+| is any other | the usual length for each 512 MB of the snapshot, and no less |
+
+A node that is behind fetches the entries that it lacks, or else a snapshot and the entries after it. The others keep those entries for as long as it makes progress, up to 128 MiB and twice a snapshot's size.
+While its vouches are over 3 s behind another node's, it shows as `catching_up` in `inforce status`, and fails `/readyz`.
+
+If its snapshot file is deleted or damaged while it runs, a node takes a new one as soon as another node needs it.
+
+The file `feed/ranges` in the data directory lets a server go on from a checkpoint that is older than the node's snapshot. Without that file, such a server downloads the whole state.
+
+### A failover
+
+Checks need no leader, so a failover delays only writes.
+
+| the leader | the followers replace it |
+| --- | --- |
+| has crashed | within about 50 ms |
+| is frozen or unreachable, or has crashed behind a proxy | after 200 ms of silence |
+| is silent, but still accepts connections | after 550 to 700 ms |
+| is silent, and has lately come back from an earlier stall | after twice the length of that stall, kept within the times of the two rows above |
+
+If all disks are slow, an election takes 2 syncs, and the first write after it takes 2 or 3 more. At 800 ms a sync, that is [3 to 5 s](unattended-recovery.md#elections-on-slow-disks).
+
+### Why a backup checks only some segments
+
+Checking takes about 1.5 s for each hour of trail at 500 changes a second. So each backup checks for 1 minute, and starts where the last one stopped. Hourly backups take about 9 days to work through 1 year of trail.
+
+### Why a restore from a seal is held
+
+A cluster that was restored from the same seal before, or from a copy of it, may have accepted revocations, and no file can prove that there was none.

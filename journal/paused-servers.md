@@ -36,7 +36,16 @@ A round's requests ask for empty leases, beside the ordinary renewals. Real leas
 
 ## Figures
 
-[The manual](../docs/virtual-machines.md#without-a-clock) has those of the round trip. At 1,655 checks a second the p99.9 was 0.38 to 0.83 ms in 5 runs, and 3.7 ms in the sixth. Light load is slower than one busy thread, probably because every thread on the way has to be woken. The machine's other 26 cores were overloaded throughout.
+A check on a server with no clock took this long:
+
+| the relay's clock | median | p99 |
+| --- | --- | --- |
+| `steady` | 0.24 to 0.26 ms | 0.92 to 1.4 ms |
+| `none` | 0.47 to 0.52 ms | 2.1 to 3.1 ms |
+
+These are the ranges of 3 runs of [`latency`](../crates/worker/examples/latency.rs), with 8 threads at 1,657 checks a second, 3 nodes and no writes. Everything ran at a raised priority on one machine of 32 cores, whose other work had a load of 110. Add your network's round trips.
+
+At 1,655 checks a second the p99.9 was 0.38 to 0.83 ms in 5 runs, and 3.7 ms in the sixth. Light load is slower than one busy thread, probably because every thread on the way has to be woken. The machine's other 26 cores were overloaded throughout.
 
 With a steady clock, the `baseline` example ran 5 times for each build, in 600 alternating batches of 5,000 checks on one core:
 

@@ -3,7 +3,7 @@
 **Decision.** Compaction spares the entries that a node which is catching up will need. A rush puts a snapshot off, and an import puts it off for longest.
 Each snapshot seals the latest idempotency keys into a sorted file, which later snapshots share.
 
-**Status: stands.** The import's writes fell to 22% of 0.1's, where the target was 20%. Nothing was run with 300 million facts, or for 70 minutes on a real cluster.
+**Status: stands.** An import's long replay [has since been taken back](#a-short-replay-again). Nothing was run with 300 million facts.
 
 All figures are single runs on a shared machine of 32 cores, at a load of 60 to 160. Those of 0.1 are from an earlier study on 6 cores, with other names.
 
@@ -36,6 +36,22 @@ The audit trail is 0.57 GB of that, and the log itself about 2.4 GB by estimate.
 The first rule put snapshots off in any rush. That would have made the same true of repeated bursts, for which servers must be back in 5 s. So now the machine tells the log its size, and only a growing state waits that long.
 Other rushes keep a replay in proportion to the time of loading. They still cost what they did: 17 GB in 140 s of 14,000 single writes a second, beside 60 million grants.
 Writing only the changed records would cure both. It was not built: an import in random order changes most of the reverse index between two snapshots, so it needs deltas and not pages.
+
+## A short replay again
+
+That price narrowed promise 18, which no saving justifies. An import's log is now at most 160 MiB, or what took 4 s to apply. Compression pays for a part of the extra snapshots.
+
+| option | verdict |
+| --- | --- |
+| Compress commands of 4 to 256 KiB in the log's files | Kept. By subtraction, the import's log takes about 0.6 GB in place of 2.9. |
+| With that, a snapshot every 128 MiB | 6.3 GB by 57 million grants, of which snapshots were 4.5. |
+| Compress snapshots | Kept, at zstd's level -3: 353 MB in place of 476, at 915 MB a second. Level 1 gave 339 MB, at 220. |
+| Bound the work at 3.5 times the usual | 7.5 GB in 138 s, on 16 quiet cores. After a cut late in the import, checks were back in 4.9 s, loading included. The usual work is only 0.3 s while snapshots are quick, so these came too often. |
+| **Bound the work at 4 s** | Chosen, and not measured. We estimate 5 to 6 GB, and 1 s more after a cut. |
+| Leave the reverse index out of snapshots | Not built. It is an estimated 40% of one, and every start would have to sort 60 million edges. |
+| Snapshots of a base and deltas | Not built. It is the only one whose cost does not grow with the state, so 300 million facts need it. |
+
+**A large state now pays dearly.** An import's writes grow with the square of its size: by calculation, about 80 GB a node for 300 million grants.
 
 ## Idempotency keys
 

@@ -3,7 +3,7 @@
 **Decision.** No entry does more than a few milliseconds of work. Small requests spend deterministic fuel. For any other, the leader runs the ordinary judging and planning code on a fork of the state,
 logs the resulting edges in pieces that change no answer, and commits them with one small entry, if nothing that it read has changed.
 
-**Status: stands.** [The rules](../docs/rules.md#a-staged-request) say what holds. A provider's request, a change to a model and [a burst of revocations](#a-burst-is-one-entry-again) are still one entry.
+**Status: stands.** [The rules](../docs/rules-writes.md#a-staged-request) say what holds. A change to a model and [a burst of revocations](#a-burst-is-one-entry-again) are still one entry. What was read [is now replicated, and the directory is staged](guards.md).
 
 ## The problem
 
@@ -93,3 +93,12 @@ With 6 million, the longest was 139 to 192 ms before and 5 to 8 ms after, in 3 r
 A check through one group took 239 to 372 ns before and 244 to 379 ns after, in 8 alternating runs, each the best of 30. The machine's load decided more than the build did.
 
 The counts of mentions lie in chunks that a snapshot shares, where it used to copy 4 bytes for each name.
+
+## What a sender sees, as built
+
+- A burst of up to 25,000 `revoke` changes and 2 MiB is not staged, since each server would write it twice. It is one entry, and holds up other writes for about 20 ms.
+- A request that needs a long search, such as a `revoke_all` of somebody below thousands of groups, is searched beside the log, and waits for no stage.
+- If another write changes what the leader has read for a request, it works that request out again. Writes that would give access and spoil it once more wait meanwhile. Revocations and lock-outs never do.
+  A request of up to 4,000 changes is first tried as one entry instead.
+- If the leader is lost, no piece counts, and the node sends the request to the next leader.
+- One request is staged at a time. Staging writes each fact twice, so many requests of 1,000 changes are quicker than one large one. `inforce import` sends those.

@@ -61,3 +61,35 @@ That also let `audit explain` drop the detour by which it rebuilt such tuples.
 
 The search had a second user: the safeguard that refuses a `leave` which lifts a block. Refusing whenever the membership *can* deny would refuse every `leave` in such a store.
 So the safeguard keeps a short walk up the bound groups. It has no budget, and decides only whether to refuse, never what is stored.
+
+## The rules in full, as built
+
+A *kind* of tuple is a type of object, a relation and a kind of user, such as "a `user` is `blocked` on a `patient`".
+A kind **can deny** if any model that the store has ever had subtracts it with `but not`, directly or through other relations.
+Two subtractions cancel out, so only an odd number of them counts: if the only rule is `a but not (b but not c)`, then `b` can deny and `c` cannot. If a model can block a group, then every membership of a group can deny as well.
+
+A kind can also deny from the start of a request that imports a tombstone of it, so a `revoke_all` in that request leaves tombstones of that kind.
+
+A kind can stop counting as one that can deny. For that, no tuple or tombstone of the kind may be left, and no remaining model may admit it. The store notices this at the next change to its models or its binding.
+
+| when | what happens to the tombstone |
+| --- | --- |
+| Its tuple had an expiry or a condition. | It keeps them. It ends at that time, and blocks only while the condition holds. |
+| The tuple is written again, or its member rejoins a bound group. | It becomes a live tuple again. A `strict` write succeeds, since a tombstone is not a duplicate. |
+| The tuple is deleted, or its member leaves a bound group. | It is cleared, which lifts its blocks. A `strict` deletion succeeds. |
+| It is a membership of a group, and that group is blocked later. | The new block applies to the former member too. |
+| A new model no longer subtracts it. | It stays, but has no effect unless a model subtracts it again. |
+| A check reaches it. | It counts towards the limits on a check, as its tuple did. |
+| Tuples are listed, or read through OpenFGA's API. | It is left out. `GET /v1/tuples?store=S&tombstones=true` lists only tombstones. |
+| It is made. | The audit trail shows a `tuple` removed and a `tombstone` added. OpenFGA's ReadChanges shows a deletion. |
+| The store is exported. | It is exported as a `write_tuple` with `"tombstone": true`, which an import restores. **A copy made through OpenFGA's API has no tombstones, and so lacks their blocks.** |
+
+`revoke_all` of a group leaves the group's members in it. If the same request then makes them `leave`, as it does when the identity provider deletes the group, their memberships become tombstones too.
+
+### The order of an export
+
+- If the store is bound, the import waits until the memberships are copied before it writes a tuple that can be blocked, and needs the right `read` to do so.
+- Lock-outs and tuples that can deny come first in the export, and the import keeps that order. So an import that stops halfway has lifted no block.
+- No order is safe if the bound relation can itself be blocked, as in `define active: member but not banned`, and has tombstones that can deny. Such a store's export is refused with a 409.
+- A tuple may both deny and be blocked, as under `a: x but not y` and `b: y but not x`. The export has such a tuple twice: among the first as a tombstone, and later as it is.
+- The import stops at a tuple that can deny but that no model admits. Delete that tuple, or write a model that admits it again.

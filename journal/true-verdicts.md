@@ -51,3 +51,73 @@ The oracle now demands that each harm spoils the verdict, and that each spoilt v
 - A permission that the model only ever subtracts looks like a mere block, so deleting it is `verified` although `now_allowed` reports it.
 - The safeguard refuses an unbinding if the model lets groups be blocked, even when none is.
 - OpenFGA's API has no field for a verdict.
+
+## The searches in full, as built
+
+### Access that remains
+
+| change | it is in `still_allowed` if |
+| --- | --- |
+| `revoke` | The subject may still do that action, or one of that role's, on the resource or on one under it. Or a store allows that check, in which case the finding has its `store`. |
+| `leave`, `revoke_all` | The subject can still use a grant that it had by way of what was removed, or `user:*` still gives an offboarded person something. |
+| `unset_parent` | A grant reached the resource through that parent, and its holder can still use it there. |
+
+### Tuples
+
+A deleted tuple or a new block is judged by every relation of the newest model that reads it, and is followed through usersets and links to other objects.
+So when Ana leaves a team, the receipt finds any of its patients' charts that she can still read, however many there are. It does so even if there was no such tuple to delete.
+
+A block on a userset is judged for each member. A deleted link is judged for each person whom it reached, unless a link that the same request writes in its place reaches them too.
+
+### Changes that miss
+
+Repeating a removal is no mistake, and is `verified`. These are `unverified`:
+
+| change | example | field |
+| --- | --- | --- |
+| a `suspend` that locks no person out, or a `revoke_all` of a name that held nothing and is no SCIM user or administrator | a misspelt name, an object, or a second `revoke_all` of a name that has thus ceased to exist | `reached_nobody` |
+| a removal from a name that holds only a deactivation | a renamed user's old name | `reached_nobody` |
+| a removal that removed nothing, while another kind of fact joins its two names | `leave` for a tuple, the wrong store, or swapped names | `missed` |
+| a removal that removed nothing, while a fact stands that is spelt nearly alike | `revoke patt read chart`, when `pat` may read it | `missed` |
+| a `suspend`, a `revoke_all` or a block that spares the same person or group in another case, who holds something and is not locked out | `suspend eve`, when `Eve` has a grant | `missed` |
+| a removal or a block that names a stranger, and would take something from a name that is spelt nearly alike | `revoke anna read chart`, when `ana` may read it through a group | `missed` |
+| a plain `grant` that spells a store's block | a forgotten `--store`. Any other tuple is listed too, but is `verified`. | `missed` |
+
+"Nearly" means another case, accents that are composed differently, spaces at the ends, a type left off (`nurses` for `group/nurses`), a domain left off or added, or one character added, dropped, changed or swapped. Another digit or initial does not count.
+So a typo goes unnoticed if it is in a digit, or spells another name that is in use: nothing tells that from a repeat. The commands then warn that the removal `removed nothing`.
+
+An unknown name is compared with up to 2,048 neighbours of the other name, and a request compares 25,000 in all. For a request's first 64 blocks and removals that removed nothing, each slip in an id of up to 32 characters is also looked up among all names.
+In a request of over 1,024 changes, a name in use is compared only with its lower case, and a lock-out with nothing. A block in `meant` has no expiry or condition.
+
+### What is unchecked
+
+A change is unchecked until a search has examined all its consequences.
+
+| change | why it stays unchecked |
+| --- | --- |
+| a `define_role` that drops an action | The receipt does not look for a role's holders. |
+| a `suspend` that reaches a team whose members are given by tuples | A suspension does not follow tuples. |
+| a `leave` or an `unset_parent` that still holds under the other spelling of a name | `leave user:ana group:nurses` does not take `ana` out of `group/nurses`. |
+| a `suspend` of `group/nurses`, if `group:nurses` has members and is not locked out | Only the typed name covers both spellings. |
+| a block or a deleted tuple, while its store is copying the directory's groups | The groups still lack members. |
+| a new model for a store that has tuples, or `bind_groups` | No search could list the checks that it changes. That alone does not spoil the verdict. |
+| a tuple whose checks meet a condition, or have no answer | A receipt has no context. |
+| a block or a link that reaches `user:*` | The receipt cannot list those people. |
+| a tuple whose user keeps a relation that the model only ever subtracts | That relation may be just a block, or also a permission. |
+| a tuple that only an older model admits | The receipt uses the newest. |
+
+### Bounds
+
+A change is also unchecked if its search passes a budget. An edge is one grant, membership, action of a role or parent link.
+
+| search | budget |
+| --- | --- |
+| for other ways to the same access, for misses, and for whether a revocation names a role or a parent | 200,000 edges each, plus 64 for each change |
+| for what remains after `leave`, `revoke_all` and `unset_parent` | 200,000 edges in all |
+| for what remains of a revoked role, or under a revoked parent | 50,000 edges, plus 32 for each such revocation: a ward of about 5,000 charts |
+| to count the people whom suspensions reach | 200,000 edges, plus 8 for each change: about 100,000 people |
+| for the effects of deleted tuples and new blocks, and for revocations in stores | 2,000,000 reads each: about 12,000 checks that meet a `but not` |
+| for those of other tuples, or of over 10,000 deletions and blocks | 50,000 reads |
+| to list what `revoke_all` takes | 250,000 memberships and tuples, plus 16 for each change. Beyond that, every change is unchecked and counts as `changed`. |
+
+A search may also look at 16 remembered edges for each edge of its budget. It spells out 256 KiB of paths, or about 1,000 findings, and further ones have only their index.

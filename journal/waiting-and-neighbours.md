@@ -97,3 +97,15 @@ Release builds of `ef86f0f` on virtual machines of 8 cores, whose hosts stole ne
 **The target of 2 ms is met only in 4 runs of the smallest fleet.** With 300 servers the cores are all busy, and a worker starts its own checks 9 to 29 ms late at p99; in the storm that gave 285, it was 168 ms late.
 Checks fall back just while restarting agents load their state on the same cores. Neighbours on other machines would not share that load, but we have not measured them.
 The neighbours' leases do suffer on the crowded machine: in a rolling upgrade the median grew to 161 to 249 ms, and the wait's p99 to 208 to 463.
+
+## Which neighbours are believed, as built
+
+| situation | what the handle does |
+| --- | --- |
+| The local cache has a lease, but is behind a neighbour's answer. | It asks no neighbour, waits out the grace period, and then refuses as `behind`. |
+| That lasts 2.5 s, which is longer than any lease. | It takes the neighbour's position for false, answers locally, and never asks that neighbour again. |
+| A neighbour belongs to another cluster than the local cache. | It asks the next, or refuses as `other_origin`. |
+| A neighbour follows a restore that has replaced the handle's history. | It believes the answer. |
+| A neighbour follows the old nodes, and the local cache or an earlier answer has left them. | It asks the next, or refuses as `other_origin`. |
+
+The handle stays with the neighbour that answered last, and leaves one that fails alone for up to 2.5 s.

@@ -1,7 +1,7 @@
 # What lasts
 
 **Decision.** Each administrator has an account in the replicated state, and every entry of the log is charged to it in one place, `State::execute`.
-The state has a ceiling that an operator sets. [docs/administrators.md](../docs/administrators.md#what-each-administrator-may-add) has the rules.
+The state has a ceiling that an operator sets. [docs/administrators.md](../docs/ceiling.md) has the rules.
 
 **Status: stands.**
 

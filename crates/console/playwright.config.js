@@ -19,6 +19,7 @@ export default {
   },
   projects: [
     { name: "flows", testMatch: "*.test.js" },
+    { name: "live-view", testMatch: "live-view.js" },
     { name: "screenshots", testMatch: "screenshots.js" },
   ],
 };

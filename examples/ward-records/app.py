@@ -6,10 +6,12 @@ It must stand behind a proxy that signs people in, and names them in the header 
 DATABASE_URL names its database, which by default is the file records.db.
 """
 
+import json
 import os
+from collections.abc import Iterator
 
 import inforce
-from flask import Flask, abort, request
+from flask import Flask, Response, abort, request
 from flask.typing import ResponseReturnValue
 from inforce import Link
 from sqlalchemy import ColumnElement, Index, create_engine, select, tuple_, update
@@ -74,6 +76,37 @@ def chart(id: int) -> ResponseReturnValue:
     return chart.shown()
 
 
+@app.get("/charts/<int:id>/live")
+def live(id: int) -> ResponseReturnValue:
+    return app.send_static_file("live.html")
+
+
+@app.get("/charts/<int:id>/events")
+def events(id: int) -> ResponseReturnValue:
+    stream = watch(user(), find(number(id)) or abort(403))
+    # The first step takes the hold, so a denial or a refusal can still be the reply's status.
+    next(stream)
+    return Response(stream, mimetype="text/event-stream", headers={"Cache-Control": "no-store"})
+
+
+def watch(who: str, opened: Chart) -> Iterator[str]:
+    """The chart, once a second. A revocation waits until this has left its block."""
+    links = {"ward": f"ward:{opened.ward}"}
+    with ehr.hold(who, "can_read", f"chart:{opened.id}", links=links, close_within=1) as hold:
+        yield ""
+        # The hold is for this ward. After a transfer the browser connects again.
+        while (chart := find(opened.id)) and chart.ward == opened.ward and not hold.reason:
+            yield f"data: {json.dumps(chart.shown())}\n\n"
+            if hold.wait(timeout=1):
+                break
+        yield "event: closed\ndata:\n\n"
+
+
+def find(id: int) -> Chart | None:
+    with Session(database) as session:
+        return session.get(Chart, id)
+
+
 @app.post("/charts")
 def admit() -> ResponseReturnValue:
     ward = number(request.form.get("ward", type=int))
@@ -105,6 +138,11 @@ def number(value: int | None) -> int:
 
 def text(value: str) -> str:
     return value if 0 < len(value) <= 200 and "\0" not in value else abort(400)
+
+
+@app.errorhandler(inforce.Denied)
+def deny(error: inforce.Denied) -> ResponseReturnValue:
+    return {"error": error.reason}, 403
 
 
 @app.errorhandler(inforce.NotCurrent)

@@ -1,6 +1,7 @@
 """Unit tests of the application. The fake stands in for the agent and the cluster."""
 
 import runpy
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -80,8 +81,26 @@ def test_a_nurse_sees_the_charts_of_her_shift_until_it_ends(fake, ask):
     assert listed(ask, "cy") == []
 
 
+def test_a_live_view_has_closed_when_a_block_returns(fake, ask):
+    events = ask("ana", "GET", "/charts/1/events").iter_encoded()
+    assert b"Okafor" in next(events)
+    seen = []
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lambda: [seen.append(it) for it in events])
+        receipt = fake.admin.write([relate("ana", "blocked", "chart:1")])
+        assert (seen[-1], receipt.holds) == (b"event: closed\ndata:\n\n", inforce.Holds(closed=1))
+    assert ask("ana", "GET", "/charts/1/events").status_code == 403
+
+
+def test_a_live_view_does_not_follow_its_chart_to_another_ward(ask):
+    events = ask("ana", "GET", "/charts/1/events").iter_encoded()
+    assert b"Okafor" in next(events)
+    assert ask("ana", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 204
+    assert list(events) == [b"event: closed\ndata:\n\n"]
+
+
 def test_a_refusal_is_not_a_denial(fake, ask):
     fake.refuse()
-    for path in ("/charts", "/charts/1"):
+    for path in ("/charts", "/charts/1", "/charts/1/events"):
         reply = ask("ana", "GET", path)
         assert (reply.status_code, reply.headers["Retry-After"]) == (503, "1")

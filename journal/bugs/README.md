@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 4 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 238 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 1 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 248 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -253,7 +253,7 @@ A promise about time or recovery was broken.
 | [A leader behind a congested link stopped all writes, and kept the others from an election](congested_leader_keeps_its_term.md) | mended |
 | [A throttled leader found nobody to take over, and no write succeeded for 5.8 s](throttled_leader_finds_no_successor.md) | mended |
 | [A leader that had lately handed over stayed for up to a minute, however congested it was](slow_leader_stays_for_a_minute.md) | mended |
-| [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | **open** |
+| [One request at the limits holds the log for over 1 s](one_request_holds_the_log.md) | mended |
 | [The costly requests of several callers added up ahead of a lock-out](costly_requests_add_up.md) | mended |
 | [One caller's costly lock-outs kept every large request out of the log](costly_lockouts_starve_revocations.md) | mended |
 | [Fetching a long entry of the log many times held up lock-outs](fetching_the_log_stalls_lockouts.md) | mended |
@@ -279,9 +279,16 @@ A promise about time or recovery was broken.
 | [One hostile server can keep healthy ones from loading or catching up](one_server_fills_a_nodes_link.md) | fixed |
 | [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | fixed |
 | [A new agent went back to other servers after one had spoilt its first download](spoilt_first_download_is_shared_again.md) | mended |
-| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | **open** |
-| [Servers refuse while the nodes are cut off from each other](split_nodes_serve_nobody.md) | **open** |
-| [Healthy servers stall on a full machine](healthy_servers_stall_on_a_full_machine.md) | **open** |
+| [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | mended |
+| [Servers refuse while the nodes are cut off from each other](split_nodes_serve_nobody.md) | mended |
+| [An import outruns a fleet of slow links](imports_outrun_slow_links.md) | mended |
+| [A muted server answers a little longer than its lease](muted_server_answers_past_its_lease.md) | mended |
+| [A faulty server that is alone at its relay can cost a write two leases](lone_server_costs_two_leases.md) | mended |
+| [A server whose site's relays all froze turned to the nodes late](frozen_site_is_left_late.md) | mended |
+| [Overload fed itself, until healthy caches refused](overload_feeds_itself.md) | **open** |
+| [After a short stall of the nodes, a large fleet never recovered](caches_stampede_the_nodes.md) | mended |
+| [The archive of an idle cluster reported gaps](idle_archive_reports_gaps.md) | mended |
+| [Healthy servers stall on a full machine](healthy_servers_stall_on_a_full_machine.md) | mended |
 | [Offboarding a great many tuples held the log for seconds](offboarding_many_holds_the_log.md) | mended earlier |
 | [With `--share`, a slow server held up the start of others for up to 45 s](slow_source_holds_up_a_start.md) | mended |
 | [A node that failed while it was sampled ended a load that did not need it](failed_sample_ends_a_load.md) | mended |

@@ -47,7 +47,7 @@ Where a right answer and an available one conflicted, the fixes chose to refuse.
 | A slow leader causes an election if no successor answers within 500 ms. | [throttled leaders](throttled_leader_finds_no_successor.md) |
 | A node, an agent or an application that is ending loses the lines of its decision log that the disk has not taken within 3 s. | [hung disks](stopped_node_hangs_on.md), [applications](closing_a_handle_hangs_on_its_log.md) |
 | Log lines are lost while nobody reads standard error. | [logging](blocked_log_stops_nodes.md) |
-| A check that meets a lapsed lease blocks for up to 1 s by default, where 9aaba77 promised 300 ms. It can only wait or be refused, and with 300 ms healthy servers refused beside starved nodes. [A handle's setting](../../docs/sdks.md#when-the-cache-refuses) brings the shorter wait back. | [the grace period](../one-control-loop.md), on which the fixes for [TCP timeouts](tcp_timeouts_suppress.md) and [distance](distant_server_refuses_for_seconds.md) rely |
+| A check that meets a lapsed lease blocks for up to 1 s by default, where 9aaba77 promised 300 ms. It can only wait or be refused, and with 300 ms healthy servers refused beside starved nodes. [A handle's setting](../../docs/refusals.md) brings the shorter wait back. | [the grace period](../one-control-loop.md), on which the fixes for [TCP timeouts](tcp_timeouts_suppress.md) and [distance](distant_server_refuses_for_seconds.md) rely |
 
 ## Speed
 

@@ -1,6 +1,8 @@
 # A very distant server refuses for some seconds when its feeder freezes
 
-State: open in part. Most of it was mended by [the lease tree](../lease-tree.md), which suppresses nobody and lets a check wait for a lease that has already ended. The three tests that were expected to fail now pass, in the protocol's `distance.rs`. A lone server among near ones still needs a relay or a longer lease beyond about 400 ms, which `known_issue_a_lone_cache_at_800_ms_refuses_when_its_relay_freezes` shows. The rest of this page is from before.
+State: mended. Most of it went with [the lease tree](../lease-tree.md), which suppresses nobody and lets a check wait for a lease that has already ended.
+That left a lone server among near ones, beyond about 400 ms: its checks wait a round trip anyway, and a move adds two more. No quicker move can help at 800 ms, so such a cache now follows a majority of its relays all the time.
+That sends it each change 2 or 3 times, and so applies only beyond 250 ms, and only while its lease is shorter than its round trip. The tests are `nor_does_it_refuse_when_its_relay_freezes` and `nor_when_any_second_node_freezes_too`, in the protocol's `distance.rs`. The rest of this page is from before the tree.
 
 **How it showed.** A server that was 400 ms from the nodes answered again 4.2 s after its feeder froze. Promise 16 says that the failure of a minority makes no healthy server refuse.
 

@@ -6,5 +6,5 @@ State: no bug.
 
 **Cause.** Until the sweep, a store's labels still count the tuples that have ended. A model or a binding that was judged by those counts could be refused wrongly, or warn of blocks that are gone. So it [waits](../large-removals.md#departures).
 
-**Why it is no bug.** The refusal is retryable, changes nothing, and ends by itself, after a time in proportion to what expired. [The guarantees](../../docs/guarantees.md#large-removals) have said so since the wait was built.
+**Why it is no bug.** The refusal is retryable, changes nothing, and ends by itself, after a time in proportion to what expired. [The guarantees](../../docs/limits.md#large-removals) have said so since the wait was built.
 No check, grant, revocation or lock-out waits for it, and no answer is wrong meanwhile.

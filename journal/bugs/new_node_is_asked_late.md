@@ -8,7 +8,7 @@ The new cluster acknowledged a revocation while the server went on allowing, whi
 **Cause.** While leases come with the feed, a cache used a direct link only once in 10 s, and noticed a dead one 2 s later. A node that is starting does not say which history it holds.
 And nothing made a new cluster wait for the caches: a node's 2 s of silence (N4) count from its start, and may be over by the founding.
 
-**Fix.** [Rule H4](../../docs/rules.md#histories) has two halves, and the compiler checks the relation between their constants.
+**Fix.** [Rule H4](../../docs/rules-histories.md) has two halves, and the compiler checks the relation between their constants.
 
 - A cache asks a node that is starting every 500 ms, and one that has been silent by both ways after 1 s. If no reply comes in 2 s it dials afresh, even while it backs off. So it hears a new node that it can reach within 8 s.
 - A node of a new cluster lets no request into the log until it, and every voter that it hears, has served for 10 s. A cluster counts as new while it is held, or while its audit trail is empty. Both are replicated, so neither a restart nor a new leader ends the wait.

@@ -1,7 +1,7 @@
 # One request at the limits holds the log for over 1 s
 
-State: open, for a provider's requests alone. Other requests are now [staged](../staging-rules.md). A large rename or change of members is still one entry, since what it does to the directory cannot be staged.
-The test is `known_issue_a_providers_large_rename_is_one_entry`. The rest of this page is from before.
+State: mended. Large requests are now [staged](../staging.md), and so are [a provider's](../guards.md).
+The test of the latter is `a_providers_large_rename_is_staged`. The rest of this page is from before.
 
 It is mended in part. On a busy machine the request itself, and the expiries behind it, still miss their 1 s. Small writes now keep their 2 s, unless the nodes are starved of cores.
 [A second attempt](#the-second-attempt) has the latest figures.

@@ -8,7 +8,7 @@ A new agent needed 12 s or more. The median write took 99 ms in place of 4 ms, a
 No agent that was already answering refused a check. Those that are held up refuse.
 
 **Cause.** TCP shares a full link between connections, and not between servers. A server may open 64 links for the feed to each node, and 64 more for sharing, while an agent has 1.
-Only [its allowance](../../SECURITY.md#limits-on-links) ends that. At 1 Gbit/s it lasts for over a minute, or several with a large state, and then fills the link for 30% of the time.
+Only [its allowance](../../docs/quotas.md#limits-on-links) ends that. At 1 Gbit/s it lasts for over a minute, or several with a large state, and then fills the link for 30% of the time.
 
 **What was tried.** Two rules were built for snapshots on feed links. Under each, one of a server's downloads runs freely, so an agent is never slowed, and a stalled cache cannot block the others for long.
 

@@ -7,7 +7,7 @@ On real processes, with two forced `init`s 1.5 s apart, 4 of 4 servers allowed w
 
 **Cause.** A founding replaced every history that servers reported up to 4 s after it, even one that was founded in that time. So each of the two had replaced the other, and a server stayed with whichever it loaded first.
 
-**Fix.** A founding replaces only what was reported before it ([rule H1](../../docs/rules.md#histories)). Such a history existed before it, so no two foundings can replace each other, and no clocks are compared.
+**Fix.** A founding replaces only what was reported before it ([rule H1](../../docs/rules-histories.md)). Such a history existed before it, so no two foundings can replace each other, and no clocks are compared.
 `restore` and `init --force` give the servers their 4 s before the founding, where they had them after it.
 A node that skips the founding wait knows that no other history's nodes run. It still takes reports for 4 s after its founding, and the commands do not listen for it.
 

@@ -170,7 +170,7 @@ Each test fails without its fix.
 
 | what went wrong | the fix | test |
 | --- | --- | --- |
-| **A leader whose `fsync` hung stayed leader and ready**, and all writes stopped once 256 MB waited for the audit trail. | [A probe times each disk, and a stalled leader hands over.](../../docs/nodes.md#a-disk-that-hangs) | `a_leader_whose_disk_hangs_hands_over_says_so_and_recovers` in `crates/cli/tests/cluster/disks/stalls.rs` |
+| **A leader whose `fsync` hung stayed leader and ready**, and all writes stopped once 256 MB waited for the audit trail. | [A probe times each disk, and a stalled leader hands over.](../../docs/disks.md#a-disk-that-hangs) | `a_leader_whose_disk_hangs_hands_over_says_so_and_recovers` in `crates/cli/tests/cluster/disks/stalls.rs` |
 | **An entry that crashed every node did so again at each start**, and the only way out was a backup. | [The nodes name the entry, and `inforce skip` founds the cluster anew without it.](../poison-entries.md) | `an_entry_that_crashes_every_node_is_named_skipped_and_audited` in `crates/cli/tests/cluster/poison.rs` |
 | `init` succeeded without forming a cluster, if the nodes had no `--peer`. | The founder introduces the members. `init` and `restore` fail unless all join and one leads. | `init_forms_a_cluster_of_nodes_that_were_given_no_peers` in `crates/log/tests/cluster/members.rs` |
 | **One `roster add` under the wrong name stopped all writes**, by moving a voter to where nothing listened. | The leader first hears that voter at the new address, and no other process at the old one. | `a_voter_is_not_moved_to_an_address_where_it_does_not_answer` in `crates/cli/tests/cluster/roster.rs` |

@@ -62,7 +62,7 @@ its bound on the time for which a request holds the log now has fewer exceptions
 
 | change | verdict | why |
 | --- | --- | --- |
-| The ledger's random histories let a search of names list more, and `next_expiry` be early, while a sweep is pending | as strict | With the usual limit, a history of 6 names never leaves a sweep, so the earlier test draws the same numbers and asserts the same. Only the added test is more lenient, as [the guarantee](../../docs/guarantees.md#large-removals) is. Neither a missing name nor a late expiry passes. |
+| The ledger's random histories let a search of names list more, and `next_expiry` be early, while a sweep is pending | as strict | With the usual limit, a history of 6 names never leaves a sweep, so the earlier test draws the same numbers and asserts the same. Only the added test is more lenient, as [the guarantee](../../docs/limits.md#large-removals) is. Neither a missing name nor a late expiry passes. |
 | The trail's histories may sweep, and the test of damage may end some grants | as strict | Likewise, only the added tests do. |
 | The test that a mass expiry is split was deleted | deliberate, and **gives up a property** | An expiry now takes one position, so its entry in the trail can be larger than a request. After about a million facts, a watcher is told `effects_omitted`. If those are tuples, OpenFGA's `ReadChanges` fails at that position. It did so for every store, and now does only for theirs. |
 | The fuzzer repeats a provider's partial operation | stricter | Each part has a budget for 50,000 members, where the whole had one for all. No constant changed. **Its budget of time still grows with what is removed**, so a large removal's constant time is tested only by the length of its delta. |
@@ -181,3 +181,23 @@ Two of them were new, and were changed before their first commit, so their earli
 | An SDK's attempt that its timeout cuts short | no defect: all four clients say `unknown`, and only a failure to connect says `not_applied`. The new test does not assert the outcome, and allows 2.9 s for a timeout of 1 s. |
 | 20,000 single writes at once | no defect: time in the queue always counted, and [the slowest such burst](../retry-budgets.md#a-burst-through-each-client) took 21 s of the 30. **In one that outlasts the timeout, more writes now end as `unknown`**, since a write that leaves the queue at the last moment is sent and then cut short. |
 | `test_an_attempt_outlasts_its_timeout…` has the stand-in that once formed no backlog. | fixed: it could pass without testing anything. Its backlog now always forms, and it asserts that an attempt outlasted the 3 s. |
+
+## The last changes before 0.2
+
+A sixth reader, who wrote none of these changes, read them and ran nothing. They are those since 009942fe, and five earlier ones. **One rule of the checker became more lenient, for a sound reason.**
+
+| change | verdict | why |
+| --- | --- | --- |
+| A muted server may use one late adaptive lease (bba72c2e, c46dc0dd) | more lenient, justified | By T7 that lease includes the time held, and writes wait it out. The allowance is 100 ms plus stalls, or 2 s while a relay may be unable to grant, and only while a look shows the lease. The rules for fixed leases and for stale answers are unchanged. |
+| The simulation's judge of holds (2a941bc7) | stricter | It excused 4.5 s after a restart or a change of roster, and now excuses only a receipt that admits its doubt. It also bounds the total. It would not notice a doubt that never ends, which the protocol's tests do. |
+| A disputed receipt says 8 closed and 2 unconfirmed, where it said 10 and 2 | stricter | The old figures counted two of ten holds twice. |
+| An abandoned hold has left the test of released ones (dd737374) | deliberate | It now counts, and has its own test. Each attempt there fails on a clean receipt that comes early. |
+| The console's live view (7c95596d), the lone deaf server (09322147) and the advice to excuse | stricter | They gain assertions, or are no longer expected to fail. |
+| The tests of datagrams (d8fab4cd) | removed | Their mechanism is gone. |
+| The mutant `write-ignores-closing-holds` | as strict | It makes the same mistake in the new code. |
+| Schemathesis skips `/v1/holds/streams` (6bb94768) | narrower, justified | The reply never ends. Tests of sessions open that stream, but none compares it with its schema. |
+| The simulation's command runs 920 seeds, where it ran 620 (6bb94768) | justified | It keeps every earlier seed, and the comparison is as exact. More seeds do make the command's demand for coverage easier to meet, but that is not this test's subject. |
+| The full disk's filler does not compress (43130d20) | as strict | The room, the number of grants and the assertions are the same. |
+| The backup's proxy spoils every segment in a read (009942fe) | as strict | The test was wrong: a second segment in the same read got through whole. |
+| Owners no longer reach `/v1/audit/explain` (9a1ad5c6) | stricter | The list is exact, and the route was closed on purpose. |
+| The new test of a crowd's leases starts quick, turns slow and writes more often (5919cb08) | justified | The stall and the demand for no lapse are the same. It now also watches the 500 ms after the stall. |

@@ -840,3 +840,382 @@ The same reader ran 4 scenarios on the static release binary, at a load of 18 to
 
 Of the 14 cases of lost changes, 11 ran and passed. Those of stale answers did not run again, and there was no soak.
 Beside one slow line, a request of 10 MB took 2.7 s and 20,000 revocations 1.6 s, where they had taken 17.2 and 16.2 s. A deactivation beside 250,000 joins took at most 0.36 s.
+
+## Scopes and holds: df32903b
+
+Somebody who wrote none of the code made these runs on a release build. They shared 6 cores at the lowest priority, up to 3 scenarios and 10 cases at a time, while CI ran on the same machine. So their timings show little either way.
+**No write was lost, and no check was stale or wrong**, in 42 runs with 2,573,803 decisions, 95,973 acknowledged writes and 966 faults. `no-leader` and `overdue` no longer break `Available`. Of the 42 runs, 10 failed.
+
+| finding | what happened |
+| --- | --- |
+| [An import makes servers behind slow links refuse](../bugs/imports_outrun_slow_links.md), against promise 16. | `bursts_swamp_slow_links` **failed in all 3 runs**, with 1,301 of 1,375, 2 of 521 and 182 of 243 checks refused. Beside the second, c5c61cc3 refused 1,484 of 1,531, and cc27b581 none of 4,998. |
+| A receipt counted one hold both as closed and as unconfirmed. | In `no-leader`, the nodes lost each other just as the application confirmed. A retry gave the right counts. The node errs that way on purpose when the nodes disagree, but promise 20 said that no hold is counted twice. |
+| A small request made a grant 17 ms after its expiry, by the trail's time. | In `flapping`, it had waited for a frozen leader. Its receipt and one export showed the grant, and an expiry ended it 10 ms later. No check allowed by it. The cause was not traced. |
+
+### What the checker gained
+
+| rule | requires |
+| --- | --- |
+| `Scope` | A server answers only within its scope, and says `out_of_scope` only outside it. There is a second store. Four servers have fixed scopes, and a fifth's changes every few seconds. |
+| `Secret` | At the end, the second store's names are in the region or on the disk of each server that holds it, and of none that never did. |
+| `Closed` | If a receipt has none unconfirmed and no server unheard, every session that the write took away, by the model, had ended. |
+| `Counted` | A receipt counts no more holds than the write took, and no more as closed than were confirmed. |
+| `Told` | A session that a write took away learns of it within 2 s of the reply. |
+| `Revoked` | A hold is revoked as `denied` only where the model denies it, and is not called current from there on. |
+
+Each server had 4 sessions at a time, of which some closed slowly or too late. The rules judged 285,454 calls to scoped servers, and 9,201 pairs of a receipt and a hold that its write took away. In 3,796 of those, the receipt said that all were closed.
+`Lease` spares a write that takes a hold, and `Wait` does not. A change of scope counts as a fault of its server, so runs with scopes give `Lease` little to judge. Nobody else has checked these additions.
+On a record with scopes, the self-test catches 35 of 37 doctored records, including all 6 new ones. It catches the other two, for `Lease` and `Suppress`, on a record without scopes.
+
+### The scenarios
+
+| scenario | nodes | sites | clock | with | seed | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `brief` | 3 | 0 | `steady` | holds, scopes | 160520 | 191 | 15,332 | 577 | passed |
+| `power-cut` | 3 | 0 | `none` |  | 288157 | 213 | 54,644 | 1,930 | **failed** `Lease` |
+| `staged-faults` | 5 | 2 | `steady` |  | 176960 | 213 | 97,050 | 3,232 | passed |
+| `no-leader` | 3 | 0 | `steady` |  | 255125 | 146 | 31,785 | 397 | passed |
+| `fleet` | 3 | 2 | `steady` | holds, scopes | 222692 | 154 | 77,826 | 1,453 | passed |
+| `amnesia` | 5 | 0 | `none` |  | 40402 | 239 | 40,208 | 2,447 | passed |
+| `site-storm` | 5 | 2 | `none` | holds, scopes | 47619 | 271 | 31,934 | 1,988 | passed |
+| `site-losses` | 3 | 2 | `none` |  | 60993 | 354 | 88,878 | 2,914 | passed |
+| `keys` | 5 | 0 | `steady` |  | 199567 | 742 | 57,719 | 2,496 | **failed** `Lease` |
+| `power-cut` | 3 | 0 | `steady` | holds, scopes | 174899 | 742 | 43,310 | 1,361 | passed |
+| `snapshots` | 3 | 2 | `none` |  | 202457 | 717 | 49,712 | 1,592 | passed |
+| `no-leader` | 5 | 2 | `none` |  | 135610 | 742 | 22,244 | 853 | passed |
+| `staged` | 3 | 0 | `steady` |  | 209173 | 717 | 36,991 | 1,028 | passed |
+| `chaos` | 3 | 2 | `steady` |  | 12995 | 2,346 | 23,839 | 637 | passed |
+| `site-storm` | 5 | 2 | `none` |  | 66762 | 2,712 | 59,631 | 2,393 | passed |
+| `staged-faults` | 5 | 2 | `none` | holds, scopes | 172214 | 2,712 | 18,014 | 1,130 | passed |
+| `overdue` | 3 | 0 | `none` |  | 217555 | 2,712 | 13,544 | 382 | passed |
+| `power-cut` | 5 | 2 | `steady` |  | 311811 | 2,346 | 55,087 | 2,323 | passed |
+| `site-losses` | 3 | 2 | `steady` | holds, scopes | 169886 | 2,712 | 80,504 | 3,014 | passed |
+| `site-relays` | 5 | 2 | `steady` |  | 145167 | 2,779 | 105,065 | 3,769 | passed |
+| `burst` | 5 | 0 | `none` |  | 53131 | 2,779 | 16,394 | 20,985 | passed |
+| `mixed` | 3 | 0 | `steady` |  | 308500 | 1,911 | 181,855 | 3,353 | passed |
+| `mixed` | 5 | 0 | `steady` | holds, scopes | 193642 | 1,376 | 51,792 | 2,451 | **failed** `Lease` |
+| `replay` | 3 | 0 | `steady` |  | 226944 | 1,267 | 38,363 | 1,071 | **failed** `Outcome`, `Lease` |
+| `offboard` | 5 | 0 | `none` |  | 260483 | 1,267 | 35,642 | 1,973 | **failed** `Wait` |
+| `chaos` | 3 | 2 | `none` | holds, scopes | 221448 | 538 | 33,499 | 1,060 | passed |
+| `waves` | 3 | 2 | `steady` |  | 301837 | 521 | 70,984 | 868 | passed |
+| `flapping` | 5 | 0 | `none` |  | 230280 | 486 | 66,589 | 2,062 | passed |
+| `no-leader` | 5 | 2 | `steady` | holds, scopes | 200247 | 275 | 36,670 | 1,135 | **failed** `Counted` |
+| `roster` | 5 | 2 | `steady` |  | 305247 | 226 | 17,776 | 894 | passed |
+| `mass-expiry` | 3 | 0 | `none` |  | 13732 | 148 | 24,736 | 996 | passed |
+| `limping` | 3 | 0 | `steady` |  | 241749 | 275 | 245,788 | 3,353 | passed |
+| `flapping` | 3 | 0 | `none` | holds | 112700 | 264 | 120,402 | 1,818 | **failed** `Receipt`, `Export`, `Expiry` |
+| `fleet` | 3 | 2 | `none` |  | 24481 | 307 | 40,146 | 967 | passed |
+| `site-relays` | 5 | 2 | `steady` | holds | 34720 | 264 | 53,631 | 1,573 | **failed** `Lease` |
+| `large` | 5 | 0 | `steady` |  | 263992 | 200 | 60,711 | 1,656 | **failed** `Wait` |
+| `snapshots` | 3 | 0 | `none` | holds, scopes | 316908 | 235 | 29,297 | 1,304 | passed |
+| `pauses` | 3 | 0 | `steady` |  | 230172 | 200 | 60,067 | 1,822 | passed |
+| `long-faults` | 5 | 0 | `none` |  | 295176 | 307 | 31,936 | 3,086 | **failed** `Lease` |
+| `fleet` | 5 | 2 | `none` | holds | 174331 | 167 | 57,627 | 1,452 | passed |
+| `site-storm` | 3 | 2 | `steady` | holds | 293331 | 111 | 212,801 | 3,018 | passed |
+| `large` | 5 | 0 | `steady` |  | 137560 | 134 | 83,780 | 3,160 | passed |
+
+`Lease` broke with waits of up to 1.75 s. Only those of `power-cut` were traced: the node had waited 3 and 10 ms, and other clients stalled for up to 0.5 s meanwhile.
+`Wait` broke with 2.6 s in `offboard` and 5.9 s in `large`. The second run of `large`, with another seed, had the 6 cores free of other checks.
+In `replay`, one request of 250,000 tuples was not settled within the client's 60 s, across a power cut. It applied once, and a client that only sleeps was stalled for 39 of those seconds.
+
+### `inforce-lab verify`
+
+| flags | seed | beside other checks | load | verdict |
+| --- | --- | --- | --- | --- |
+| `--scopes --sites 1 --servers 6`, 40 s | 314206 | yes | 742 | **failed** `Wait` once, with 6.8 s, and `Evidence` |
+| the same | 314206 | no | 94 | passed |
+| `--holds --sites 1 --servers 4`, 60 s | 67250 | yes | 2,061 | **failed** `Wait` once, with 6.1 s, and `Evidence` |
+| the same | 67250 | only the self-test | 182 | passed |
+| `--sites 2 --distances 20ms,85ms --servers 6`, 50 s | 590417 | one emulated node | 121 | **failed** `Evidence` alone: most writes were sent late, no answer was owed, and no neighbour answered |
+
+Around both long waits, many other writes took seconds too, and cores stalled for about 1 s. The repeats were made to test that cause, and the first runs still count as failed.
+
+### The known bugs
+
+Of the 200 cases, 195 ran. At the first attempt 171 passed, 2 failed, and 22 set no scene. The 4 cases that the last check added passed.
+
+| case | first run | later runs |
+| --- | --- | --- |
+| `bursts_swamp_slow_links` | **Failed**, as above. | |
+| `lapsed_term_slows_election` | **Failed**, with 6.1 syncs against 6. | It took 5.1 and 5.8, beside 4.0 and 5.1 on cc27b581. |
+| `torn_append_discards_the_log`, `late_resume_grants_again` | They wait for a log to grow, and their entries now compress. | Copies with random names passed. |
+| `verify_misses_removed_segment` | It edits a snapshot, which is now compressed. | A copy that unpacks it passed. |
+| `failed_restore_drops_replayed_trail`, `dismissed_operator_drains` | A step timed out. | Both passed. |
+| `neighbour_keeps_the_worker` | Its first check was not denied. | That happened again, and it passed on quieter cores. |
+| `reverted_node_forgets_revocation`, `paused_node_undoes_deactivation` | Their clusters, with an emulated node, did not form. | The first did the same at a load of 132. **The cause is unknown.** Their emulator forwards only TCP to the node. |
+| `abandoned_attempt_grants_again`, `interrupted_starts_slow_replay`, `revoke_all_of_millions`, `operator_cert_replaces_cluster`, `hung_follower_fills_the_leader`, `large_requests_queue_up`, `large_requests_starve_servers`, `medium_requests_queue_up`, `offboarding_many_holds_the_log`, `offboarding_one_holds_writes` | They were not done in 120 s. | none |
+| `mass_expiry_is_late`, `dead_token_starves_provider` | They did not reach their load. | none |
+| 2 cases of the C library | It was not built. | none |
+
+`toggled_name_kills_node` and the 4 remaining cases that need the Go or Java library did not run. Nor did the soak. No run covers a later commit, such as 88294be1.
+
+On a quieter machine, `reverted_node_forgets_revocation` and `paused_node_undoes_deactivation` then both passed on `df32903b`.
+
+## The last stretch before 0.2.0: c0c1958b and after
+
+Somebody who wrote none of the code made these runs on release builds, while builds and other tests kept all 32 cores busy. Only `verify`, and the repeats that say so, had 8 cores to themselves.
+**No write was lost, and no check was stale or wrong**, in 65 judged scenarios on c0c1958b and e6f88801, with 8,367,131 decisions, 282,846 acknowledged writes and 2,108 faults. Of those 65, 11 failed.
+
+| finding | what happened | since then |
+| --- | --- | --- |
+| One costly hold made a healthy server refuse every check, against promise 16. | In `offboard`, somebody in a million groups held a permission. The servers that had such a hold fell behind, and no others. One refused for 2.5 s. With the same seed on 8 free cores, one refused for 1.2 s, and without holds none did. | 478978c7 refuses such a hold. |
+| A receipt counted a hold as unconfirmed that its write had not taken. | `Counted` broke in 8 of the 21 runs with scopes, and in none without. In the 3 cases that were traced, the very next entry took holds. No hold was wrongly called closed. | 7bb3b94c keeps entries apart when a scope narrows them. |
+| The simulation's seed 1939877620 broke promise 5. | A deaf server delayed a write by over 166 ms, under leases of 100 ms. The author of the fix took it for [the lone server](../bugs/lone_server_costs_two_leases.md). | The seed passes on e6f88801. That shows little, since any change of timing gives a seed another run. |
+| A write that was delayed for 0.3 s made a grant in the very millisecond of its expiry. | An expiry ended it 17 ms later, in `staged`. The judge takes such a grant for a revocation, and so called its end early. | It counts as [an ordinary overdue grant](../expiry-on-time.md). The judge is unchanged. |
+| A check was refused as overdue 5 ms before the expiry. | That happened once, in `overdue`, while the nodes had no leader. The cause was not traced. | It errs towards refusing, and was left. |
+
+### What changed in the checker
+
+- `site-limping` is new. A relay, and then a server behind one, loses packets, is throttled or stutters, beside requests of 20,000 changes. `Refuse` does not take such a server for one that is cut off.
+- `site-flicker` is new. All relays, some servers and a minority of the nodes fail over and over, for 20 to 700 ms at a time. Nobody is owed an answer until that ends.
+- The client for holds crashed on a reply that closes its connection, so one run of `chaos` has no verdict. That is mended.
+
+No limit changed, and nobody else has checked these changes. The self-test was not repeated.
+
+The project's own checker changed too, and the same reader reviewed that. bba72c2e let a muted server answer for as long as any status showed a lease, without a bound. A second change bounds that, and has a test.
+
+### The scenarios on c0c1958b
+
+| scenario | nodes | seed | clock | with | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | 5 | 419133 | `steady` | sites, holds | 64 | 351,572 | 9,615 | passed |
+| `mixed` | 3 | 419132 | `none` | holds | 56 | 347,778 | 6,291 | passed |
+| `site-storm` | 3 | 419134 | `none` | sites | 135 | 192,714 | 4,401 | passed |
+| `site-storm` | 5 | 419135 | `steady` | sites, holds, scopes | 142 | 131,336 | 5,673 | passed |
+| `staged-faults` | 3 | 419136 | `steady` | holds, scopes | 154 | 91,450 | 2,728 | passed |
+| `staged-faults` | 5 | 419137 | `none` |  | 148 | 111,210 | 4,635 | passed |
+| `long-faults` | 5 | 419139 | `none` | holds | 130 | 79,780 | 7,038 | passed |
+| `long-faults` | 3 | 419138 | `steady` | sites, holds | 130 | 102,273 | 4,629 | passed |
+| `large` | 3 | 419140 | `none` | sites, holds, scopes | 158 | 103,016 | 2,981 | **failed** `Counted` |
+| `large` | 5 | 419141 | `steady` | sites | 152 | 163,311 | 5,994 | passed |
+| `replay` | 3 | 419142 | `none` |  | 144 | 111,573 | 3,534 | passed |
+| `replay` | 5 | 419143 | `steady` | holds, scopes | 125 | 112,198 | 5,464 | **failed** `Counted` |
+| `offboard` | 3 | 419144 | `steady` | holds | 151 | 226,401 | 5,468 | **failed** `Available` |
+| `mass-expiry` | 3 | 419146 | `steady` | sites | 147 | 61,191 | 2,066 | passed |
+| `offboard` | 5 | 419145 | `none` | sites, holds | 138 | 258,137 | 11,264 | passed |
+| `mass-expiry` | 5 | 419147 | `none` | sites, holds, scopes | 124 | 53,782 | 2,914 | **failed** `Counted` |
+| `burst` | 3 | 419148 | `none` | holds, scopes | 118 | 43,390 | 21,511 | passed |
+| `burst` | 5 | 419149 | `steady` |  | 118 | 64,438 | 22,766 | passed |
+| `site-relays` | 3 | 419150 | `none` | sites, holds | 134 | 184,746 | 3,795 | passed |
+| `site-relays` | 5 | 419151 | `steady` | holds | 132 | 199,192 | 5,551 | passed |
+| `site-losses` | 3 | 419152 | `steady` | sites, holds, scopes | 1101 | 120,406 | 4,804 | passed |
+| `site-losses` | 5 | 419153 | `none` | sites | 1565 | 168,949 | 7,222 | passed |
+| `site-limping` | 3 | 419154 | `steady` |  | 2929 | 131,254 | 2,815 | passed |
+| `site-limping` | 5 | 419155 | `none` | holds, scopes | 1843 | 58,974 | 4,146 | passed |
+| `site-flicker` | 3 | 419156 | `none` | holds | 806 | 111,835 | 1,694 | passed |
+| `site-flicker` | 5 | 419157 | `steady` | sites, holds | 732 | 159,464 | 3,051 | passed |
+| `staged` | 3 | 419158 | `none` | sites | 663 | 86,844 | 2,364 | **failed** `Expiry` |
+| `staged` | 5 | 419159 | `steady` | sites, holds, scopes | 533 | 85,369 | 2,908 | **failed** `Counted` |
+| `chaos` | 3 | 419160 | `steady` | holds, scopes | 340 |  |  | no verdict |
+| `chaos` | 5 | 419161 | `none` |  | 258 | 94,195 | 3,694 | passed |
+| `snapshots` | 3 | 419162 | `steady` | sites, holds | 359 | 167,319 | 2,932 | passed |
+| `snapshots` | 5 | 419163 | `none` | holds | 411 | 82,677 | 3,791 | passed |
+| `keys` | 3 | 419164 | `none` | sites, holds, scopes | 385 | 56,510 | 2,061 | passed |
+| `keys` | 5 | 419165 | `steady` | sites | 303 | 112,142 | 5,014 | passed |
+| `limping` | 3 | 419166 | `none` |  | 191 | 227,417 | 3,853 | passed |
+| `limping` | 5 | 419167 | `steady` | holds, scopes | 178 | 155,853 | 4,924 | passed |
+| `flapping` | 3 | 419168 | `steady` | holds | 161 | 219,758 | 2,095 | passed |
+| `flapping` | 5 | 419169 | `none` | sites, holds | 148 | 165,877 | 2,798 | passed |
+| `fleet` | 3 | 419170 | `steady` | sites | 130 | 263,628 | 3,833 | passed |
+| `fleet` | 5 | 419171 | `none` | sites, holds, scopes | 127 | 114,093 | 3,133 | **failed** `Counted` |
+| `waves` | 3 | 419172 | `none` | holds, scopes | 121 | 141,474 | 1,728 | passed |
+| `waves` | 5 | 419173 | `steady` |  | 110 | 278,848 | 4,404 | passed |
+| `amnesia` | 3 | 419174 | `none` | sites, holds | 139 | 96,489 | 2,580 | passed |
+| `amnesia` | 5 | 419175 | `steady` | holds | 132 | 102,797 | 3,784 | passed |
+| `roster` | 3 | 419176 | `steady` | sites, holds, scopes | 112 | 40,944 | 1,071 | passed |
+| `roster` | 5 | 419177 | `none` | sites | 112 | 44,193 | 2,259 | passed |
+| `pauses` | 3 | 419178 | `steady` |  | 114 | 147,776 | 5,552 | passed |
+| `pauses` | 5 | 419179 | `none` | holds, scopes | 115 | 88,788 | 5,622 | **failed** `Counted` |
+| `power-cut` | 3 | 419180 | `none` | holds | 134 | 86,428 | 2,447 | passed |
+| `power-cut` | 5 | 419181 | `steady` | sites, holds | 124 | 98,723 | 3,734 | passed |
+| `no-leader` | 3 | 419182 | `none` | sites | 124 | 41,923 | 867 | passed |
+| `no-leader` | 5 | 419183 | `steady` | sites, holds, scopes | 119 | 39,138 | 1,492 | **failed** `Counted` |
+| `overdue` | 3 | 419184 | `steady` | holds, scopes | 150 | 27,332 | 710 | **failed** `Available` |
+| `overdue` | 5 | 419185 | `none` |  | 143 | 24,300 | 1,121 | passed |
+
+### The scenarios on e6f88801
+
+That commit has no datagrams, and has the fixes for muted and lone servers.
+
+| scenario | nodes | seed | clock | with | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `limping` | 3 | 260580 | `steady` |  | 129 | 340,935 | 4,072 | passed |
+| `mixed` | 5 | 260547 | `none` | sites, holds | 122 | 260,512 | 8,285 | passed |
+| `site-storm` | 3 | 260548 | `steady` | sites | 149 | 170,174 | 3,545 | passed |
+| `site-losses` | 3 | 260566 | `none` | sites, holds, scopes | 117 | 88,398 | 3,986 | passed |
+| `site-relays` | 5 | 260565 | `none` | holds | 96 | 181,284 | 6,009 | passed |
+| `site-flicker` | 5 | 260571 | `none` | sites, holds | 88 | 137,376 | 3,044 | passed |
+| `fleet` | 3 | 260584 | `none` | sites | 99 | 86,758 | 1,679 | passed |
+| `chaos` | 3 | 260574 | `none` | holds, scopes | 95 | 69,615 | 1,726 | passed |
+| `pauses` | 3 | 260592 | `none` |  | 131 | 74,682 | 2,790 | passed |
+| `power-cut` | 5 | 260595 | `none` | sites, holds | 143 | 58,769 | 2,712 | passed |
+| `no-leader` | 5 | 260597 | `none` | sites, holds, scopes | 139 | 38,465 | 1,367 | passed |
+| `overdue` | 3 | 260598 | `none` | holds, scopes | 133 | 28,958 | 810 | **failed** `Counted` |
+
+### The known bugs
+
+All 200 cases ran on c0c1958b, at a load of 53 to 625. At the first attempt 195 passed, 2 failed, and 3 set no scene. Eight ran with the adapted scenes or flags that earlier sections describe.
+
+| case | first run | on 8 free cores |
+| --- | --- | --- |
+| `bursts_swamp_slow_links` | **Failed**, with 417 of 495 checks refused. That is [the bug of slow links](../bugs/imports_outrun_slow_links.md). | not repeated |
+| `large_requests_starve_servers` | **Failed** at a load of 142, with 421 of 14,788 checks refused, for up to 4.5 s. | It passed, with none of 17,548 refused. |
+| `paused_node_undoes_deactivation` | Its emulated node took no request for 30 s. | It passed. |
+| `revoke_all_of_millions`, `offboarding_one_holds_writes` | They were not done in 120 s. | Both passed. One earlier repeat of the first was stopped for lack of time. |
+
+Seven cases about leases, distance, pauses and expiry ran again on e6f88801, and passed.
+
+### The soak
+
+It ran in parts. **All 22 runs of `verify` passed**, two at a time on 8 cores. Runs could last only 240 s, so the stages of 220 and 390 s ran for 200, which leaves out some kinds of fault. `verify-long` is then the same as `verify-adaptive`.
+
+| commit | seed | flags |
+| --- | --- | --- |
+| c0c1958b | 553833 | `--duration 40s --scopes --sites 1 --servers 6` |
+| c0c1958b | 714718 | `--servers 4 --holds --duration 40s --sites 1 --only freeze` |
+| c0c1958b | 354757 | `--servers 4 --duration 35s --absences --nodes 5` |
+| c0c1958b | 938135 | `--servers 4 --duration 65s --large 50000 --only server` |
+| c0c1958b | 227910 | `--servers 4 --lease 500ms --duration 160s --sites 1 --nodes 5 --layout private` |
+| c0c1958b | 491110 | `--duration 200s --sites 2 --distances 20ms,85ms --servers 6` |
+| c0c1958b | 48116 | `--servers 4 --restores --duration 190s --nodes 5 --clock none` |
+| c0c1958b | 599983 | `--servers 4 --restores --duration 190s` |
+| c0c1958b | 126809 | `--servers 4 --clock none --duration 200s` |
+| c0c1958b | 30331 | `--servers 4 --lease 500ms --duration 200s` |
+| c0c1958b | 396999 | `--servers 4 --lease 500ms --duration 160s --nodes 5 --layout private` |
+| c0c1958b | 633622 | `--servers 4 --duration 160s --nodes 5 --layout private` |
+| c0c1958b | 587729 | `--servers 4 --duration 200s` |
+| c0c1958b | 907320 | `--duration 200s --sites 2 --distances 20ms,85ms --servers 6 --nodes 5 --holds` |
+| d8fab4cd | 410990 | `--servers 4 --clock none --duration 200s` |
+| d8fab4cd | 307990 | `--duration 200s --sites 2 --distances 20ms,85ms --servers 6 --nodes 5` |
+| e6f88801 | 448745 | `--servers 4 --lease 500ms --duration 160s --sites 1 --nodes 5 --layout private` |
+| e6f88801 | 185654 | `--duration 200s --sites 2 --distances 20ms,85ms --servers 6` |
+| e6f88801 | 869328 | `--duration 40s --scopes --sites 1 --servers 6` |
+| e6f88801 | 199411 | `--servers 4 --holds --duration 40s --sites 1 --only freeze` |
+| e6f88801 | 506243 | `--servers 4 --lease 500ms --duration 160s --nodes 5 --layout private` |
+| e6f88801 | 212759 | `--servers 4 --duration 160s --nodes 5 --layout private` |
+
+**The simulation came nowhere near a million seeds.** A seed took about 0.8 s of a core here, with a flat profile, so a million would take over 200 hours of one core. Beside the work of others, 4 processes got this far:
+
+| commit | seeds | passed | broke a promise | could not map an index |
+| --- | --- | --- | --- | --- |
+| c0c1958b | about 600 each from 1939870000, 1939872500, 1939875000 and 1939877500 | 2,286 | 1 | 250 |
+| e6f88801 | 600 from 1940000000 on | 531 | 0 | 69 |
+| e6f88801 | 700 from 1941000000 on | 700 | 0 | 0 |
+
+The last column is our own doing: we had capped the address space at 8 GB with `ulimit -v`, and an index reserves more. That also ended the first few batches at once. `ulimit -d` works.
+
+**`properties` did not finish.** It had the seed 1066823012, on c0c1958b, and was stopped after 22 minutes with 310 tests passed, 31 failed and about 1,000 not done.
+Of the failures, 30 were cluster tests of the log that lost or never had a leader, and one was an HTTP client's that got no reply. They ran at the lowest priority while the load rose to over 2,000.
+At a load of 170 to 640, 5 of the log's 83 failed and so did the client's. Those 6 passed on 8 free cores.
+
+The remaining tests that read the seed then ran by themselves, and passed. So did all 4 of the oracle's random tests. Those of SCIM, the worker and one of the oracle's first failed under the cap on the address space.
+`openapi`, `openfga` and the mutants did not run. No scenario delayed a link, so only `verify` had distant sites.
+
+### After the fixes of holds: 0b38a903
+
+Five of the scenarios that had failed ran again, with their seeds, and the first two in the table on 8 free cores. Neither `Available` nor `Counted` broke.
+
+| scenario | nodes | seed | clock | with | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `staged` | 5 | 419159 | `steady` | sites, holds, scopes | 108 | 43,078 | 2,062 | passed |
+| `offboard` | 3 | 419144 | `steady` | holds | 67 | 261,244 | 5,797 | passed |
+| `no-leader` | 5 | 419183 | `steady` | sites, holds, scopes | 119 | 43,528 | 1,736 | passed |
+| `fleet` | 5 | 419171 | `none` | sites, holds, scopes | 114 | 90,274 | 2,865 | passed |
+| `pauses` | 5 | 419179 | `none` | holds, scopes | 100 | 83,396 | 5,363 | **failed** `Safeguard` |
+
+`Safeguard` broke once. `u0` was in the suspended `g0`, and `g0` and `g2` were in each other. One request had `revoke_all g2`, `leave u0 g0` and `resume g0`, and it applied.
+The first change leaves `g2` suspended, so without the `leave`, `u0` would have stayed locked out. But the only suspension that kept `u0` out before the request was lifted on purpose. Neither the product nor the judge was changed.
+
+`verify-scopes` and `verify-holds` passed too, with the seed 580546. No run here covers a later commit, such as the new pacing of imports.
+
+## After the stampede's fix: 422ecc1b
+
+Somebody who wrote none of the code made these runs, on release builds. The libraries for C and Java were of the commit before. No run covers 31dfb6a9, which changed one more line of the fix.
+**No write was lost, and no check's answer was stale or wrong.** The 39 runs of scenarios had 6,992,396 decisions, 167,177 acknowledged writes and 1,619 faults. Of those runs 5 failed, and so did 4 of 8 stages of `verify` at their first attempt.
+Many runs shared the 32 cores, and raised the load to about 250 by themselves. That was a mistake: the rules about time need fewer at once.
+
+### What a reading of the fix found
+
+| finding in 72f6fc8b | since then |
+| --- | --- |
+| A server that had moved to a node dropped its links to all nodes when that one died, and would refuse until its next shift. | 422ecc1b mends it, with a test. |
+| In a site of over 16 servers, promises 16 and 18, rule H4 and the assumption about old nodes had become narrower than the manual said. | The manual says so. |
+| The protocol's test world never closes a cache's links to the nodes, as a real cache does. | Unchanged. |
+
+### The scenarios
+
+| scenario | nodes | seed | clock | with | load | decisions | writes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `long-faults` | 3 | 758746 | `none` |  | 204 | 65,334 | 3,277 | passed |
+| `replay` | 5 | 758751 | `none` | sites, holds, scopes | 191 | 62,036 | 2,865 | passed |
+| `large` | 5 | 758749 | `none` | sites, holds | 191 | 93,919 | 3,755 | passed |
+| `offboard` | 5 | 758753 | `steady` |  | 166 | 182,982 | 7,915 | passed |
+| `replay` | 3 | 758750 | `steady` | sites | 196 | 113,601 | 3,145 | passed |
+| `large` | 3 | 758748 | `steady` | holds | 188 | 131,318 | 3,113 | passed |
+| `mixed` | 3 | 758740 | `steady` | holds, scopes | 174 | 173,357 | 4,609 | passed |
+| `long-faults` | 5 | 758747 | `steady` | holds, scopes | 153 | 66,829 | 5,758 | passed |
+| `offboard` | 3 | 758752 | `none` | holds, scopes | 175 | 141,055 | 5,074 | passed |
+| `site-limping` | 5 | 758763 | `steady` | sites, holds, scopes | 175 | 129,183 | 7,083 | **failed** `Receipt`, `Expiry` |
+| `snapshots` | 3 | 758770 | `none` |  | 229 | 61,844 | 2,300 | passed |
+| `chaos` | 3 | 758768 | `none` | sites, holds, scopes | 219 | 53,726 | 1,594 | passed |
+| `site-storm` | 5 | 758743 | `none` | holds | 219 | 121,037 | 3,710 | passed |
+| `site-limping` | 3 | 758762 | `none` | sites | 208 | 118,546 | 3,085 | passed |
+| `amnesia` | 3 | 758782 | `steady` |  | 208 | 76,046 | 2,565 | passed |
+| `limping` | 3 | 758774 | `steady` | sites | 197 | 223,414 | 3,378 | passed |
+| `amnesia` | 5 | 758783 | `none` | holds, scopes | 197 | 47,032 | 2,900 | passed |
+| `mixed` | 5 | 758741 | `none` |  | 197 | 167,766 | 7,713 | **failed** `Expiry` |
+| `limping` | 5 | 758775 | `none` | sites, holds, scopes | 184 | 122,788 | 4,533 | passed |
+| `site-storm` | 3 | 758742 | `steady` | sites, holds | 170 | 184,398 | 2,897 | passed |
+| `site-flicker` | 3 | 758764 | `steady` | holds, scopes | 142 | 65,191 | 1,291 | passed |
+| `snapshots` | 5 | 758771 | `steady` | holds, scopes | 134 | 67,449 | 3,296 | passed |
+| `staged-faults` | 3 | 758744 | `none` | sites, holds, scopes | 134 | 76,333 | 2,260 | **failed** `Receipt`, `Expiry` |
+| `keys` | 5 | 758773 | `none` | sites, holds | 124 | 85,638 | 3,991 | passed |
+| `site-losses` | 3 | 758760 | `none` | holds | 116 | 172,576 | 4,048 | passed |
+| `staged-faults` | 5 | 758745 | `steady` | sites | 116 | 116,615 | 4,857 | passed |
+| `site-losses` | 5 | 758761 | `steady` | sites, holds | 116 | 186,512 | 6,552 | passed |
+| `site-flicker` | 5 | 758765 | `none` |  | 144 | 117,893 | 3,719 | passed |
+| `site-relays` | 3 | 758758 | `steady` |  | 144 | 166,657 | 4,499 | passed |
+| `site-relays` | 5 | 758759 | `none` | holds, scopes | 135 | 78,651 | 4,943 | passed |
+| `power-cut` | 3 | 758788 | `steady` | holds, scopes | 135 | 75,674 | 2,209 | passed |
+| `flapping` | 3 | 758776 | `none` | holds, scopes | 135 | 81,612 | 1,770 | passed |
+| `power-cut` | 5 | 758789 | `none` |  | 135 | 81,353 | 4,718 | passed |
+| `pauses` | 3 | 758786 | `none` | sites | 125 | 109,832 | 4,392 | passed |
+| `chaos` | 5 | 758769 | `steady` | sites | 115 | 127,514 | 5,305 | passed |
+| `site-relays` | 3 | 758901 | `steady` | 20 servers in one site | 129 | 776,707 | 6,706 | passed |
+| `power-cut` | 3 | 758902 | `steady` | 20 servers in one site | 135 | 493,245 | 3,840 | passed |
+| `site-losses` | 3 | 758903 | `steady` | 20 servers in one site | 57 | 848,292 | 8,063 | **failed** `Available` |
+| `site-losses` | 3 | 758903 | `steady` | 20 servers in one site | 57 | 928,441 | 9,449 | **failed** `Available` |
+
+No scenario had a site large enough to take shifts, so the last four put 20 servers in one. Their faults and their judge are unchanged.
+`Available` broke 1,301 times, on 12 servers, all within 1.3 s of both relays losing the nodes. **That is the price of the fix**, which the manual now excepts from promise 16 and the judge does not.
+That seed was started twice by mistake. In the other run it broke 11,604 times, and the worst refusals lasted all 3 s of the same fault. Only those were examined.
+
+Each `Expiry` is one grant or tuple that a delayed write made in the very millisecond of its expiry, and that an expiry ended 4 to 11 ms later. The judge calls that early, as it has before. Each `Receipt` is of that same write. They were not repeated.
+
+There was no time for 19 runs: `mass-expiry`, `burst`, `staged`, `fleet`, `waves`, `roster`, `no-leader` and `overdue` at both sizes, `keys` with 3 nodes, and `flapping` and `pauses` with 5.
+
+### `inforce-lab verify`
+
+Each stage that failed ran once more with its seed, beside fewer others but not alone. The first runs still count. The other 6 stages did not run.
+
+| stage | seed | flags | load | verdict |
+| --- | --- | --- | --- | --- |
+| `verify-sites-fixed` | 758751 | `--servers 4 --lease 500ms --duration 160s --sites 1 --nodes 5 --layout private` | 246 | **failed** `Wait`, `Export` |
+| `verify-restores-5` | 758748 | `--servers 4 --restores --duration 190s --nodes 5 --clock none` | 196 | passed |
+| `verify-no-clock` | 758749 | `--servers 4 --clock none --duration 220s` | 188 | **failed** `Wait`, `Evidence` |
+| `verify-sites` | 758750 | `--duration 220s --sites 2 --distances 20ms,85ms --servers 6` | 153 | **failed** `Wait` |
+| `verify-sites-fixed` | 758751 | `--servers 4 --lease 500ms --duration 160s --sites 1 --nodes 5 --layout private` | 77 | passed |
+| `verify-sites` | 758750 | `--duration 220s --sites 2 --distances 20ms,85ms --servers 6` | 52 | passed |
+| `verify-no-clock` | 758749 | `--servers 4 --clock none --duration 220s` | 52 | passed |
+| `verify-large` | 758752 | `--servers 4 --duration 65s --large 50000 --only server` | 134 | **failed** `Wait` |
+| `verify-absences` | 758746 | `--servers 4 --duration 35s --absences --nodes 5` | 67 | passed |
+| `verify-scopes` | 758754 | `--duration 40s --scopes --sites 1 --servers 6` | 67 | passed |
+| `verify-holds` | 758754 | `--servers 4 --holds --duration 40s --sites 1 --only freeze` | 61 | passed |
+| `verify-large` | 758752 | `--servers 4 --duration 65s --large 50000 --only server` | 50 | passed |
+
+`Wait` broke 1,260, 4, 11 and 1 times, in the table's order, and the longest wait was 7 s. The examples of the first two fall in the same seconds of the wall clock, which points to the machine. `Evidence` says that most checks were refused.
+`Export` broke for two grants, which were both due to expire at 77 s and were still in the next export. Writes then took 3 to 6 s, so those were late expiries, and no lost revocations.
+
+### The known bugs
+
+All 200 cases passed, with the same 8 adapted as before. `paused_node_undoes_deactivation` first set no scene, at a load of 223, and passed at 50. Two others ran twice, and passed twice.

@@ -16,11 +16,18 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
                                          of that FORMAT. Each column is the integer t.NAME, or if
                                          it is MANY, that of the rows m whose id is t.id
     receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
+    hold NAME MANNER CLOSE_MS S A R [RELATION USER...]    held, or denied. It opens a session NAME,
+                                         with links as in `linked`. Once revoked, the session
+                                         `closes` in 50 ms, `sticks` or `fails`, or it `leaves`: it
+                                         has no callback if the SDK allows that, and is released
+    session NAME                         open; or told REASON, and once it has ended, closed REASON
+    release NAME                         done
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs
     crowd COUNT S A R                    that many checks with no wait, all at once and in the way
                                          that blocks least: their distinct replies, between tabs,
                                          and last how often the driver's 1 ms timer ran meanwhile
     fork                                 "child", from one that serves until "exit"; then "parent"
+    pid                                  in Python: that of the process which answers
     copies                               in Go: allow, from copies of a new fake and its cache
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
     fake grant|revoke S A R              done

@@ -77,7 +77,8 @@ def test_a_dry_run_and_its_write_say_what_happened(sdk, cluster, ana):
     }
     for mode in ("dry", "real"):
         receipt = sdk.receipt(cluster.urls[0], cluster.token, *mixed_changes(ana), mode=mode)
-        assert plain(receipt) == plain({**expected, "dry_run": mode == "dry"})
+        more = {"dry_run": True} if mode == "dry" else {"holds": {"closed": 0}}
+        assert plain(receipt) == plain(expected | more)
 
 
 def test_a_verdict_says_whether_a_lock_out_reached_anybody_in_either_spelling(sdk, cluster, ana):

@@ -53,6 +53,8 @@ type Cache struct {
 // nativeCache is what the collector watches, so that a copy of a [Cache] keeps the handle open too.
 type nativeCache struct {
 	handle *C.inforce_cache
+	keeper keeper
+	scope  scope
 }
 
 // Question asks whether Subject may do Action on Resource.
@@ -89,7 +91,7 @@ type Options struct {
 // agent runs, and follow it through restarts.
 func Open(path string) *Cache {
 	terminated := append([]byte(path), 0)
-	return own(C.inforce_open((*C.char)(unsafe.Pointer(&terminated[0]))))
+	return own(C.inforce_open((*C.char)(unsafe.Pointer(&terminated[0]))), agentOf(path), scope{})
 }
 
 // OpenWith is [Open] with settings. With an empty path, every check goes to the fallback agents.
@@ -113,7 +115,7 @@ func OpenWith(path string, options Options) (*Cache, error) {
 	pinner.Pin(settings.fallback)
 	var failure C.inforce_error
 	if handle := C.inforce_open_with(&settings, &failure); handle != nil {
-		return own(handle), nil
+		return own(handle, agentOf(path), scope{}), nil
 	}
 	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
 }
@@ -124,8 +126,8 @@ func Flush() {
 	C.inforce_flush()
 }
 
-func own(handle *C.inforce_cache) *Cache {
-	native := &nativeCache{handle}
+func own(handle *C.inforce_cache, keeper keeper, scope scope) *Cache {
+	native := &nativeCache{handle, keeper, scope}
 	runtime.AddCleanup(native, func(handle *C.inforce_cache) { C.inforce_close(handle) }, handle)
 	return &Cache{native}
 }

@@ -2,7 +2,7 @@ package inforce
 
 import "errors"
 
-// The SDK's errors, for [errors.Is]. No error is a denial.
+// The SDK's errors, for [errors.Is]. No error of a check is a denial.
 var (
 	// ErrNotCurrent means that the cache cannot prove that it is current. Try again, here or on
 	// another server.
@@ -11,6 +11,10 @@ var (
 	ErrBadArgument = errors.New("inforce: bad argument")
 	// ErrUnanswerable means that the store has no answer: it or its model is gone, say.
 	ErrUnanswerable = errors.New("inforce: unanswerable")
+	// ErrDenied means that the permission that was to be held is denied.
+	ErrDenied = errors.New("inforce: denied")
+	// ErrRevoked is why a hold's context is done, once the permission is taken away.
+	ErrRevoked = errors.New("inforce: revoked")
 	// ErrInternal means a bug in this library.
 	ErrInternal = errors.New("inforce: internal error")
 	// ErrNotApplied means that a write changed nothing, and never will.

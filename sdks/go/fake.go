@@ -27,6 +27,7 @@ type Fake struct {
 // nativeFake is what the collector watches, so that a copy of a [Fake] keeps the handle open too.
 type nativeFake struct {
 	handle *C.inforce_fake
+	keeper *fakeKeeper
 }
 
 // NewFake makes a fake. It panics if there is no memory for one.
@@ -35,7 +36,8 @@ func NewFake() *Fake {
 	if handle == nil {
 		panic("inforce: no memory for a fake")
 	}
-	fake := &Fake{Cache: own(C.inforce_fake_cache(handle)), nativeFake: &nativeFake{handle}}
+	keeper := newFakeKeeper()
+	fake := &Fake{Cache: own(C.inforce_fake_cache(handle), keeper, scope{}), nativeFake: &nativeFake{handle, keeper}}
 	fake.Admin = &Admin{deliver: fake.deliver}
 	runtime.AddCleanup(fake.nativeFake, func(handle *C.inforce_fake) { C.inforce_fake_free(handle) }, handle)
 	return fake
@@ -60,6 +62,7 @@ func (f *Fake) Refuse(reason string) error {
 	if status := C.inforce_fake_refuse(f.handle, code, &failure); status != C.INFORCE_OK {
 		return failed(status, failure)
 	}
+	f.keeper.settle()
 	return nil
 }
 
@@ -76,6 +79,7 @@ func (f *Fake) Advance(by time.Duration) error {
 	if status := C.inforce_fake_advance(f.handle, C.int64_t(by.Milliseconds()), &failure); status != C.INFORCE_OK {
 		return failed(status, failure)
 	}
+	f.keeper.settle()
 	return nil
 }
 
@@ -91,6 +95,13 @@ func (f *Fake) deliver(_ context.Context, write write) (receipt Receipt, _ *Erro
 	defer C.inforce_free_findings(&findings)
 	if err := json.Unmarshal([]byte(C.GoString(findings.json)), &receipt); err != nil {
 		return Receipt{}, noReply(err)
+	}
+	holds := f.keeper.settle()
+	if !receipt.DryRun {
+		receipt.Holds = &holds
+	}
+	if holds.Unconfirmed > 0 && receipt.Verdict == Verified {
+		receipt.Verdict = Unverified
 	}
 	return receipt, nil
 }

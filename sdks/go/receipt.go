@@ -38,6 +38,19 @@ type Receipt struct {
 	Redacted bool `json:"redacted"`
 	// Created is the id of the store or the model that the write made, or empty.
 	Created string `json:"created"`
+	// Holds is nil in a dry run, and if the node cannot or may not tell.
+	Holds *Holds `json:"holds"`
+}
+
+// Holds says what became of the open sessions that a write took away.
+type Holds struct {
+	Closed int `json:"closed"`
+	// Unconfirmed are those whose applications were told, and have not confirmed in time.
+	Unconfirmed int `json:"unconfirmed"`
+	// ServersUnheard are the servers with holds that have not said whether the write took any of theirs.
+	ServersUnheard int `json:"servers_unheard"`
+	// UnheardEndWithinMS is how long after the reply those servers have revoked such holds too.
+	UnheardEndWithinMS int `json:"unheard_end_within_ms"`
 }
 
 // WriteVerdict says whether a write's removals and lock-outs did what they say. The write is in

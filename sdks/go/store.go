@@ -64,7 +64,7 @@ func (c *Cache) StoreWith(store string, options StoreOptions) (*Cache, error) {
 	}
 	var failure C.inforce_error
 	if handle := C.inforce_store(c.handle, scope, &failure); handle != nil {
-		return own(handle), nil
+		return own(handle, c.keeper, storeScope(store, options.Model, given)), nil
 	}
 	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
 }
@@ -82,16 +82,17 @@ func (c *Cache) WithLinks(object string, links Links) (*Cache, error) {
 		}
 		spelled[relation] = exactly(users)
 	}
-	return c.about(object, map[string]any{"links": spelled})
+	return c.about(object, map[string]any{"links": spelled}, c.scope.withLinks(object, links))
 }
 
 // WithParents returns a handle for grants, which answers only about resource. That has these
 // parents, besides any stored ones.
 func (c *Cache) WithParents(resource string, parents ...string) (*Cache, error) {
-	return c.about(resource, map[string]any{"parents": exactly(parents)})
+	row := map[string]any{"parents": exactly(parents)}
+	return c.about(resource, row, scope{fields: row})
 }
 
-func (c *Cache) about(resource string, row any) (*Cache, error) {
+func (c *Cache) about(resource string, row any, scope scope) (*Cache, error) {
 	text, err := encode(row)
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (c *Cache) about(resource string, row any) (*Cache, error) {
 	defer pinner.Unpin()
 	var failure C.inforce_error
 	if handle := C.inforce_about(c.handle, pin(&pinner, resource), pin(&pinner, text), &failure); handle != nil {
-		return own(handle), nil
+		return own(handle, c.keeper, scope), nil
 	}
 	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
 }

@@ -3,8 +3,8 @@
 use anyhow::Result;
 
 use crate::builds::{TESTS, WITH_BINARY, both_leases, ignored, with_binaries};
-use crate::needs::Need;
-use crate::shell::sh;
+use crate::needs::{IP, MICROMAMBA, Need, OPENSSL, ROOT};
+use crate::shell::{sh, sudo};
 use crate::stage::Stage;
 
 const BIN: &str = "target/deploy/venv/bin";
@@ -13,6 +13,15 @@ const PYTEST: Need =
     Need::PyPi { venv: "target/deploy/venv", packages: "-r deploy/tests/requirements.txt" };
 const PROMETHEUS: Need =
     Need::Debian { package: "prometheus", programs: &["usr/bin/prometheus", "usr/bin/promtool"] };
+
+const KUBERNETES: Need = Need::Conda {
+    prefix: "target/deploy/kubernetes",
+    packages: "kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4.2 etcd bubblewrap",
+};
+
+pub(crate) const CHART: Stage = with_binaries("deploy-chart", chart)
+    .needs(&[ROOT, OPENSSL, MICROMAMBA, IP, PYTEST, KUBERNETES])
+    .cores(2);
 
 pub(crate) const FILES: Stage = with_binaries("deploy", files).needs(&[PYTEST]).cores(1);
 
@@ -26,5 +35,16 @@ const RULES: Stage = Stage::untimed("check the alerts' rules", || {
 .needs(&[PROMETHEUS]);
 
 fn files() -> Result<()> {
-    sh(&format!("{WITH_BINARY} {BIN}/pytest --quiet -p no:cacheprovider deploy/tests"))
+    sh(&format!(
+        "{WITH_BINARY} {BIN}/pytest --quiet -p no:cacheprovider deploy/tests/test_files.py"
+    ))
+}
+
+fn chart() -> Result<()> {
+    sh(&format!(
+        "PATH=$PWD/target/deploy/kubernetes/bin:$PATH
+        {}env INFORCE_BINARY=target/bin/inforce deploy/tests/kubernetes.sh \
+            {BIN}/python -B -m pytest --quiet -p no:cacheprovider deploy/tests/test_chart.py",
+        sudo()?
+    ))
 }

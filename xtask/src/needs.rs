@@ -20,6 +20,8 @@ pub(crate) enum Need {
     DebianFiles(&'static str),
     /// Arguments for `pip install`, in a virtual environment.
     PyPi { venv: &'static str, packages: &'static str },
+    /// Packages of conda-forge, in an environment under `target`.
+    Conda { prefix: &'static str, packages: &'static str },
     /// A program for `cargo install`, as `NAME@VERSION`.
     Crate(&'static str),
     /// What the task's own commands fetch, in words.
@@ -44,6 +46,8 @@ pub(crate) const ROOT: Need = Need::Machine {
     what: "root, or sudo without a password, to make namespaces",
     probe: "unshare --mount --net --pid --fork true || sudo -n unshare --mount --net --pid --fork true",
 };
+pub(crate) const MICROMAMBA: Need =
+    Need::Machine { what: "micromamba", probe: "micromamba --version" };
 const APT: Need = Need::Machine { what: "apt-get", probe: "apt-get --version" };
 const PYTHON: Need = Need::Machine {
     what: "Python 3.10 with venv",
@@ -91,6 +95,7 @@ impl Need {
                 (format!("fetch {package}"), "apt")
             }
             Self::PyPi { venv, packages } => (format!("fetch {packages} into {venv}"), venv),
+            Self::Conda { prefix, .. } => (format!("fetch {prefix}"), prefix),
             Self::Crate(name) => (format!("build {name}"), name),
             Self::Announced(_) => return None,
             Self::All(_) => unreachable!("`each` spells lists out"),
@@ -110,6 +115,9 @@ impl Need {
                 vec![format!("Debian: {package} and what it lacks here, into target/tools")]
             }
             Self::PyPi { venv, packages } => vec![format!("PyPI: {packages}, into {venv}")],
+            Self::Conda { prefix, packages } => {
+                vec![format!("conda-forge: {packages}, into {prefix}")]
+            }
             Self::Crate(name) => vec![format!("cargo install: {name}, into target/tools")],
             Self::Announced(words) => vec![words.to_owned()],
             Self::All(needs) => needs.iter().flat_map(|need| need.fetches()).collect(),
@@ -134,6 +142,10 @@ impl Need {
                     {venv}/bin/pip install --quiet {packages}"
                 ))
             }
+            Self::Conda { prefix, packages } => sh(&format!(
+                "HOME=$tools micromamba create --quiet --yes --root-prefix $tools/conda \
+                 --prefix $PWD/{prefix} --override-channels --channel conda-forge {packages}"
+            )),
             Self::Crate(name) => {
                 sh(&format!("cargo install --quiet --locked --debug --root target/tools {name}"))
             }

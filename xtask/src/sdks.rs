@@ -8,6 +8,7 @@ use crate::lints::FILES;
 use crate::needs::{self, CURL, Need, OPENSSL};
 use crate::shell::sh;
 use crate::stage::Stage;
+use crate::stages::{CHROMIUM, CONSOLE_TOOLS};
 
 /// The lane of the builds that write to `target/release`, and beside the SDKs' sources.
 pub(crate) const RELEASE: &str = "target/release";
@@ -53,6 +54,13 @@ const C: Stage = Stage::in_lane(DEBUG, "build c", || {
     sh("cargo build --quiet --workspace --example burst")
 })
 .after(&[BINARIES]);
+
+/// The Python example and the console, side by side in a browser.
+pub(crate) const LIVE_VIEW: Stage = Stage::timed("live-view", || {
+    sh(&format!("{WITH_BINARY} npm --prefix crates/console run --silent live-view"))
+})
+.needs(&[CHROMIUM])
+.after(&[BINARIES, PYTHON, CONSOLE_TOOLS]);
 
 const fn library(name: &'static str, build: fn() -> Result<()>) -> Stage {
     Stage::in_lane(RELEASE, name, build).cores(3)

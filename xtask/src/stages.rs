@@ -22,6 +22,8 @@ pub(crate) const STAGES: &[Stage] = &[
     verifying("verify-sites", || verify(10, "--duration 220s --sites 2 --distances 20ms,85ms --servers 6")),
     verifying("verify-sites-fixed", || verify(11, "--lease 500ms --duration 160s --sites 1 --nodes 5 --layout private")),
     verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")),
+    verifying("verify-scopes", || verify(14, "--duration 40s --scopes --sites 1 --servers 6")),
+    verifying("verify-holds", || verify(14, "--holds --duration 40s --sites 1 --only freeze")),
     verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
     verifying("verify-restores", || verify(7, "--restores --duration 190s")),
     verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
@@ -33,6 +35,7 @@ pub(crate) const STAGES: &[Stage] = &[
     dist::PAGES,
     sdks::python("python", || sdks::conform_python("")),
     sdks::python("python-fixed", || sdks::conform_python(FIXED_LEASES)),
+    sdks::LIVE_VIEW,
     sdks::java("java", || sdks::conform("java", "")),
     sdks::java("java-fixed", || sdks::conform("java", FIXED_LEASES)),
     sdks::node("node", || sdks::conform("nodejs", "")),
@@ -41,6 +44,7 @@ pub(crate) const STAGES: &[Stage] = &[
     sdks::go("go-fixed", || sdks::conform("golang", FIXED_LEASES)),
     sdks::c("c", || sdks::conform("c99", "")),
     sdks::c("c-fixed", || sdks::conform("c99", FIXED_LEASES)),
+    deploy::CHART,
     deploy::FILES,
     deploy::ALERTS,
     standards::OPENAPI,
@@ -98,13 +102,16 @@ pub(crate) const CONSOLE_TOOLS: Stage = Stage::untimed("fetch the console's tool
     Need::Announced("npm: crates/console/package-lock.json, into node_modules beside it"),
 ]);
 
+pub(crate) const CHROMIUM: Need =
+    Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] };
+
 const CONSOLE: Stage = Stage::timed("console", || {
     let test = format!("{WITH_BINARY} npm --prefix crates/console test --silent");
     sh(&test)?;
     // These two files inject the faults.
     sh(&format!("{FIXED_LEASES} {test} -- fleet.test.js suspend.test.js"))
 })
-.needs(&[Need::Debian { package: "chromium", programs: &["usr/lib/chromium/chromium"] }])
+.needs(&[CHROMIUM])
 .after(&[BINARIES, CONSOLE_TOOLS]);
 
 /// A run uses 2 to 4 cores on average, and it is held to 250 ms.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use inforce_api::Problem;
-use inforce_cache::Progress;
+use inforce_cache::holds::Desk;
+use inforce_cache::{Progress, RunningCache};
 use inforce_http::Bodies;
 use inforce_link::Credentials;
 use inforce_worker::{Cache, Decisions, Reason, Refusal};
@@ -16,6 +17,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::Http;
 use crate::door::Door;
+use crate::holds::Streams;
 
 /// Fits a request with the maximum number of checks, all with the longest names.
 const MAX_BODY_BYTES: usize = 4 << 20;
@@ -39,6 +41,9 @@ pub(crate) struct Api {
     pub(crate) search_url: Option<String>,
     pub(crate) probe_report: Option<PathBuf>,
     pub(crate) door: Door,
+    pub(crate) may_hold: bool,
+    pub(crate) holds: Desk,
+    pub(crate) streams: Streams,
 }
 
 pub(crate) type Shared = axum::extract::State<Arc<Api>>;
@@ -46,16 +51,22 @@ pub(crate) type Shared = axum::extract::State<Arc<Api>>;
 impl Api {
     pub(crate) fn new(
         place: PathBuf,
-        progress: watch::Receiver<Progress>,
+        cache: &RunningCache,
         credentials: Credentials,
-        Http { token, search_url, decision_log, probe_report, .. }: Http,
+        http: Option<Http>,
     ) -> Self {
+        let settings = |it: Http| (it.token, it.search_url, it.decision_log, it.probe_report);
+        let (token, search_url, decision_log, probe_report) =
+            http.map(settings).unwrap_or_default();
         Self {
             cache: Cache::open(&place).with_decision_log(None),
             decisions: decision_log.map(Decisions::new),
             door: Door::new(token, place.clone()),
             place,
-            progress,
+            progress: cache.progress(),
+            may_hold: credentials.may_hold(),
+            holds: cache.holds(),
+            streams: Streams::default(),
             credentials,
             bodies: Bodies::new(MAX_BODY_BYTES).free_form(),
             waiting: Semaphore::new(MAX_WAITING),
@@ -78,6 +89,10 @@ impl Api {
     }
 }
 
+/// Marks a request that has come by the socket beside the region, and so needs no token.
+#[derive(Clone)]
+pub(crate) struct BesideRegion;
+
 /// A client that may ask for checks.
 pub(crate) struct Caller;
 
@@ -85,6 +100,9 @@ impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+        if request.extensions.get::<BesideRegion>().is_some() {
+            return Ok(Self);
+        }
         api.door.admit(request).await.map(|()| Self)
     }
 }

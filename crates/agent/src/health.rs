@@ -66,6 +66,7 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
         "Checks over HTTP answered after a wait",
         api.waited.get(),
     );
+    crate::holds::add_metrics(&mut scrape, &api.holds);
     if let Some(file) = &api.probe_report {
         ProbeReport::add_to(&mut scrape, file);
     }

@@ -10,12 +10,14 @@ mod checks;
 mod door;
 mod forward_auth;
 mod health;
+mod holds;
 mod openfga;
 mod plans;
 mod probe_report;
 mod routes;
 mod threads;
 
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -88,6 +90,14 @@ pub enum Error {
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let Config { dialer, nodes, site, lease, clock, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
+    if port.is_none() {
+        inforce_http::give_up_kept_socket();
+    }
+    let drain = port.as_ref().map(|(listener, _)| listener.drain()).unwrap_or_default();
+    let stop = async {
+        stop.await;
+        drain.run().await;
+    };
     let credentials = dialer.credentials().clone();
     let layout = Layout::Shared(place.clone());
     let data = Some(data);
@@ -97,11 +107,19 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     let cache = RunningCache::start(config)?;
     tracing::info!(cache = %place.display(), clock = trust.as_str(), "the agent has started");
     let serve = async {
-        let Some((listener, http)) = port else { return std::future::pending().await };
-        let api = Arc::new(Api::new(place, cache.progress(), credentials, http));
+        let may_hold = credentials.may_hold();
+        if port.is_none() && !may_hold {
+            return pending().await;
+        }
+        let (listener, http) = port.unzip();
+        let api = Arc::new(Api::new(place.clone(), &cache, credentials, http));
         // Dropping the decision log would wait for its disk without limit.
         std::mem::forget(api.clone());
-        threads::hosting(routes::serve(listener, api)).await
+        let checks = async { Some(routes::serve(listener?, api.clone()).await) };
+        tokio::select! {
+            Some(never) = threads::hosting(checks) => never,
+            never = threads::hosting(holds::socket::serve(&place, api.clone())), if may_hold => never,
+        }
     };
     tokio::select! {
         () = stop => {}
@@ -119,6 +137,6 @@ impl Http {
             return Err(Error::Unguarded(self.endpoint));
         }
         let _threads = threads::enter();
-        Ok((Listener::bind(&self.endpoint, self.tls.take())?, self))
+        Ok((Listener::bind_lasting(&self.endpoint, self.tls.take())?, self))
     }
 }

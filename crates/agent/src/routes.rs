@@ -3,15 +3,15 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::routing::any;
-use inforce_http::{Budget, Listener};
+use axum::{Extension, Router};
+use inforce_http::{Budget, Listener, Payer};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::api::Api;
-use crate::{authzen, checks, forward_auth, health, openfga, plans};
+use crate::api::{Api, BesideRegion};
+use crate::{authzen, checks, forward_auth, health, holds, openfga, plans};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,6 +32,19 @@ pub(crate) async fn serve(listener: Listener, api: Arc<Api>) -> Infallible {
     listener.serve(router, budget).await
 }
 
+pub(crate) async fn serve_holds(listener: Listener, api: Arc<Api>) -> Infallible {
+    let routes = OpenApiRouter::with_openapi(Document::openapi()).merge(hold_routes());
+    let router = inforce_http::finish(routes).layer(Extension(BesideRegion)).with_state(api);
+    listener.serve(router, Budget::new(POOL_BYTES, |_, peer| Payer::Connection(peer.id))).await
+}
+
+fn hold_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(holds::take))
+        .routes(routes!(holds::open))
+        .routes(routes!(holds::end))
+}
+
 /// The router as it describes itself. Unlike the OpenAPI document, this cannot leave a route out.
 pub fn routing_table() -> String {
     format!("{:?}", router())
@@ -46,6 +59,7 @@ fn router() -> Router<Arc<Api>> {
         .route(forward_auth::PATH, any(forward_auth::forward_auth))
         .routes(routes!(forward_auth::forward_auth_in_store))
         .route(forward_auth::STORE_PATH, any(forward_auth::forward_auth_in_store))
+        .merge(hold_routes())
         .merge(authzen::routes())
         .merge(openfga::routes())
         .routes(routes!(health::alive))

@@ -1,4 +1,4 @@
-//! The threads that answer over HTTP. An agent without a port starts none.
+//! The threads that answer over HTTP. An agent without a port starts none, unless it may have holds.
 
 use std::future::poll_fn;
 use std::num::NonZero;

@@ -51,7 +51,8 @@ pub struct AuditEntry {
     /// What was asked for instead, if it was not a change to grants.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub administration: Option<Administration>,
-    /// Covers this entry and every one before it, as 64 hexadecimal digits.
+    /// Covers this entry and every one before it, as 64 hexadecimal digits. It is empty if a store's
+    /// owner is shown only a part of the entry.
     pub hash: String,
 }
 
@@ -71,7 +72,8 @@ pub struct Effect {
 }
 
 impl Effect {
-    /// The store's id and the tuple, if the fact is a tuple or a tombstone.
+    /// The store's id and the tuple, if the fact is a tuple or a tombstone. One that bound stores
+    /// share has `directory` in the place of an id.
     pub fn tuple(&self) -> Option<(&str, Tuple<'_>)> {
         let (FactKind::Tuple | FactKind::Tombstone, [user, label, object]) =
             (self.fact, &self.names[..])
@@ -113,6 +115,9 @@ pub struct AuditQuery {
     /// Leaves out every effect but some on tuples. Only a node's own searches can ask for this.
     #[serde(skip)]
     pub only_tuples: Option<TupleEffects>,
+    /// Leaves out all but what happened in these stores. A node sets this for their owner.
+    #[serde(skip)]
+    pub only_stores: Option<Vec<crate::StoreInfo>>,
 }
 
 /// A page of each entry's effects on tuples. An entry can have any number of those.
@@ -120,6 +125,8 @@ pub struct AuditQuery {
 pub struct TupleEffects {
     /// How their labels start, which is with the id of their store.
     pub label_prefix: String,
+    /// If the tuples that bound stores share are wanted too, the prefix of the groups in them.
+    pub groups: Option<String>,
     /// How many of them to pass over at the position just past `after`.
     pub skipped: usize,
     /// The most to list of each entry. The rest are not counted as omitted. The page ends once it

@@ -135,11 +135,14 @@ pub enum Change {
         strict: bool,
     },
     /// Gives the store a tuple of `group#RELATION` for each membership of a `group/…`, from now on.
-    /// Without a `relation`, ends that and keeps the tuples. This must be the only change.
+    /// Without a `relation`, ends that, and the tuples go. This must be the only change.
     BindGroups {
         store: StoreName,
         #[serde(skip_serializing_if = "Option::is_none")]
         relation: Option<Name>,
+        /// How the groups that the store may name start, such as `group/cafe-`. By default, `group/`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        groups: Option<Name>,
     },
     /// Declares that the tuples of `relation`, such as `chart#ward`, live in the application's rows.
     /// The store then refuses them, and a check that needs one fails unless it brings it in `links`.
@@ -228,6 +231,7 @@ struct Fields {
     resource: Option<Name>,
     expires_at: Option<Timestamp>,
     group: Option<Name>,
+    groups: Option<Name>,
     role: Option<Name>,
     #[serde(default, deserialize_with = "actions")]
     actions: Option<Vec<Name>>,
@@ -327,7 +331,10 @@ impl TryFrom<Fields> for Change {
                 })
             }
             Op::DeleteTuple => take!(DeleteTuple { store, user, relation, object; ; strict }),
-            Op::BindGroups => take!(BindGroups { store; relation }),
+            Op::BindGroups if fields.groups.is_some() && fields.relation.is_none() => {
+                return Err("missing field `relation`".to_owned());
+            }
+            Op::BindGroups => take!(BindGroups { store; relation, groups }),
             Op::RollBackModel => take!(RollBackModel { store, model }),
             Op::Supply => take!(Supply { store, relation }),
             Op::Unsupply => take!(Unsupply { store, relation }),

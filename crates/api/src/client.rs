@@ -194,6 +194,23 @@ impl Client {
         node: usize,
         request: &WriteRequest,
     ) -> Result<WriteReply, Error> {
+        self.post_once(node, request).await
+    }
+
+    /// The same, with the receipt.
+    pub async fn write_once_with_receipt(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+    ) -> Result<ChangesReply, Error> {
+        self.post_once(node, request).await
+    }
+
+    async fn post_once<T: DeserializeOwned>(
+        &self,
+        node: usize,
+        request: &WriteRequest,
+    ) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         let sent = FirstSent::new(self.first_sent_at);
         within(deadline, self.post_to(&self.http, node, "/v1/changes", json(request), sent)).await

@@ -22,6 +22,9 @@ pub struct EnrolmentRequest {
     pub servers: Vec<CacheName>,
     /// When the tokens stop working: within 7 days.
     pub expires_at: Timestamp,
+    /// Whether the servers may have holds, and so make revocations wait.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds: bool,
     /// Kept in the audit trail.
     pub reason: Option<Reason>,
 }

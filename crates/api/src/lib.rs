@@ -16,6 +16,7 @@ pub mod client;
 mod enrolment;
 mod explanation;
 mod grants_file;
+mod holds;
 mod model_diff;
 mod name;
 mod page;
@@ -26,7 +27,9 @@ mod profile;
 mod query;
 mod receipt;
 mod rights;
+mod rights_on_disk;
 mod roster;
+mod server_scopes;
 mod size;
 mod status;
 mod stored;
@@ -50,6 +53,10 @@ pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
+pub use holds::{
+    BadHoldId, DEFAULT_CLOSE_WITHIN_MS, HOLD_HEARTBEAT, HoldEvent, HoldId, HoldReason, HoldRequest,
+    HoldsReceipt, MAX_CLOSE_WITHIN_MS, holds_socket,
+};
 pub use inforce_model::{Context, ContextualTuple, Given, Links, TupleCondition};
 pub use jiff::Timestamp;
 pub use model_diff::{
@@ -74,6 +81,7 @@ pub use rights::{
     TokenRequest,
 };
 pub use roster::{Drain, Progress};
+pub use server_scopes::{MAX_STORES_IN_SCOPE, ScopeRequest, ScopeSpec, ScopeStatus};
 pub use size::{CeilingRequest, StateSize};
 pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, RelayState,

@@ -68,6 +68,8 @@ pub enum ProblemKind {
     NoRoom,
     /// The answer depends on a supplied relation, and the question has not brought its link.
     MissingLink,
+    /// The question is about a store, or about plain grants, that this server does not hold.
+    OutOfScope,
     /// A fault in the server, or a kind that this version does not know.
     #[serde(other)]
     Internal,
@@ -94,6 +96,7 @@ impl ProblemKind {
             Self::InvalidModel => (400, "Invalid model"),
             Self::InvalidTuple => (400, "Invalid tuple"),
             Self::MissingLink => (400, "Missing link"),
+            Self::OutOfScope => (421, "Out of scope"),
             Self::Conflict => (409, "Conflict"),
             Self::TooComplex => (422, "Check too complex"),
             Self::Gone => (410, "No longer kept"),
@@ -165,6 +168,7 @@ impl From<Unanswerable> for Problem {
             Unanswerable::AmbiguousStore => ProblemKind::Conflict,
             Unanswerable::TooComplex | Unanswerable::FilterTooLarge => ProblemKind::TooComplex,
             Unanswerable::MissingLink(_) => ProblemKind::MissingLink,
+            Unanswerable::OutOfScope => ProblemKind::OutOfScope,
             _ => ProblemKind::BadRequest,
         };
         Self::new(kind, why)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Change, Grant, Name, StoreName, Timestamp, Ulid, WriteReply};
+use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Timestamp, Ulid, WriteReply};
 
 /// The most misses that a receipt spells out.
 const MAX_MISSES: usize = 100;
@@ -25,6 +25,10 @@ pub struct ChangesReply {
     /// What happened.
     #[serde(flatten)]
     pub receipt: Option<Receipt>,
+    /// The open sessions that the changes took away. It is absent from a dry run, and if the node cannot
+    /// tell or the caller may not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holds: Option<HoldsReceipt>,
     /// The changes are in force, but the receipt's fields are absent. Unless it is `redacted`, this
     /// node lags or has forgotten, and another may answer a retry under the same id.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -54,8 +58,26 @@ impl ChangesReply {
             dry_run: false,
             created: None,
             receipt: None,
+            holds: None,
             receipt_unavailable: true,
             redacted: false,
+        }
+    }
+
+    /// The same with `holds`. A session that may still be open spoils the verdict. A server that was not
+    /// heard does not, since some server always is silent.
+    #[must_use]
+    pub fn with_holds(self, holds: HoldsReceipt) -> Self {
+        let judged = if holds.unconfirmed > 0 { self.with_unknown_holds() } else { self };
+        Self { holds: Some(holds), ..judged }
+    }
+
+    /// The same from a node that cannot tell whether every session has closed.
+    #[must_use]
+    pub fn with_unknown_holds(self) -> Self {
+        match self.verdict {
+            WriteVerdict::Verified => Self { verdict: WriteVerdict::Unverified, ..self },
+            _ => self,
         }
     }
 }
@@ -148,7 +170,7 @@ pub struct Finding {
     /// The path, as `/v1/explain` gives it. One receipt has room for about 1,000 paths.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub because: Option<Because>,
-    /// The store of `check`, if the change is a plain `revoke`.
+    /// The store of `check`, if the change is a plain `revoke`, or alters a membership in several stores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreName>,
 }
@@ -169,7 +191,7 @@ pub enum WriteVerdict {
     /// One of them left access that it was meant to take: see `still_allowed`.
     AccessRemains,
     /// A change missed, may have let somebody in, or was not followed to its end: see `unverified`.
-    /// Or there is no receipt.
+    /// Or a hold is unconfirmed, or there is no receipt.
     Unverified,
 }
 

@@ -5,10 +5,22 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ApiToken, Name, Reason, RequestId, Rights, RightsChange};
+use crate::{ApiToken, Name, Reason, RequestId, Rights, RightsChange, StoreName};
 
 /// The most resources that one administrator's right to change may be limited to.
 pub const MAX_SCOPES: usize = 100;
+
+impl Rights {
+    /// The stores that are all that their holder may learn of, if they own some and lack `read`.
+    pub fn confinement(&self) -> Option<&[StoreName]> {
+        (!self.read && !self.own_stores.is_empty()).then_some(&self.own_stores)
+    }
+
+    /// Whether they allow some changes even without `change`.
+    pub fn has_scope(&self) -> bool {
+        !self.change_under.is_empty() || !self.own_stores.is_empty()
+    }
+}
 
 /// `GET /v1/whoami`: a named administrator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,7 @@ use inforce_protocol::{CacheName, ClockTrust, NodeName, Position, SiteName, Vers
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Name, Timestamp};
+use crate::{Name, ScopeStatus, Timestamp};
 
 /// The cluster and its caches, as one node sees them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +38,9 @@ pub struct Status {
     pub relays: Vec<RelayStatus>,
     /// Every cache that those have heard from lately. One that is still loading has not spoken yet.
     pub caches: Vec<CacheStatus>,
+    /// The servers and relays that hold only some of the stores. Needs `operate`.
+    #[serde(default)]
+    pub scopes: Vec<ScopeStatus>,
     /// The caches that a write is waiting for right now. So it is for a relay that is `lagging`.
     pub delaying: Vec<Delay>,
     /// The lengths of the caches' leases. Null if none of them is still running.

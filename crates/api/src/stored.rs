@@ -2,12 +2,12 @@
 //!
 //! Postcard encodes by order: only append enum variants, and never add, remove or reorder a field.
 
-use inforce_protocol::{CacheName, NodeAddress, NodeName, Position};
+use inforce_protocol::{CacheName, NodeAddress, NodeName, Position, RelayName};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{MAX_SCOPES, Name, Reason, RequestId, StoreName, bounded};
+use crate::{MAX_SCOPES, Name, Reason, RequestId, ScopeSpec, StoreName, bounded};
 
 /// What became of a request at its position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -49,6 +49,9 @@ pub enum FactKind {
     Tombstone,
     /// A store's id, and a relation such as `chart#ward` whose tuples come with each question.
     Supplied,
+    /// A store's id, its relation that reads the tuples which bound stores share, and its prefix.
+    /// Their labels have `directory` in the place of a store's id.
+    Binding,
 }
 
 /// A request that is about the service itself.
@@ -101,6 +104,8 @@ pub enum Administration {
     SetCeiling { bytes: u64 },
     /// This history replaces these others too. Their nodes retire, and their servers follow this one.
     Amend { replaces: Vec<String> },
+    /// These servers and relays hold only what is in this scope, or else everything.
+    SetScope { servers: Vec<CacheName>, relays: Vec<RelayName>, scope: Option<ScopeSpec> },
 }
 
 impl Administration {
@@ -118,7 +123,7 @@ impl Administration {
 
 /// What an administrator may do. Every administrator may see the cluster's status.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Rights {
     /// Ask questions, export, watch, and read the audit trail.
     pub read: bool,
@@ -133,6 +138,14 @@ pub struct Rights {
     pub operate: bool,
     /// Keep users and groups through SCIM, as an identity provider does.
     pub provision: bool,
+    /// Read and change the tuples and the models of these stores, given by id or by name. Without
+    /// `read`, their owner is told nothing of any other store, or of the grants.
+    #[serde(
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "bounded::list::<MAX_SCOPES, _, _>"
+    )]
+    #[schema(max_items = 100)]
+    pub own_stores: Vec<StoreName>,
 }
 
 /// What is known of an API token. The token itself is not kept.

@@ -176,6 +176,10 @@ pub struct StoreInfo {
 pub struct BoundGroups {
     /// The relation, such as `member`.
     pub relation: String,
+    /// How the groups that the store may name start. Absent if release 0.1 bound the store, which
+    /// then has a copy of all memberships to itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
     /// Whether the memberships from before the binding are still being copied.
     pub is_copying: bool,
     /// Whether the store has been unbound, and the tuples are still being removed.

@@ -119,6 +119,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::RenewCertificate { .. }
         | Administration::RevokeServer { .. }
         | Administration::SetCeiling { .. }
+        | Administration::SetScope { .. }
         | Administration::RevokeCertificate { .. } => None,
     }
 }

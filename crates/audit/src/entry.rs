@@ -5,13 +5,14 @@ use std::fmt::Debug;
 use std::str::FromStr;
 
 use inforce_api::{
-    AuditEntry, AuditQuery, Change, Effect, FactKind, Name, StoreName, TupleCondition,
-    TupleEffects, Ulid, time,
+    AuditEntry, AuditOutcome, AuditQuery, Change, Effect, FactKind, Name, StoreName,
+    TupleCondition, TupleEffects, Ulid, time,
 };
 use inforce_ledger::{Fact, Op, TupleKey};
-use inforce_model::User;
+use inforce_model::{ALL_GROUPS, User};
 
 use crate::bloom::{administrator, issuers};
+use crate::owned::{Owned, is_shared_under};
 use crate::segment::ChainedRecord;
 
 /// Past this [`weight`] an entry shows no more facts about roles. Each repeats its role's name, so
@@ -63,23 +64,37 @@ fn covered(wanted: &Name) -> Vec<Name> {
 }
 
 fn is_tuple_of(fact: &Fact<&str>, wanted: &TupleEffects) -> bool {
-    fact.kind == FactKind::Tuple && fact.action.starts_with(&wanted.label_prefix)
+    let is_shared = || wanted.groups.as_ref().is_some_and(|it| is_shared_under(fact, it));
+    fact.kind == FactKind::Tuple && (fact.action.starts_with(&wanted.label_prefix) || is_shared())
 }
 
 /// The entry and its [`weight`], if it has the filter's actor, subject and resource.
 pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(AuditEntry, usize)> {
     let (record, api_token) = linked.parts();
-    let changes = || record.request.changes.iter().filter(|op| change_matches(op, filter));
+    let created =
+        record.request.created(linked.link.position).filter(|_| record.effective == [true]);
+    let stores = filter.query.only_stores.as_deref();
+    let owned = stores.map(|stores| Owned {
+        stores,
+        unix_ms: linked.link.unix_ms,
+        created: created.as_deref(),
+    });
+    let visible =
+        || record.request.changes.iter().filter(|op| owned.is_none_or(|it| it.has_change(op)));
+    let changes = || visible().filter(|op| change_matches(op, filter));
     let tuples = filter.query.only_tuples.as_ref();
     let is_wanted = |fact: &Fact<&str>| {
-        tuples.is_none_or(|tuples| is_tuple_of(fact, tuples)) && fact_matches(fact, filter)
+        tuples.is_none_or(|tuples| is_tuple_of(fact, tuples))
+            && owned.is_none_or(|it| it.has_fact(fact))
+            && fact_matches(fact, filter)
     };
     let effects = || record.effects().filter(|(fact, _)| is_wanted(fact));
-    let is_by = |actor: &Name| {
-        actor.as_str() == record.request.actor || issuers(api_token()).any(|it| it == *actor)
-    };
+    let is_by =
+        |it: &Name| **it == *record.request.actor || issuers(api_token()).any(|by| by == *it);
     let matches = filter.query.actor.as_ref().is_none_or(is_by)
-        && (filter.has(administrator(&record).as_slice(), &[])
+        // A refused change may have been meant for another store of the same name.
+        && (owned.is_none() || record.outcome == AuditOutcome::Applied)
+        && ((owned.is_none() && filter.has(administrator(&record).as_slice(), &[]))
             || changes().next().is_some()
             || effects().next().is_some());
     if !matches {
@@ -93,26 +108,12 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
     let asked_bytes = changes().take(shown).map(weight_of_change).sum::<usize>();
     let lists_changes = asked_bytes <= CHANGES_BYTES || tuples.is_some();
     let lists_effects = !lists_changes || !record.did_as_asked();
-    let mut bytes = 0;
-    let mut listed = Vec::new();
-    let mut effects_omitted = 0;
     let is_first = filter.query.after == Some(linked.link.position.previous());
     let skipped = tuples.filter(|_| is_first).map_or(0, |it| it.skipped);
     let most = if lists_effects { tuples.map_or(shown, |it| it.most) } else { 0 };
-    for (fact, added) in effects().skip(skipped).take(most) {
-        let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
-        if bytes < limit {
-            bytes += weight(fact.names());
-            listed.push(effect((fact, added)));
-        } else {
-            effects_omitted += 1;
-        }
-    }
-    bytes += asked_bytes;
+    let (listed, effects_omitted, bytes) = list(effects().skip(skipped).take(most));
     let shown = if lists_changes { shown } else { 0 };
-    let created =
-        record.request.created(linked.link.position).filter(|_| record.effective == [true]);
-    let entry = AuditEntry {
+    let mut entry = AuditEntry {
         position: linked.link.position,
         time: time(linked.link.unix_ms),
         in_force_by: None,
@@ -122,13 +123,41 @@ pub(crate) fn matching(linked: &ChainedRecord, filter: &Filter<'_>) -> Option<(A
         reason: record.request.reason.and_then(|reason| reason.parse().ok()),
         outcome: record.outcome,
         changes: changes().take(shown).map(|op| change(op, created.as_ref())).collect(),
-        change_count: record.request.changes.len(),
+        change_count: owned.map_or(record.request.changes.len(), |_| visible().count()),
         effects: lists_effects.then_some(listed),
         effects_omitted,
         administration: record.administration.clone(),
         hash: linked.link.hex(),
     };
-    Some((entry, bytes + crate::stored::length(&record.administration)))
+    // These could tell of the rest of a request that went beyond the owner's stores.
+    let is_partial = entry.change_count < record.request.changes.len().max(1);
+    if owned.is_some() && (is_partial || entry.administration.is_some()) {
+        entry = AuditEntry {
+            id: None,
+            reason: None,
+            administration: None,
+            hash: String::new(),
+            ..entry
+        };
+    }
+    Some((entry, bytes + asked_bytes + crate::stored::length(&record.administration)))
+}
+
+/// The effects that fit in an entry, how many do not, and the [`weight`] of the former.
+fn list<'a>(effects: impl Iterator<Item = (Fact<&'a str>, bool)>) -> (Vec<Effect>, usize, usize) {
+    let mut bytes = 0;
+    let mut listed = Vec::new();
+    let mut omitted = 0;
+    for (fact, added) in effects {
+        let limit = if fact.kind == FactKind::Role { ROLE_EFFECTS_BYTES } else { EFFECTS_BYTES };
+        if bytes < limit {
+            bytes += weight(fact.names());
+            listed.push(effect((fact, added)));
+        } else {
+            omitted += 1;
+        }
+    }
+    (listed, omitted, bytes)
 }
 
 /// Roughly the bytes that these names take in a reply.
@@ -187,6 +216,7 @@ fn fact_matches(fact: &Fact<&str>, filter: &Filter<'_>) -> bool {
         | FactKind::Store
         | FactKind::Model
         | FactKind::Conditional
+        | FactKind::Binding
         | FactKind::Supplied => filter.has(&[], &[]),
     }
 }
@@ -235,8 +265,13 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
             Change::CreateStore { name: valid(name), id: id(chosen), allow_same_name }
         }
         Op::BindGroups { store, relation } => {
-            Change::BindGroups { store: valid(store), relation: relation.map(name) }
+            Change::BindGroups { store: valid(store), relation: relation.map(name), groups: None }
         }
+        Op::Bind { store, relation, prefix } => Change::BindGroups {
+            store: valid(store),
+            relation: Some(name(relation)),
+            groups: (prefix != ALL_GROUPS).then(|| name(prefix)),
+        },
         Op::Supply { store, relation, is_supplied: true } => {
             Change::Supply { store: valid(store), relation: name(relation) }
         }

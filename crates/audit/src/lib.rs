@@ -10,6 +10,7 @@ mod bloom;
 mod entry;
 #[cfg(test)]
 mod golden;
+mod owned;
 mod past;
 mod provenance;
 mod reader;

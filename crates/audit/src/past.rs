@@ -153,6 +153,7 @@ fn ledger_of(facts: &[Fact<String>]) -> Result<Ledger, inforce_ledger::Error> {
             | FactKind::Tombstone
             | FactKind::Store
             | FactKind::Model
+            | FactKind::Binding
             | FactKind::Supplied
             | FactKind::Conditional => continue,
         });

@@ -9,7 +9,6 @@ use inforce_protocol::Position;
 
 use crate::bloom::Probe;
 use crate::entry::name;
-use crate::reader::TIME_PER_REPLY;
 use crate::{ReadError, Reader};
 
 impl Reader {
@@ -25,7 +24,7 @@ impl Reader {
             wanted.entry(Fact { kind: *kind, from, action, to }.owned()).or_default().push(added);
         }
         for meta in self.metas(Position::ZERO, through).rev() {
-            if wanted.is_empty() || started.elapsed() > TIME_PER_REPLY {
+            if wanted.is_empty() || started.elapsed() > self.time_per_reply {
                 break;
             }
             let may_mention = self.filter(meta);

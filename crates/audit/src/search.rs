@@ -4,14 +4,14 @@ use std::cell::LazyCell;
 use std::time::Instant;
 
 use inforce_api::{
-    AuditEntry, AuditOutcome, AuditPage, AuditQuery, Name, PageSize, Timestamp, unix_ms,
+    AuditEntry, AuditOutcome, AuditPage, AuditQuery, Name, PageSize, StoreInfo, Timestamp, unix_ms,
 };
+use inforce_model::DIRECTORY;
 use inforce_protocol::Position;
 use memchr::memmem::Finder;
 
 use crate::bloom::Probe;
 use crate::entry::Filter;
-use crate::reader::TIME_PER_REPLY;
 use crate::segment::{Segment, SegmentMeta};
 use crate::{ReadError, Reader, SegmentStore, entry};
 
@@ -48,7 +48,7 @@ impl Reader {
                 None => self.segment(meta)?,
             };
             let mut next = self.fill(&mut page, &segment, after, through);
-            if next.is_none() && started.elapsed() > TIME_PER_REPLY {
+            if next.is_none() && started.elapsed() > self.time_per_reply {
                 let first = meta.after.position.next();
                 next = Some(if query.oldest_first { meta.last.position } else { first });
             }
@@ -61,13 +61,27 @@ impl Reader {
 
     /// The next requests that applied after a position, and the position to go on from.
     pub fn follow(&self, after: Position) -> Result<(Vec<AuditEntry>, Position), ReadError> {
+        self.follow_in(after, None)
+    }
+
+    /// The same, but only with what happened in these stores, if any are given.
+    pub fn follow_in(
+        &self,
+        after: Position,
+        only_stores: Option<Vec<StoreInfo>>,
+    ) -> Result<(Vec<AuditEntry>, Position), ReadError> {
         let trimmed = self.trimmed();
         if after < trimmed {
             return Err(ReadError::Trimmed(trimmed));
         }
         let limit = PageSize::MAX;
-        let query =
-            AuditQuery { after: Some(after), limit, oldest_first: true, ..AuditQuery::default() };
+        let query = AuditQuery {
+            after: Some(after),
+            limit,
+            oldest_first: true,
+            only_stores,
+            ..AuditQuery::default()
+        };
         let AuditPage { mut entries, next, .. } = self.search(&query)?;
         entries.retain(|it| it.outcome == AuditOutcome::Applied);
         Ok((entries, next.unwrap_or(self.position()).max(after)))
@@ -84,8 +98,10 @@ impl Reader {
         (may_have(subjects) || groups.iter().any(|it| may_mention(it)))
             && may_have(resources)
             && may_have(query.actor.as_slice())
-            && (query.only_tuples.as_ref())
-                .is_none_or(|it| self.store.may_have_store(meta, &it.label_prefix))
+            && (query.only_tuples.as_ref()).is_none_or(|it| {
+                self.store.may_have_store(meta, &it.label_prefix)
+                    || (it.groups.is_some() && self.store.may_have_store(meta, DIRECTORY))
+            })
     }
 
     /// Adds a segment's matches. If the page fills, returns the position of its last entry.
@@ -98,13 +114,17 @@ impl Reader {
     ) -> Option<Position> {
         let query = page.filter.query;
         let records = segment.between(after, through);
-        let label = query.only_tuples.as_ref().map(|it| Finder::new(&it.label_prefix));
+        let labels = query.only_tuples.as_ref().map(|it| {
+            let shared = it.groups.as_ref().map(|_| DIRECTORY);
+            Vec::from_iter([it.label_prefix.as_str()].into_iter().chain(shared).map(Finder::new))
+        });
         for linked in in_order(records.iter(), query) {
             let position = linked.link.position;
             let time = linked.link.unix_ms;
             // That takes far less time than decoding another store's record.
-            let lacks_label =
-                label.as_ref().is_some_and(|it| it.find(linked.stored.bytes()).is_none());
+            let lacks_label = labels
+                .as_ref()
+                .is_some_and(|all| all.iter().all(|it| it.find(linked.stored.bytes()).is_none()));
             if lacks_label || !overlaps(query, time, time) {
                 continue;
             }

@@ -6,6 +6,8 @@
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use inforce_index::UsualPriority;
 use inforce_protocol::Position;
@@ -18,10 +20,15 @@ use crate::{Reader, SegmentStore, Trail};
 /// Backpressure: past this, writes wait for the trail's disk rather than fill the memory.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 
+/// The thread rests for this long after its work, unless somebody waits for it. Waking it for each write
+/// would cost several times what the writing does.
+const REST: Duration = Duration::from_millis(50);
+
 /// The state machine's end of the trail. Its calls take effect in the order that they were made.
 pub struct TrailWriter {
     jobs: mpsc::Sender<Job>,
     backlog: Arc<Backlog>,
+    thread: Thread,
 }
 
 /// The readers' end of the trail.
@@ -30,6 +37,7 @@ pub struct SharedTrail {
     trail: watch::Receiver<Trail>,
     store: SegmentStore,
     backlog: Arc<Backlog>,
+    thread: Thread,
 }
 
 enum Job {
@@ -48,6 +56,9 @@ struct Backlog {
 #[derive(Default)]
 struct BacklogState {
     queued_bytes: usize,
+    /// How far it has been given inputs, and the furthest that a reader has asked for.
+    given: Position,
+    wanted: Position,
     /// Why the writer has stopped.
     failure: Option<String>,
 }
@@ -57,18 +68,20 @@ impl TrailWriter {
     pub fn start(dir: &Path) -> io::Result<(Self, SharedTrail)> {
         let (jobs, queue) = mpsc::channel();
         let (publish, trail) = watch::channel(Trail::default());
-        let shared =
-            SharedTrail { trail, store: SegmentStore::open(dir)?, backlog: Arc::default() };
-        let store = shared.store.clone();
-        let backlog = Arc::clone(&shared.backlog);
-        std::thread::Builder::new().name("audit".into()).spawn(move || {
+        let store = SegmentStore::open(dir)?;
+        let backlog = Arc::<Backlog>::default();
+        let its_store = store.clone();
+        let its_backlog = Arc::clone(&backlog);
+        let thread = thread::Builder::new().name("audit".into()).spawn(move || {
             let _priority = UsualPriority::take();
-            if let Err(error) = work(&queue, &publish, &store, &backlog) {
-                backlog.state.lock().failure = Some(error.to_string());
-                backlog.drained.notify_all();
+            if let Err(error) = work(&queue, &publish, &its_store, &its_backlog) {
+                its_backlog.state.lock().failure = Some(error.to_string());
+                its_backlog.drained.notify_all();
             }
         })?;
-        Ok((Self { jobs, backlog: Arc::clone(&shared.backlog) }, shared))
+        let thread = thread.thread().clone();
+        let writer = Self { jobs, backlog: Arc::clone(&backlog), thread: thread.clone() };
+        Ok((writer, SharedTrail { trail, store, backlog, thread }))
     }
 
     /// Hands over all the inputs up to position `through`.
@@ -79,8 +92,11 @@ impl TrailWriter {
             |it: &mut BacklogState| it.queued_bytes > MAX_BACKLOG_BYTES && it.failure.is_none();
         self.backlog.drained.wait_while(&mut state, full);
         state.queued_bytes += weight;
-        drop(state);
-        self.send(Job::Record { inputs, through, weight });
+        // Under the lock, so that a reader who is not seen here wakes the thread after this job has come.
+        _ = self.jobs.send(Job::Record { inputs, through, weight });
+        if std::mem::replace(&mut state.given, through) < state.wanted {
+            self.thread.unpark();
+        }
     }
 
     /// Has the thread run `call` once it has written all so far, and before it writes any more.
@@ -103,7 +119,8 @@ impl TrailWriter {
 
     /// A writer that has stopped says so through [`SharedTrail::stopped`], and fails every snapshot.
     fn send(&self, job: Job) {
-        let _ = self.jobs.send(job);
+        _ = self.jobs.send(job);
+        self.thread.unpark();
     }
 }
 
@@ -114,7 +131,11 @@ fn work(
     backlog: &Backlog,
 ) -> io::Result<()> {
     let mut trail = Trail::default();
-    for job in queue {
+    let after_a_rest = |_| {
+        thread::park_timeout(REST);
+        queue.recv()
+    };
+    while let Ok(job) = queue.try_recv().or_else(after_a_rest) {
         match job {
             Job::Record { inputs, through, weight } => {
                 trail.advance(inputs, through, store)?;
@@ -149,6 +170,13 @@ impl SharedTrail {
 
     /// The trail once it has been written up to `position`.
     pub async fn through(&self, position: Position) -> io::Result<Reader> {
+        {
+            let wanted = &mut self.backlog.state.lock().wanted;
+            *wanted = position.max(*wanted);
+        }
+        if self.trail.borrow().position < position {
+            self.thread.unpark();
+        }
         let written = self.trail.clone().wait_for(|trail| trail.position >= position).await.is_ok();
         if written { Ok(self.latest()) } else { Err(self.backlog.failure()) }
     }
@@ -158,7 +186,7 @@ impl SharedTrail {
         let mut trail = self.trail.clone();
         while trail.changed().await.is_ok() {
             // Waking for every write would cost more than noticing a little later.
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
         if self.backlog.state.lock().failure.is_none() {
             // It was only dropped, as when the log stops, and must not hide the reason for that.

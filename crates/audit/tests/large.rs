@@ -80,7 +80,8 @@ fn a_search_for_one_stores_tuples_leaves_out_the_other_effects_of_their_entry() 
         request(json!([write(own), write(other), grant])),
         request(json!([{"op": "revoke_all", "subject": "user:ana"}])),
     ]);
-    let own = TupleEffects { label_prefix: own.clone(), skipped: 0, most: usize::MAX };
+    let own =
+        TupleEffects { label_prefix: own.clone(), groups: None, skipped: 0, most: usize::MAX };
     for (only_tuples, count) in [(None, 3), (Some(own), 1)] {
         let page = trail.search(&AuditQuery { only_tuples, ..AuditQuery::default() }).unwrap();
         assert_eq!(page.entries[0].effects.as_ref().unwrap().len(), count);
@@ -108,7 +109,8 @@ fn an_entrys_tuples_can_be_listed_a_part_at_a_time() {
     let query =
         AuditQuery { after: Some(Position(4)), oldest_first: true, ..AuditQuery::default() };
     assert!(trail.search(&query).unwrap().entries[0].effects_omitted > 0);
-    let only_tuples = Some(TupleEffects { label_prefix: id, skipped: count - 3, most: 10 });
+    let only_tuples =
+        Some(TupleEffects { label_prefix: id, groups: None, skipped: count - 3, most: 10 });
     let entry = trail.search(&AuditQuery { only_tuples, ..query }).unwrap().entries.remove(0);
     assert_eq!((entry.effects.unwrap().len(), entry.effects_omitted), (3, 0));
 }
@@ -172,7 +174,8 @@ fn a_search_for_one_stores_tuples_reads_no_segment_that_has_only_anothers() {
     std::fs::write(file, &bytes[..bytes.len() - 100]).unwrap();
 
     let search = |id: &str| {
-        let tuples = TupleEffects { label_prefix: format!("{id}:"), skipped: 0, most: 9 };
+        let tuples =
+            TupleEffects { label_prefix: format!("{id}:"), groups: None, skipped: 0, most: 9 };
         let query = AuditQuery { only_tuples: Some(tuples), ..AuditQuery::default() };
         trail.search(&AuditQuery { oldest_first: true, ..query })
     };

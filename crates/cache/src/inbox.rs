@@ -9,13 +9,14 @@ use inforce_link::{LinkError, Wire};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::CacheError;
+use crate::holds::Sifting;
 
 /// The end of some work that was too slow for that thread.
 pub(crate) enum Delivery {
     /// The dial of this number has ended.
     Dialed(u64, Result<Box<Wire>, LinkError>),
     /// The writer is back, and has published the delta that it was sent away with.
-    Applied(Result<Box<Writer>, CacheError>),
+    Applied(Result<(Box<Writer>, Option<Sifting>), CacheError>),
 }
 
 /// The receiving end. Its descriptor is readable from a ring until [`Self::hush`].

@@ -1,7 +1,15 @@
 //! Tells checks why a cache refuses, and logs one line when it starts to and one when it stops.
 
 use inforce_index::Gate;
-use inforce_protocol::{GRACE_PERIOD, Moment, Reason};
+use inforce_protocol::cache::Move;
+use inforce_protocol::{GRACE_PERIOD, Moment, Reason, RelayId};
+
+/// A move is what explains most lapses that are too short to be logged.
+pub(crate) fn log_move(Move { from, motive, took }: Move, to: Option<RelayId>) {
+    let to = to.map(tracing::field::display);
+    let took_ms = took.as_millis() as u64;
+    tracing::info!(%from, to, took_ms, reason = %motive, "moved to another relay");
+}
 
 /// Follows the region's deadline, from one incarnation to the next. It goes by the deadline, and
 /// not by polling, so a process that was itself stalled still reports the whole lapse.

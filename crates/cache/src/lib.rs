@@ -9,6 +9,8 @@ mod checkpoint;
 mod config;
 mod driver;
 mod handover;
+mod haste;
+pub mod holds;
 mod inbox;
 mod lapses;
 mod links;

@@ -48,6 +48,10 @@ enum Failure {
     Silent,
     #[error("it stalled or sent something else")]
     NoSnapshot,
+    #[error(
+        "it knows of no scope for this server that is within its own: see `inforce cert scope`"
+    )]
+    Uncovered,
     #[error("it holds the history {0}, which {1} has replaced")]
     Replaced(Origin, Origin),
     #[error(
@@ -109,7 +113,8 @@ impl Download<'_> {
                 Err(Failure::Cache(error)) => return Err(error),
                 Err(error) => error,
             };
-            if matches!(error, Failure::Contested(..) | Failure::Replaced(..)) {
+            if matches!(error, Failure::Contested(..) | Failure::Replaced(..) | Failure::Uncovered)
+            {
                 nodes_spared_until = began;
             }
             if matches!(error, Failure::Contested(..)) && contested.insert(upstream) {
@@ -149,12 +154,14 @@ impl Download<'_> {
 
     /// H1: even one that sends no snapshot shows its records.
     async fn hear_records(self, link: &mut Link, records: &mut Records) -> Result<(), Failure> {
-        let FromFeeder::Records(shown) = stream::receive_frame(link).await?.decode()? else {
-            return Err(Failure::NoSnapshot);
+        let (shown, outcome) = match stream::receive_frame(link).await?.decode()? {
+            FromFeeder::Records(shown) => (shown, Ok(())),
+            FromFeeder::Uncovered(shown) => (shown, Err(Failure::Uncovered)),
+            _ => return Err(Failure::NoSnapshot),
         };
         let holder = &link.peer_certificate().holder;
         records.hear(self.from.iter().find(|it| it.identity() == *holder), shown);
-        Ok(())
+        outcome
     }
 }
 

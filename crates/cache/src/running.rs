@@ -11,6 +11,7 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
+use crate::holds::Desk;
 use crate::records::board::{self, Board};
 use crate::supervisor::Supervisor;
 
@@ -64,6 +65,7 @@ pub struct RunningCache {
     thread: Option<JoinHandle<Result<(), CacheError>>>,
     stop: Arc<CancellationToken>,
     progress: watch::Receiver<Progress>,
+    holds: Desk,
     process: u32,
 }
 
@@ -88,7 +90,14 @@ impl RunningCache {
         let stop = Arc::new(CancellationToken::new());
         let (publish, progress) =
             watch::channel(Progress { clock: config.clock.trust(), ..Progress::default() });
-        let supervisor = Supervisor { config, board, stop: Arc::clone(&stop), progress: publish };
+        let holds = Desk::default();
+        let supervisor = Supervisor {
+            config,
+            board,
+            stop: Arc::clone(&stop),
+            progress: publish,
+            holds: holds.clone(),
+        };
         let tasks = runtime.handle().clone();
         let (finish, finished) = oneshot::channel::<()>();
         let errands = thread::Builder::new().name("inforce-errands".into()).spawn(move || {
@@ -104,13 +113,18 @@ impl RunningCache {
             drop(finish);
             errands.join().map_err(|_| CacheError::Panicked).and(ended)
         })?;
-        Ok(Self { thread: Some(thread), stop, progress, process: std::process::id() })
+        Ok(Self { thread: Some(thread), stop, progress, holds, process: std::process::id() })
     }
 
     /// Watches the cache's progress. The channel also wakes its receivers whenever a round is
     /// confirmed, and closes when the cache has stopped.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.clone()
+    }
+
+    /// Where to take and end holds.
+    pub fn holds(&self) -> Desk {
+        self.holds.clone()
     }
 
     /// Returns once the cache has stopped by itself. [`Self::leave`] then says why.
@@ -128,7 +142,12 @@ impl RunningCache {
         if std::process::id() != self.process {
             // C7: a forked child has no such thread, and never leaves for its parent. Any lock
             // that the thread held at the fork is held for ever, so nothing shared is touched.
-            std::mem::forget((thread, self.stop.clone(), self.progress.clone()));
+            std::mem::forget((
+                thread,
+                self.stop.clone(),
+                self.progress.clone(),
+                self.holds.clone(),
+            ));
             return Ok(());
         }
         self.stop.cancel();

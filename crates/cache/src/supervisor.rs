@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::checkpoint::Checkpoints;
 use crate::driver::{Driver, Surroundings};
 use crate::handover::Handover;
+use crate::holds::Desk;
 use crate::lapses::Lapses;
 use crate::load::Download;
 use crate::region_dir::RegionDir;
@@ -42,6 +43,7 @@ pub(crate) struct Supervisor {
     pub(crate) board: Option<Board>,
     pub(crate) stop: Arc<CancellationToken>,
     pub(crate) progress: watch::Sender<Progress>,
+    pub(crate) holds: Desk,
 }
 
 impl Supervisor {
@@ -122,8 +124,8 @@ impl Supervisor {
         }
         let _watch = self.publish(&state, &end)?;
         handover.predecessor = None;
-        let Self { config, progress, .. } = self;
-        Driver::new(Surroundings { config, progress, checkpoints, handover, lapses }, state)?
+        let Self { config, progress, holds, .. } = self;
+        Driver::new(Surroundings { config, progress, holds, checkpoints, handover, lapses }, state)?
             .run(&end)
     }
 
@@ -276,8 +278,13 @@ mod tests {
         symlink("/proc", &link).unwrap();
         let authority = TestAuthority::new();
         let config = authority.config(Layout::Shared(link.join("cache")));
-        let supervisor =
-            Supervisor { config, board: None, stop: Arc::default(), progress: Default::default() };
+        let supervisor = Supervisor {
+            config,
+            board: None,
+            stop: Arc::default(),
+            progress: Default::default(),
+            holds: Desk::default(),
+        };
         let began = Instant::now();
         let make_room = async {
             sleep(Duration::from_millis(6_900)).await;

@@ -15,6 +15,7 @@ mod completions;
 mod doctor;
 mod excuse;
 mod export;
+mod hold;
 mod import;
 mod init;
 mod node;
@@ -51,6 +52,7 @@ pub(crate) enum Command {
     Export(export::Args),
     Check(check::Args),
     Plan(plan::Args),
+    Hold(hold::Args),
     #[command(flatten)]
     Ask(query::Command),
     #[command(subcommand)]
@@ -106,6 +108,7 @@ impl Command {
             Self::Status(args) => return block_on(status::run(args, output)),
             Self::Check(args) => return check::run(args, output),
             Self::Plan(args) => return plan::run(args, output),
+            Self::Hold(args) => return block_on(hold::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Setup(args) => setup::run(args, output)?,

@@ -18,6 +18,7 @@ mod operator;
 mod output;
 mod repeats;
 mod runtime;
+mod service_account;
 mod settings;
 mod site;
 mod startup;

@@ -33,10 +33,14 @@ pub(crate) fn change(change: &Change) -> String {
         Change::CreateStore { name, id, .. } => {
             format!("store create {}{}", harmless(name), with_id(id))
         }
-        Change::BindGroups { store, relation: Some(relation) } => {
-            format!("store bind {} {}", harmless(store), harmless(relation))
+        Change::BindGroups { store, relation: Some(relation), groups } => {
+            let groups =
+                groups.as_ref().map(|it| format!(" --groups {}", harmless(it))).unwrap_or_default();
+            format!("store bind {} {}{groups}", harmless(store), harmless(relation))
         }
-        Change::BindGroups { store, relation: None } => format!("store unbind {}", harmless(store)),
+        Change::BindGroups { store, relation: None, .. } => {
+            format!("store unbind {}", harmless(store))
+        }
         Change::Supply { store, relation } => {
             format!("store supply {} {}", harmless(store), harmless(relation))
         }
@@ -129,6 +133,12 @@ pub(crate) fn administration(action: &Administration) -> String {
             format!("renew the certificate: key {key}, signed by {issuer}")
         }
         Administration::SetCeiling { bytes } => format!("admin ceiling {}", bytes / MEGABYTE),
+        Administration::SetScope { servers, relays, scope: spec } => {
+            let relays = relays.iter().map(|it| format!("relay {it}"));
+            let whom = Vec::from_iter(servers.iter().map(ToString::to_string).chain(relays));
+            let held = spec.as_ref().map_or("everything".into(), |it| scope(&it.stores, it.grants));
+            format!("cert scope {}: {held}", whom.join(", "))
+        }
         Administration::RevokeServer { server } => format!("cert revoke-server {server}"),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }
@@ -138,12 +148,15 @@ pub(crate) fn phrase<'a>(verb: &str, names: impl IntoIterator<Item = &'a Name>) 
     names.into_iter().fold(verb.to_owned(), |phrase, name| phrase + " " + &harmless(name))
 }
 
-pub(crate) fn rights(Rights { read, change, change_under, operate, provision }: &Rights) -> String {
+pub(crate) fn rights(
+    Rights { read, change, change_under, operate, provision, own_stores }: &Rights,
+) -> String {
     let whole =
         [(read, "read"), (change, "change"), (operate, "operate"), (provision, "provision")];
     let whole = whole.into_iter().filter(|(held, _)| **held).map(|(_, right)| right.to_owned());
     let scoped = change_under.iter().map(|scope| format!("change under {}", harmless(scope)));
-    let rights: Vec<_> = whole.chain(scoped).collect();
+    let owned = own_stores.iter().map(|store| format!("own store {}", harmless(store)));
+    let rights: Vec<_> = whole.chain(scoped).chain(owned).collect();
     if rights.is_empty() { "none".to_owned() } else { rights.join(", ") }
 }
 
@@ -251,4 +264,11 @@ pub(crate) fn emergency_flags(store: Option<&StoreName>, via: Option<&Name>) -> 
     let store = store.map(|it| format!(" --store {}", harmless(it)));
     let via = via.map(|it| format!(" --via {}", harmless(it)));
     store.into_iter().chain(via).collect()
+}
+
+/// What a scoped server holds.
+pub(crate) fn scope(stores: &[impl ToString], grants: bool) -> String {
+    let grants = grants.then(|| "plain grants".to_owned());
+    let held = Vec::from_iter(stores.iter().map(ToString::to_string).chain(grants));
+    if held.is_empty() { "lock-outs".to_owned() } else { held.join(", ") }
 }

@@ -239,6 +239,28 @@ test("an auditor sees tuples, and is offered no change to them", async ({ page, 
   await expect(page.getByRole("main").getByRole("button")).toHaveText(["Filter"]);
 });
 
+test("an owner works in their own store, and is shown no other", async ({ page, cluster }) => {
+  await ward(cluster, "kiosk", "kim");
+  await ward(cluster, "vault", "val");
+  await page.goto(await cluster.appoint("kiosk-team", { own_stores: ["kiosk"] }));
+  await expect(page.getByText("kiosk-team")).toBeVisible();
+  const menu = page.getByRole("navigation").getByRole("link");
+  await expect(menu).toHaveText(["Stores", "Try a check", "Audit trail", "Break the glass"]);
+  await expect(page.locator("tbody tr")).toHaveText([/^kiosk/]);
+  await page.getByRole("link", { name: "kiosk" }).click();
+  await press(page, "Add a tuple");
+  await confirm(page, "Add", { User: "user:kim", Relation: "blocked_by", Object: "patient:1" });
+  expect(cluster.answers("user:kim", "reader", "patient:1", "kiosk")).toEqual(thrice("deny"));
+
+  await menu.getByText("Try a check").click();
+  await enter(page, { User: "user:kim", Relation: "reader", Object: "patient:1" });
+  await press(page, "Check");
+  await expect(section(page, "Why")).toContainText("user:kim blocked_by patient:1");
+  await menu.getByText("Audit trail").click();
+  await expect(page.locator("tbody tr")).toHaveText(Array(4).fill(/kiosk/));
+  await expectAccessible(page);
+});
+
 test("previews, profiles and the trail cover what tuples give", async ({ page, cluster }) => {
   const write = await ward(cluster, "cove", "cora");
   await write(["group:cove#member clinician hospital:annex", "user:cleo member group:cove-team"]);

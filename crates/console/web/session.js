@@ -55,5 +55,10 @@ export function signOut() {
 // These only spare people a button that cannot work. The nodes judge every request.
 export const mayChangeAll = () => me.rights.change;
 export const mayGrant = (rights = me.rights) => rights.change || rights.change_under.length > 0;
+export const ownsStores = (rights = me.rights) => Boolean(rights.own_stores);
+/** Such an owner is shown nothing but their stores. */
+export const isConfined = () => ownsStores() && !me.rights.read;
 export const mayWriteTuples = () =>
-  me.rights.change || me.rights.change_under.some((scope) => scope.startsWith("tuples:"));
+  me.rights.change ||
+  ownsStores() ||
+  me.rights.change_under.some((scope) => scope.startsWith("tuples:"));

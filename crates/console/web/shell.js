@@ -11,7 +11,7 @@ import { resource, role, subject } from "./pages/profile/page.js";
 import { store, stores } from "./pages/stores/page.js";
 import { suspend } from "./pages/suspend/page.js";
 import { current, link } from "./route.js";
-import { me, signOut } from "./session.js";
+import { isConfined, me, signOut } from "./session.js";
 import { h } from "./ui/dom.js";
 import { button } from "./ui/form.js";
 import { icon } from "./ui/icon.js";
@@ -57,7 +57,15 @@ const MENU = [
   { label: "Emergency reviews", symbol: "good", pages: ["reviews"], needs: ["read"] },
 ];
 
-const isOffered = ({ needs }) => needs.every((right) => me.rights[right]);
+const OWNERS_PAGES = ["stores", "check", "audit"];
+
+/** The status tells an owner of no servers. */
+const home = () => (isConfined() && !me.rights.operate ? "stores" : "fleet");
+
+const isOffered = ({ needs, pages: [page] }) =>
+  page === "fleet"
+    ? home() === page
+    : needs.every((right) => me.rights[right]) || (isConfined() && OWNERS_PAGES.includes(page));
 
 export function shell() {
   const [menu, main] = [h("nav", { "aria-label": "Pages" }), h("main")];
@@ -75,7 +83,7 @@ export function shell() {
 
 function show(menu, main) {
   const { page: asked, query } = current();
-  const page = PAGES.has(asked) ? asked : "fleet";
+  const page = PAGES.has(asked) ? asked : home();
   const visit = new AbortController();
   const entry = ({ label, symbol, pages }) => {
     const here = pages.includes(page) && "page";

@@ -5,7 +5,7 @@
 // whatever a later one is told. Everything else is unknown, and is sent again under the same id.
 
 import { get, Problem, post, stream, Unreachable } from "./api.js";
-import { mayGrant, me } from "./session.js";
+import { mayGrant, me, ownsStores } from "./session.js";
 
 const RETRY_PAUSE_MS = 1_000;
 
@@ -74,7 +74,7 @@ export async function* carryOut(write, signal) {
 async function preflight(request) {
   try {
     const { rights } = await get("whoami", {}, AbortSignal.timeout(PREFLIGHT_TIMEOUT_MS));
-    if (request.changes ? mayGrant(rights) : rights.operate) return;
+    if (request.changes ? mayGrant(rights) || ownsStores(rights) : rights.operate) return;
     const detail = "you may no longer make changes";
     throw new Problem({ type: "forbidden", title: "Not permitted", detail });
   } catch (error) {

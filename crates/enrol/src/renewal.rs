@@ -1,6 +1,7 @@
 //! When an enrolled server renews its certificate.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::fs;
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -18,18 +19,25 @@ const MAX_INTERVAL: Duration = Duration::from_mins(10);
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const LOOKS_A_LIFETIME: u32 = 50;
 
-/// Renews the server's certificate in good time, for ever, if a node has issued it. Open links are
+/// Calls `renew` in good time, for ever, if a node has issued the server's certificate. Open links are
 /// not touched, so no check is refused.
-pub async fn keep_renewed(server: &Server) -> Infallible {
+pub async fn keep_renewed<F, E>(server: &Server, renew: impl Fn() -> F) -> Infallible
+where
+    F: Future<Output = Result<(), E>>,
+    E: Display,
+{
     let mut part = rand::random_range(RENEW_AFTER);
     loop {
         let mut interval = MAX_INTERVAL;
         if let Some((issued, lifetime)) = term(server) {
             interval = (lifetime / LOOKS_A_LIFETIME).clamp(MIN_INTERVAL, MAX_INTERVAL);
             if issued.elapsed().is_ok_and(|age| age > lifetime.mul_f64(part)) {
-                match server.renew().await {
+                match renew().await {
                     Ok(()) => part = rand::random_range(RENEW_AFTER),
-                    Err(error) => tracing::warn!(%error, "cannot renew the certificate yet"),
+                    Err(error) => tracing::warn!(
+                        error = format!("{error:#}"),
+                        "cannot renew the certificate yet"
+                    ),
                 }
             }
         }

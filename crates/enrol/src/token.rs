@@ -38,6 +38,7 @@ impl Token {
         node: &Credentials,
         servers: impl Iterator<Item = (CacheName, Generation)>,
         issued_at: Position,
+        may_hold: bool,
         lifetime: Duration,
     ) -> Result<Vec<Self>, AuthorityError> {
         let issuer = Issuer::of(node)?;
@@ -45,8 +46,13 @@ impl Token {
         let authorities = fs::read_to_string(&file).map_err(|it| AuthorityError::File(file, it))?;
         let mint = |server| {
             let key = new_key()?;
-            let chain =
-                issuer.sign_token(server, issued_at, &key, lifetime.min(Self::MAX_LIFETIME))?;
+            let chain = issuer.sign_token(
+                server,
+                issued_at,
+                may_hold,
+                &key,
+                lifetime.min(Self::MAX_LIFETIME),
+            )?;
             Ok(Self { authorities: authorities.clone(), chain, key: key.serialize_pem() })
         };
         servers.map(mint).collect()

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
-use inforce_api::{ChangesReply, Problem, ProblemKind, Receipt, WriteReply, WriteRequest};
+use inforce_api::{
+    ChangesReply, HoldsReceipt, Problem, ProblemKind, Receipt, WriteReply, WriteRequest,
+};
 use inforce_index::{Delta, Writer};
 use inforce_ledger::{Ledger, Outcome, Request};
 use inforce_protocol::{Origin, Position, Token};
@@ -60,7 +62,8 @@ impl State {
             self.receipts.insert(position, receipt.clone());
         }
         let created = request.created(position).filter(|_| !write.dry_run);
-        Ok(ChangesReply { created, ..self.reply(position, receipt, write.dry_run) })
+        let holds = (!write.dry_run).then(HoldsReceipt::default);
+        Ok(ChangesReply { created, holds, ..self.reply(position, receipt, write.dry_run) })
     }
 
     pub(crate) fn advance(&mut self, by: Duration) -> Result<(), Problem> {

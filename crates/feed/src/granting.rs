@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
 use inforce_protocol::{
-    CacheView, Moment, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch,
+    CacheView, Moment, NodeHolds, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,10 +18,13 @@ use crate::clock;
 /// The last answer of a relay that has fallen silent is shown for this long.
 const ANSWERS_KEPT_FOR: Duration = Duration::from_secs(3_600);
 
-/// The rest of the node. No lock of the grantor's is held during a call.
+/// The rest of the node. No lock of the grantor's is held during a call, except in [`Self::holds`].
 pub trait Cluster: Send + Sync {
     /// The grantor has vouched. Two threads may call in the opposite order to their vouches.
     fn vouch(&self, vouch: Vouch);
+
+    /// L5: the grantor has news of holds, which must reach every node before any later vouch.
+    fn holds(&self, news: NodeHolds);
 
     /// H2: whether the history is held.
     fn is_held(&self) -> bool;
@@ -93,6 +96,9 @@ impl Granting {
         let now = clock::now();
         let result = change(&mut grantor, now);
         let vouch = grantor.vouch(now);
+        if let Some(news) = grantor.holds_news() {
+            self.cluster.holds(news);
+        }
         drop(grantor);
         if let Some(vouch) = vouch {
             self.cluster.vouch(vouch);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Identity, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, SignedRecord, ToFeeder};
+use inforce_protocol::{FromFeeder, Scopes, SignedRecord, ToFeeder};
 
 use crate::{Download, Incarnations, Shares, Snapshots};
 
@@ -27,13 +27,13 @@ impl Lender {
     }
 
     /// Serves a feed link or a share link: shows the founding `records`, and then sends a snapshot if
-    /// it `has_state`.
+    /// there is a state to lend. `scopes` gives the newest that are known, if there is.
     pub async fn serve(
         &self,
         purpose: Purpose,
         mut link: Link,
         records: Vec<SignedRecord>,
-        has_state: impl FnOnce() -> bool,
+        scopes: impl FnOnce() -> Option<Arc<Scopes>>,
     ) -> Result<(), LinkError> {
         let member = link.peer_certificate().holder.clone();
         let offer = match member.server().filter(|_| purpose == Purpose::Share) {
@@ -41,15 +41,21 @@ impl Lender {
             None if matches!(link.receive_within(HELLO_TIMEOUT).await?, ToFeeder::Load) => None,
             None => return Err(LinkError::Forbidden { identity: member.into(), purpose }),
         };
-        link.send(&FromFeeder::Records(records)).await?;
-        if !has_state() {
-            return Ok(());
+        let applicant = link.peer_certificate().applicant()?;
+        let allotment = scopes().map(|scopes| scopes.admit(applicant));
+        if allotment == Some(None) {
+            return link.send(&FromFeeder::Uncovered(records)).await;
         }
-        let snapshot = self.snapshots.recent();
+        link.send(&FromFeeder::Records(records)).await?;
+        let Some(allotment) = allotment.flatten() else { return Ok(()) };
+        let snapshot = self.snapshots.recent(&allotment);
         if !self.incarnations.allowance(Instant::now(), &member).take_snapshot(Instant::now()) {
             // Or a member that hangs up and asks again would have a new one written each time.
             let kept = Arc::clone(&snapshot);
             tokio::spawn(async move { kept.linger().await });
+        }
+        if !snapshot.turns_out_to_suit(&allotment).await {
+            return Ok(());
         }
         let begin = || self.begin_download(&member);
         match offer {

@@ -51,8 +51,9 @@ impl RelayServer {
 
     /// Serves a link on which a relay or a cache asks for the whole state.
     pub async fn lend_snapshot(&self, purpose: Purpose, link: Link) -> Result<(), LinkError> {
-        let has_state = || self.granting.fed_history().is_some();
-        self.lender.serve(purpose, link, self.granting.shown_to(None), has_state).await
+        let scopes =
+            || self.granting.fed_history().map(|_| self.feed.head().membership.scopes.clone());
+        self.lender.serve(purpose, link, self.granting.shown_to(None), scopes).await
     }
 
     async fn answer(&self, mut link: Link) -> Result<Infallible, LinkError> {
@@ -114,6 +115,7 @@ fn incarnation_of(message: &ToNode) -> Option<inforce_protocol::Incarnation> {
         ToNode::Report(report) => Some(report.incarnation),
         ToNode::Left(incarnation, _) => Some(*incarnation),
         ToNode::Summary(summary) => Some(summary.incarnation),
+        ToNode::Holds(news) => Some(news.incarnation),
         ToNode::Survey(..) => None,
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
-use inforce_protocol::{Position, Range};
+use inforce_protocol::{Allotment, Position, Range};
 
 /// How much of the log a cache can miss and still need no snapshot. At 500 changes a second that is
 /// some hours.
@@ -62,7 +62,12 @@ pub struct Gone;
 impl Stretch {
     /// What it weighs in a window, which is more than it takes on a link.
     pub fn bytes(&self) -> usize {
-        RANGE_OVERHEAD + SECTION_OVERHEAD * self.range.sections.len() + self.range.delta.len()
+        RANGE_OVERHEAD + SECTION_OVERHEAD * self.range.sections.len() + self.range.bytes()
+    }
+
+    /// See [`Range::narrowed`].
+    pub fn narrowed(self, position: Position, allotment: &Allotment) -> Option<Self> {
+        Some(Self { range: self.range.narrowed(position, allotment)?, ..self })
     }
 
     /// Takes the next piece off `unsent`, which is empty after the last.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::net::{AddrParseError, SocketAddr};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -12,6 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, Un
 use tokio_util::either::Either;
 
 use crate::tls::{Tls, TlsFiles};
+use crate::{Drain, keeper};
 
 /// Room for a burst of new connections, which the kernel would otherwise make wait a second.
 const BACKLOG: u32 = 4_096;
@@ -83,24 +85,55 @@ pub struct Listener {
     endpoint: Endpoint,
     pub(crate) tls: Option<Tls>,
     pub(crate) max_connections: usize,
+    pub(crate) drain: Drain,
 }
 
 impl Listener {
     /// Binds `endpoint`, within a tokio runtime. Without `tls`, the endpoint must be local.
     pub fn bind(endpoint: &Endpoint, tls: Option<TlsFiles>) -> Result<Self, ListenError> {
+        Self::on(None, endpoint, tls)
+    }
+
+    /// The same, but under systemd the socket outlasts a restart. A process has one such listener.
+    pub fn bind_lasting(endpoint: &Endpoint, tls: Option<TlsFiles>) -> Result<Self, ListenError> {
+        let listener = Self::on(keeper::take(Some(endpoint)), endpoint, tls)?;
+        match &listener.socket {
+            Either::Left(socket) => keeper::leave(socket.as_fd()),
+            Either::Right(socket) => keeper::leave(socket.as_fd()),
+        }
+        Ok(listener)
+    }
+
+    /// What ends its serving in good order.
+    pub fn drain(&self) -> Drain {
+        self.drain.clone()
+    }
+
+    fn on(
+        inherited: Option<Either<TcpListener, UnixListener>>,
+        endpoint: &Endpoint,
+        tls: Option<TlsFiles>,
+    ) -> Result<Self, ListenError> {
         if tls.is_none() && !endpoint.is_local() {
             return Err(ListenError::Unencrypted(endpoint.clone()));
         }
         let tls = tls.map(Tls::load).transpose()?;
-        let bound = match endpoint {
-            Endpoint::Tcp(address) => bind_tcp(*address)
+        let bound = match (inherited, endpoint) {
+            (Some(socket), _) => Ok((endpoint.clone(), socket)),
+            (None, Endpoint::Tcp(address)) => bind_tcp(*address)
                 .and_then(|socket| Ok((Endpoint::Tcp(socket.local_addr()?), Either::Left(socket)))),
-            Endpoint::Unix(path) => {
+            (None, Endpoint::Unix(path)) => {
                 bind_unix(path).map(|socket| (endpoint.clone(), Either::Right(socket)))
             }
         };
         let (endpoint, socket) = bound.map_err(|why| ListenError::Bind(endpoint.clone(), why))?;
-        Ok(Self { socket, endpoint, tls, max_connections: FileBudget::of_this_process().http })
+        Ok(Self {
+            socket,
+            endpoint,
+            tls,
+            drain: Drain::default(),
+            max_connections: FileBudget::of_this_process().http,
+        })
     }
 
     /// Serves at most this many connections at once.

@@ -9,9 +9,10 @@ use axum::Router;
 use axum::extract::ConnectInfo;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
-use hyper::Request;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::service_fn;
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -27,7 +28,7 @@ use crate::budget::{Accounts, Budget, Connection};
 use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
 use crate::lobby::Lobby;
 use crate::tls::Tls;
-use crate::{Listener, Peer, TcpEnds};
+use crate::{Drain, Listener, Peer, TcpEnds};
 
 /// Enough for an identity provider's token that lists many groups.
 const MAX_HEADER_BYTES: u32 = 32 << 10;
@@ -48,6 +49,7 @@ struct Server {
     router: TowerToHyperService<Router>,
     http: Builder<TokioExecutor>,
     budget: Budget,
+    drain: Drain,
 }
 
 impl Listener {
@@ -57,17 +59,18 @@ impl Listener {
     /// however busy the runtime is.
     pub async fn serve(self, router: Router, budget: Budget) -> Infallible {
         let accounts = Accounts::new(&budget, self.max_connections);
-        let server = Arc::new(Server::new(router, budget));
+        let server = Arc::new(Server::new(router, budget, self.drain()));
         let accepted = stream::repeat(()).then(|()| self.accept_into(&accounts));
         let host = |Accepted { stream, connection, file }| {
             let server = Arc::clone(&server);
             let tls = self.tls.as_ref().map(Tls::acceptor);
             let lobby = Arc::<Lobby>::default();
+            let open = self.drain.connections.token();
             Arc::clone(&lobby).host(async move {
                 let served = server.handshake(stream, tls, &connection, &lobby);
                 connection.evicted.run_until_cancelled(served).await;
                 connection.close();
-                drop(file);
+                drop((file, open));
             })
         };
         accepted.for_each_concurrent(None, host).await;
@@ -76,7 +79,10 @@ impl Listener {
 
     async fn accept_into(&self, accounts: &Arc<Accounts>) -> Accepted {
         loop {
-            match self.accept().await {
+            let Some(accepted) = self.drain.begun.run_until_cancelled(self.accept()).await else {
+                return std::future::pending().await;
+            };
+            match accepted {
                 Ok(stream) => {
                     let (connection, file) = accounts.open().await;
                     return Accepted { stream, connection, file };
@@ -91,14 +97,14 @@ impl Listener {
 }
 
 impl Server {
-    fn new(router: Router, budget: Budget) -> Self {
+    fn new(router: Router, budget: Budget, drain: Drain) -> Self {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
         http.http2()
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_concurrent_streams(MAX_STREAMS)
             .initial_connection_window_size(WINDOW_BYTES as u32);
-        Self { router: TowerToHyperService::new(router), http, budget }
+        Self { router: TowerToHyperService::new(router), http, budget, drain }
     }
 
     async fn handshake(
@@ -154,6 +160,7 @@ impl Server {
                 request.extensions_mut().insert(OverTls);
             }
             request.extensions_mut().insert(Arc::clone(&peer));
+            let is_http_1 = request.version() < Version::HTTP_2;
             let admitted = lobby.admit(request.uri().path());
             let payer = self.budget.payer(request.headers(), &peer);
             let exchange = Exchange::begin(connection, payer, request);
@@ -161,18 +168,28 @@ impl Server {
             let connection = Arc::clone(connection);
             async move {
                 admitted.await;
-                match exchange {
+                let mut reply = match exchange {
                     Ok(exchange) => exchange.answer(&server.router).await,
                     Err(problem) => over_budget(&connection, problem.into_response()).await,
+                };
+                if let Ok(reply) = &mut reply
+                    && is_http_1
+                    && server.drain.connections.is_closed()
+                {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
+                reply
             }
         });
         let mut served = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        // Its own, since each poll of a token takes that token's lock.
+        let has_lingered = self.drain.has_lingered.child_token();
         // Shut down gracefully first, so that a request already on its way is not lost.
         for round in 0..2 {
             tokio::select! {
                 _ = served.as_mut() => return,
                 () = connection.idle() => served.as_mut().graceful_shutdown(),
+                () = has_lingered.cancelled(), if round == 0 => served.as_mut().graceful_shutdown(),
                 () = peer.close.notified(), if round == 0 => served.as_mut().graceful_shutdown(),
             }
         }

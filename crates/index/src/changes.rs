@@ -7,13 +7,14 @@ mod section;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use self::section::Section;
 use crate::edge::Key;
 use crate::{Expiry, Id, Lifetime, Relation, Space};
 
 /// A window ends with the record that brings it to this many changes.
-const WINDOW: usize = 2048;
+const WINDOW: usize = 256;
 
 /// A part of a record. The order is the one in which a record stores them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,12 +37,14 @@ pub(crate) enum Assignment {
     Set(Lifetime),
     /// Every key that the set has so far ends, whatever the change's own key.
     EndSet,
+    /// Every key that the set has so far is removed, likewise.
+    EmptySet,
 }
 
 impl Change {
     /// A change to a whole part comes before those to its keys.
     fn place(&self) -> (Id, Part, Option<Key>) {
-        let is_to_whole = self.part == Part::Name || self.assignment == Assignment::EndSet;
+        let is_to_whole = self.part == Part::Name || !matches!(self.assignment, Assignment::Set(_));
         (self.owner, self.part, (!is_to_whole).then_some(self.key))
     }
 }
@@ -69,8 +72,10 @@ impl<'a> Changes<'a> {
         let mut rest = encoded;
         while !rest.is_empty() {
             let mut section = Section::open(rest)?;
+            let place =
+                |owner| Reverse((section.space, owner, section.part, changes.sections.len()));
+            changes.queue.extend(section.next_owner().map(place));
             changes.sections.push(section);
-            changes.enqueue(changes.sections.len() - 1);
             let mut id_limit = 0;
             section.read_up_to(Id(u32::MAX), |change| id_limit = change.owner.0 + 1)?;
             let highest = &mut changes.id_limits[section.space as usize];
@@ -91,15 +96,18 @@ impl<'a> Changes<'a> {
         window.clear();
         let mut last = None;
         let mut overlapping = false;
-        while let Some(&Reverse((next_space, owner, part, nth))) = self.queue.peek()
+        while let Some(mut first) = self.queue.peek_mut()
+            && let Reverse((next_space, owner, part, nth)) = *first
             && next_space == space
             && (window.len() < WINDOW || last.is_some_and(|(last, _)| last == owner))
         {
-            self.queue.pop();
             overlapping |= last.replace((owner, part)) == Some((owner, part));
             let read = self.sections[nth].read_up_to(owner, |change| window.push(change));
             read.expect("the whole delta was checked");
-            self.enqueue(nth);
+            match self.sections[nth].next_owner() {
+                Some(owner) => *first = Reverse((space, owner, part, nth)),
+                None => _ = PeekMut::pop(first),
+            }
         }
         if overlapping {
             keep_the_latest(window);
@@ -110,12 +118,6 @@ impl<'a> Changes<'a> {
     pub(crate) fn name(&self, change: &Change) -> &'a [u8] {
         section::name_in(self.encoded, change.key)
     }
-
-    fn enqueue(&mut self, nth: usize) {
-        let section = &self.sections[nth];
-        let place = |owner| Reverse((section.space, owner, section.part, nth));
-        self.queue.extend(section.next_owner().map(place));
-    }
 }
 
 /// Merges changes from deltas that were put end to end.
@@ -125,6 +127,15 @@ fn keep_the_latest(changes: &mut Vec<Change>) {
         for earlier in &mut of_one_set[..end.unwrap_or(0)] {
             if let Assignment::Set(lifetime) = &mut earlier.assignment {
                 *lifetime = lifetime.until(Expiry::ENDED);
+            }
+        }
+        // An emptying stands for all that came before it, and leaves no old key to end.
+        if let Some(last) = of_one_set.iter().rposition(|it| it.assignment == Assignment::EmptySet)
+        {
+            for (nth, change) in of_one_set.iter_mut().enumerate() {
+                if nth < last || change.assignment == Assignment::EndSet {
+                    change.assignment = Assignment::EmptySet;
+                }
             }
         }
     }

@@ -60,6 +60,8 @@ pub(crate) fn allows(state: State, question: &Question, spent: &mut usize) -> Re
     let names = [question.subject, question.action, question.resource].map(str::as_bytes);
     match state.find_each(names)? {
         Some(found) => Ok(matches!(decide(state, found)?, Verdict::Granted(_))),
+        // A copy without grants has no resources, so it never gets further.
+        None if state.withholds(Edge::GRANTS_WITHHELD)? => Err(Unanswerable::OutOfScope.into()),
         None => Ok(false),
     }
 }
@@ -81,11 +83,16 @@ fn relates(
     }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
     let tuple = tuple.or_else(|_| parse_known(state, question))?;
-    if state.has_departures() {
+    let is_allowed = if state.has_departures() {
         let view = View::new(state, IdLimits::default(), true);
-        return relate::check_and_count(&view, scope, tuple, &mut (), spent);
+        relate::check_and_count(&view, scope, tuple, &mut (), spent)?
+    } else {
+        relate::check_and_count(&state, scope, tuple, &mut (), spent)?
+    };
+    if is_allowed && state.may_hide(tuple.user.object)? {
+        return Err(Unanswerable::OutOfScope.into());
     }
-    relate::check_and_count(&state, scope, tuple, &mut (), spent)
+    Ok(is_allowed)
 }
 
 /// Whether a question about grants is allowed, if its resource also has these `parents`.

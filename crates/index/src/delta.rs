@@ -1,20 +1,24 @@
 //! What a range of positions changed, and its form on the wire.
 //!
 //! An encoded delta is a list of sections, each a tag, a count and that many entries. Names come
-//! first, by space, then the sets that end, then edges, by relation, and then those that are staged.
+//! first, by space, then the sets that end or are emptied, then edges, by relation, and then those that are staged.
 //! Entries are sorted, and their numbers are varints of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
 //! mean the same as the deltas merged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::changes::Assignment;
-use crate::{Edge, Expiry, Id, Lifetime, Relation, Space};
+use crate::{Edge, Expiry, Id, Lifetime, Relation, Space, View};
 
 /// Section tags below this are spaces; from here on they are relations.
 pub(crate) const FIRST_RELATION_TAG: u64 = Space::ALL.len() as u64;
 
 /// From here on they are relations again, of edges that have two deadlines and so two kinds.
 pub(crate) const FIRST_STAGED_TAG: u64 = 64;
+
+/// And again, of sets that are emptied. An entry is only the set's owner.
+pub(crate) const FIRST_EMPTIED_TAG: u64 = 96;
+const _: () = assert!(Relation::ALL.len() as u64 <= FIRST_EMPTIED_TAG - FIRST_STAGED_TAG);
 
 /// The low bits of an entry's last number give its kind. An expiry follows one of kind [`UNTIL`].
 pub(crate) const KIND_BITS: u32 = 2;
@@ -35,6 +39,8 @@ pub struct Delta {
     /// Their edges end before those of `edges` are assigned.
     ended_sets: BTreeSet<(Relation, Id)>,
     edges: BTreeMap<Edge, Lifetime>,
+    /// These store nothing but what `edges` gives them, so the encoding leaves out their removals.
+    emptied_sets: BTreeSet<(Relation, Id)>,
 }
 
 /// Quicker than setting the edges one by one. Here too the last assignment to an edge wins.
@@ -88,6 +94,31 @@ impl Delta {
         of_set.for_each(|(_, lifetime)| *lifetime = lifetime.until(Expiry::ENDED));
     }
 
+    /// Finds the sets of the state `before` from which the delta removes every edge. Each then costs a
+    /// cache a byte or two and one step, however many edges it had. The delta means what it did.
+    pub fn find_emptied_sets(&mut self, before: View<'_>) {
+        let mut removed = self
+            .edges
+            .iter()
+            .filter(|(_, it)| **it == Lifetime::ABSENT)
+            .map(|(&edge, _)| edge)
+            .peekable();
+        let mut of_set = Vec::new();
+        while let Some(first @ Edge { relation, from, .. }) = removed.next() {
+            let is_of_set = |it: &Edge| (it.relation, it.from) == (relation, from);
+            of_set.clear();
+            of_set.extend(std::iter::from_fn(|| removed.next_if(is_of_set)));
+            // A lone removal is too short to repay reading its set.
+            if of_set.is_empty() {
+                continue;
+            }
+            let stored = before.lifetimes_from(Edge::link(relation, from, Id(0)));
+            if stored.map(|(edge, _)| edge).eq([first].iter().chain(&of_set).copied()) {
+                self.emptied_sets.insert((relation, from));
+            }
+        }
+    }
+
     /// Every edge that the delta speaks of, in order, and whether it is stored.
     pub fn edges(&self) -> impl Iterator<Item = (Edge, bool)> {
         self.assignments().map(|(edge, lifetime)| (edge, lifetime != Lifetime::ABSENT))
@@ -96,6 +127,11 @@ impl Delta {
     /// The same, with the lifetime of each.
     pub fn assignments(&self) -> impl Iterator<Item = (Edge, Lifetime)> {
         self.edges.iter().map(|(&edge, &lifetime)| (edge, lifetime))
+    }
+
+    /// Every set that the delta ends, in order.
+    pub(crate) fn ended_sets(&self) -> impl Iterator<Item = (Relation, Id)> {
+        self.ended_sets.iter().copied()
     }
 
     /// Every id that the delta names or frees, in order.
@@ -108,6 +144,7 @@ impl Delta {
         overwrite(&mut self.names, later.names);
         later.ended_sets.into_iter().for_each(|(relation, from)| self.end_set(relation, from));
         overwrite(&mut self.edges, later.edges);
+        self.emptied_sets.extend(later.emptied_sets);
     }
 
     /// The number of assignments.
@@ -131,12 +168,26 @@ impl Delta {
         let ends =
             self.ended_sets.iter().map(|&(relation, from)| Edge::link(relation, from, Id(0)));
         encode_sections(&mut out, ends.map(|first| (first, Assignment::EndSet)));
+        for section in Vec::from_iter(self.emptied_sets.iter().copied()).chunk_by(|a, b| a.0 == b.0)
+        {
+            encode_emptied(&mut out, section);
+        }
         let reverses = self.reverses();
         let edges =
-            self.edges.iter().chain(&reverses).map(|(&edge, &it)| (edge, Assignment::Set(it)));
+            self.spelled_edges().chain(&reverses).map(|(&edge, &it)| (edge, Assignment::Set(it)));
         encode_sections(&mut out, edges.clone().filter(|it| !is_staged(it.1)));
         encode_sections(&mut out, edges.filter(|it| is_staged(it.1)));
         out
+    }
+
+    /// All edges but those that go with an emptied set.
+    fn spelled_edges(&self) -> impl Iterator<Item = (&Edge, &Lifetime)> + Clone {
+        let mut emptied = self.emptied_sets.iter().copied().peekable();
+        self.edges.iter().filter(move |&(edge, &lifetime)| {
+            let set = (edge.relation, edge.from);
+            while emptied.next_if(|&it| it < set).is_some() {}
+            emptied.peek() != Some(&set) || lifetime != Lifetime::ABSENT
+        })
     }
 
     /// An encoding says of the reverse of a [two-way](Relation::TWO_WAY) edge whatever it says of
@@ -164,6 +215,16 @@ fn encode_names(out: &mut Vec<u8>, section: &[(Space, Id, Option<&str>)]) {
         put(out, name.len() as u64);
         out.extend_from_slice(name.as_bytes());
         previous = id;
+    }
+}
+
+fn encode_emptied(out: &mut Vec<u8>, section: &[(Relation, Id)]) {
+    put(out, FIRST_EMPTIED_TAG + section[0].0 as u64);
+    put(out, section.len() as u64);
+    let mut previous = Id(0);
+    for &(_, owner) in section {
+        put(out, u64::from(owner.0 - previous.0));
+        previous = owner;
     }
 }
 
@@ -199,6 +260,7 @@ fn encode_edges(
                 put_time(out, after);
             }
             Assignment::EndSet => put(out, action(KIND_BITS, END_SET)),
+            Assignment::EmptySet => unreachable!("those have sections of their own"),
         }
         previous = edge;
     }

@@ -83,11 +83,13 @@ pub enum Relation {
     Departures,
     /// Holds only [`Edge::COMMITTED`].
     Committed,
+    /// Only a scoped copy has these, which say what it lacks.
+    Withheld,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -111,6 +113,7 @@ impl Relation {
         Self::Traits,
         Self::Departures,
         Self::Committed,
+        Self::Withheld,
     ];
 
     /// The relations whose reverses every region holds too. Checks walk roles both ways, and
@@ -123,7 +126,7 @@ impl Relation {
             Self::Grants | Self::Groups | Self::Suspended | Self::Members => Space::Subject,
             Self::Objects | Self::Usersets | Self::Links | Self::Nestings => Space::Subject,
             Self::Users | Self::Shares | Self::Tombstones | Self::Departures => Space::Subject,
-            Self::Departing | Self::Traits | Self::Committed => Space::Action,
+            Self::Departing | Self::Traits | Self::Committed | Self::Withheld => Space::Action,
             Self::Roles | Self::Actions | Self::Plan | Self::Text | Self::Clock => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
         }
@@ -154,6 +157,7 @@ impl Relation {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
             Self::Tombstones | Self::Departing | Self::Traits | Self::Departures => None,
+            Self::Withheld => None,
             Self::Clock | Self::Committed => Some(self),
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
@@ -270,6 +274,33 @@ impl Edge {
     pub(crate) const fn with_key(relation: Relation, from: Id, key: Key) -> Self {
         Self { relation, from, to: key.to(), action: key.action() }
     }
+}
+
+/// The names that an edge keeps in use.
+pub fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
+    use Space::{Action, Resource, Subject};
+    let spaces: &[Space] = match edge.relation {
+        Relation::Grants => &[Subject, Resource, Action],
+        Relation::Holders => &[Resource, Subject, Action],
+        Relation::Suspended | Relation::Departures => &[Subject],
+        Relation::Groups | Relation::Members => &[Subject, Subject],
+        Relation::Roles | Relation::Actions => &[Action, Action],
+        Relation::Parents | Relation::Children => &[Resource, Resource],
+        Relation::Objects
+        | Relation::Usersets
+        | Relation::Links
+        | Relation::Nestings
+        | Relation::Users
+        | Relation::Shares
+        | Relation::Tombstones => &[Subject, Action, Subject],
+        Relation::Plan => &[Action],
+        Relation::Clock | Relation::Departing | Relation::Traits | Relation::Committed => &[],
+        Relation::Withheld => &[],
+        Relation::Text => &[Action, Action],
+    };
+    // The target of a text's edge is only a number.
+    let second = if edge.relation == Relation::Text { edge.action } else { edge.to };
+    spaces.iter().copied().zip([edge.from, second, edge.action])
 }
 
 /// An edge within the set of its owner and relation. Keys sort by target, then by action.

@@ -59,6 +59,11 @@ impl<'a> View<'a> {
         Self { concern: Concern::Additions, ..self }
     }
 
+    /// Says that such a reader's conclusion rests on the edges of one set after all.
+    pub fn rely_on(self, relation: Relation, owner: Id) {
+        self.note(Read::Set(relation, owner, Concern::All));
+    }
+
     /// The id of `name`, if the lens hides it.
     pub fn hidden_id(self, space: Space, name: &str) -> Option<Id> {
         self.lens?.hidden.as_ref()?;

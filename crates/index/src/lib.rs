@@ -18,6 +18,7 @@
 //! | `deadline` | how any number of edges end at one position, before they are removed |
 //! | `departures` | how all the tuples of one user do |
 //! | `lifetime` | how any number of edges are staged in pieces, and change at one position |
+//! | `scoping` | what a server holds that has only some of the stores |
 //! | [`machine`] | whether the machine can be paused, and its host's clock |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
@@ -46,9 +47,11 @@ mod region;
 pub mod relate;
 #[cfg(target_os = "linux")]
 mod scheduling;
+mod scoping;
 mod snapshot;
 mod view;
 mod walk;
+mod watchlist;
 mod write;
 mod writer;
 
@@ -57,7 +60,7 @@ pub use bell::Bell;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use departures::Probe;
-pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space};
+pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space, mentioned_by};
 pub use error::{Damaged, OpenError, ReadError, WriteError};
 pub use expiry::Expiry;
 pub use footprint::Footprint;
@@ -74,7 +77,9 @@ pub use region::place::{Predecessor, RESTART_WAIT, close_abandoned, is_abandoned
 pub use region::seal::Seal;
 pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]
-pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices};
+pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices, prefer_usual_slices};
+pub use scoping::split::{Parts, Transition};
 pub use snapshot::{no_room_for, read_snapshot};
 pub use view::{Pinned, View};
+pub use watchlist::{Asks, Watchlist};
 pub use writer::Writer;

@@ -16,6 +16,7 @@ mod circuit;
 mod conditions;
 pub(crate) mod filter;
 mod groups;
+mod hidden;
 mod machine;
 mod overlay;
 pub mod plan;
@@ -32,6 +33,7 @@ use inforce_model::{Given, Step, Tuple};
 pub use self::circuit::GateId;
 use self::conditions::Conditions;
 pub use self::conditions::Terms;
+use self::hidden::HiddenGroups;
 use self::machine::Machine;
 pub use self::overlay::Overlay;
 pub(crate) use self::source::Stored;
@@ -140,6 +142,8 @@ pub trait Recorder {
     const JUDGES_DEAD_ENDS: bool = true;
     /// Whether the check is held to the limits of [`Narrow`].
     const IS_NARROW: bool = false;
+    /// Whether the check may name a group that its store hides. Only a node has all their names.
+    const NAMES_ANY_GROUP: bool = false;
 
     /// The check is denied, because this subject or group is suspended. Nothing else is recorded.
     fn suspended(&mut self, subject: Id) {}
@@ -200,11 +204,11 @@ pub(crate) fn check_and_count<S: Source>(
 
 /// Apart, so that the stack holds one machine and not one for each kind of source.
 #[inline(never)]
-fn evaluate<S: Source>(
+fn evaluate<S: Source, R: Recorder>(
     source: &S,
     scope: Scope<'_>,
     question: Tuple<'_>,
-    recorder: &mut impl Recorder,
+    recorder: &mut R,
     spent: &mut usize,
 ) -> Result<bool, Stop> {
     let Tuple { user, relation, object } = question;
@@ -220,6 +224,9 @@ fn evaluate<S: Source>(
     let definition = definition.ok_or(Unanswerable::UnknownRelation)?;
     let kind = plan::definition(source, model, user.object.kind, user.relation)?;
     let kind = kind.ok_or(Unanswerable::UnknownUser)?.0;
+    if chosen.uses.hidden_groups && !R::NAMES_ANY_GROUP {
+        HiddenGroups::spare(source, chosen, question)?;
+    }
     let holder = source.finish(&subjects, 0)?;
     let target = source.finish(&subjects, 1)?;
 

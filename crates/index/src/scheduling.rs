@@ -25,6 +25,11 @@ pub fn prefer_short_slices() -> io::Result<()> {
     ask_for_slices(libc::SCHED_OTHER, SHORTEST_SLICE)
 }
 
+/// Undoes either preference.
+pub fn prefer_usual_slices() -> io::Result<()> {
+    ask_for_slices(libc::SCHED_OTHER, 0)
+}
+
 #[expect(unsafe_code, reason = "neither libc nor rustix wraps this call")]
 fn ask_for_slices(policy: libc::c_int, nanoseconds: u64) -> io::Result<()> {
     let attributes = libc::sched_attr {

@@ -18,6 +18,7 @@ mod load;
 use std::io::Write;
 
 use arrayvec::ArrayVec;
+use inforce_protocol::ServerScope;
 
 use self::frames::FrameWriter;
 pub use self::frames::read_snapshot;
@@ -30,8 +31,9 @@ use crate::layout::record::Record;
 use crate::layout::set::Leaf;
 use crate::layout::state::State;
 use crate::region::word::Word;
+use crate::scoping::selection::Selection;
 use crate::write::catalog::LOOKAHEAD;
-use crate::{Expiry, Id, Relation, Space, WriteError};
+use crate::{Expiry, Id, Relation, Space, View, WriteError};
 
 const END_OF_SPACE: u64 = u64::MAX;
 const MORE_LEAVES: u64 = 1 << 63;
@@ -61,6 +63,44 @@ pub(crate) fn write(state: State, id_limits: IdLimits, out: impl Write) -> Resul
             state.heads(space)?.prefetch_record(state.region, Id(id + LOOKAHEAD as u32));
             if let Some(record) = state.record(space, Id(id))? {
                 write_record(state, Id(id), record, &mut frames)?;
+            }
+        }
+        frames.put([END_OF_SPACE])?;
+    }
+    Ok(frames.finish()?)
+}
+
+/// Writes as much of the state as is in `scope`.
+pub(crate) fn write_scoped(
+    view: View<'_>,
+    scope: &ServerScope,
+    out: impl Write,
+) -> Result<(), WriteError> {
+    let mut selection = Selection::new(view, scope)?;
+    let mut frames = FrameWriter::start(out)?;
+    frames.put(selection.id_limits().map(u64::from))?;
+    let mut entries = Vec::new();
+    let mut leaf = Vec::new();
+    let mut words = Vec::new();
+    for space in Space::ALL {
+        let mut next = 0;
+        while let Some((id, is_named)) = selection.next_kept(space, next) {
+            next = id.0 + 1;
+            selection.entries(space, id, &mut entries)?;
+            let record = view.state.record(space, id)?.filter(|_| is_named);
+            let name = record.map(|it| it.name).unwrap_or_default();
+            let sets = entries.chunk_by(|a, b| a.0 == b.0);
+            let opening =
+                Opening { id, name_length: name.length as u16, sets: sets.clone().count() as u16 };
+            frames.put([opening.to_word()].into_iter().chain(name.words()))?;
+            for mut leaves in sets.map(|set| set.chunks(node::capacity(0)).peekable()) {
+                while let Some(entries) = leaves.next() {
+                    leaf.clear();
+                    leaf.extend(entries.iter().map(|it| it.1));
+                    node::encode(entries[0].0, 0, &leaf, &mut words);
+                    words[0] |= leaves.peek().map_or(0, |_| MORE_LEAVES);
+                    frames.put(words.drain(..))?;
+                }
             }
         }
         frames.put([END_OF_SPACE])?;

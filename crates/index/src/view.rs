@@ -7,7 +7,7 @@ use std::iter::successors;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
-use inforce_protocol::Position;
+use inforce_protocol::{Position, ServerScope};
 
 use crate::edge::{IdLimits, Key};
 use crate::layout::names::Hash;
@@ -103,6 +103,18 @@ impl Pinned {
         if is_freed { Err(WriteError::Freed) } else { written }
     }
 
+    /// The same for as much of it as is in `scope`, if there is one. The region must not be freed.
+    pub fn write_snapshot_for(
+        &self,
+        scope: Option<&ServerScope>,
+        out: impl Write,
+    ) -> Result<(), WriteError> {
+        match scope {
+            Some(scope) => snapshot::write_scoped(self.view().through(None), scope, out),
+            None => self.trimmed()?.write_snapshot(out),
+        }
+    }
+
     /// The same state, without the free ids at the end of each space. Each of those costs a region
     /// 10 bytes, so a state that was once too large for a cache might otherwise never fit again.
     pub fn trimmed(&self) -> Result<Self, WriteError> {
@@ -177,7 +189,7 @@ impl<'a> View<'a> {
     /// Asks for the memory that looking up these names will read. A few dozen at a time then wait
     /// for their cache misses together.
     pub fn prefetch_names<'n>(self, names: impl Iterator<Item = (Space, &'n str)>) {
-        self.prefetched(names.take(MAX_PREFETCH));
+        self.prefetch_into(names.take(MAX_PREFETCH), &mut ArrayVec::new());
     }
 
     /// The [id](Self::id) of each of these names, which wait for their cache misses together.
@@ -192,22 +204,27 @@ impl<'a> View<'a> {
             let (id, _) = intact(self.state.find_hashed(space, name, hash))?;
             (!self.hides(space, id)).then_some(id)
         };
-        self.prefetched(names).iter().map(id).collect()
+        let mut hashed = ArrayVec::new();
+        self.prefetch_into(names, &mut hashed);
+        hashed.iter().map(id).collect()
     }
 
-    fn prefetched<'n>(
+    /// Returning the list would copy all of its room, which costs more than looking up a few names.
+    fn prefetch_into<'n>(
         self,
         names: impl Iterator<Item = (Space, &'n str)>,
-    ) -> ArrayVec<(Space, &'n [u8], Hash), MAX_PREFETCH> {
+        hashed: &mut ArrayVec<(Space, &'n [u8], Hash), MAX_PREFETCH>,
+    ) {
         let region = self.state.region;
         let table = |space| intact(self.state.names(space));
         let names = names.map(|(space, name)| (space, name.as_bytes()));
-        let hashed =
-            ArrayVec::from_iter(names.map(|(space, it)| (space, it, Hash::of(region, it))));
+        hashed.extend(names.map(|(space, it)| (space, it, Hash::of(region, it))));
+        if hashed.len() <= 1 {
+            return;
+        }
         hashed.iter().for_each(|&(space, _, hash)| table(space).prefetch(region, hash));
         let hinted = |&(space, _, hash)| Some((space, table(space).first_hinted(hash)?));
         self.prefetch_ids(hashed.iter().filter_map(hinted));
-        hashed
     }
 
     /// The same, for reading the names or the edges of these ids.

@@ -14,12 +14,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use inforce_protocol::{Moment, Position};
+use smallvec::SmallVec;
 
 use self::catalog::{Catalog, LOOKAHEAD};
 use self::heap::Heap;
 use self::record::Rewriter;
 use self::tree::Levels;
-use crate::changes::Changes;
+use crate::changes::{Change, Changes};
 use crate::edge::IdLimits;
 use crate::layout::names::Hint;
 use crate::layout::tables::Extent;
@@ -42,11 +43,15 @@ const YOUNG_ONE_IN: usize = 16;
 /// a long pin holds up no batch, and garbage still goes faster than it comes.
 const FREED_AT_ONCE: usize = 4_096;
 
+/// Room for this many changes is kept from one batch to the next.
+const KEPT_WINDOW: usize = 128;
+
 /// What one batch made useless to readers at its position and later.
 #[derive(Default)]
 pub(crate) struct Garbage {
     position: Position,
-    extents: Vec<Extent>,
+    /// Those of a turn's few changes need no allocation.
+    extents: SmallVec<[Extent; 16]>,
     hints: Vec<(Space, Hint)>,
     words: usize,
     /// The words of the buckets that new hints had to pass, where those were unusually many.
@@ -77,6 +82,7 @@ pub(crate) struct Store {
     pub(crate) time_for_readers: Duration,
     /// Scratch space, kept so that a small batch need not allocate it.
     body: Vec<u64>,
+    window: Vec<Change>,
     levels: Levels,
 }
 
@@ -90,6 +96,7 @@ impl Store {
             retired: Arc::default(),
             time_for_readers: Duration::ZERO,
             body: Vec::new(),
+            window: Vec::new(),
             levels: Levels::default(),
         }
     }
@@ -119,8 +126,10 @@ impl Store {
         for catalog in &mut self.catalogs {
             let body = &mut self.body;
             let levels = &mut self.levels;
-            Rewriter { batch: &mut batch, catalog, changes, body, levels }.rewrite_space()?;
+            let rewriter = Rewriter { batch: &mut batch, catalog, changes, body, levels };
+            rewriter.rewrite_space(&mut self.window)?;
         }
+        self.window.shrink_to(KEPT_WINDOW);
         self.retired.fetch_add((garbage.words + garbage.crowded_words) as u64 * 8, Relaxed);
         if garbage.words > 0 {
             if !self.time_for_readers.is_zero() {

@@ -19,7 +19,7 @@ use crate::write::Store;
 use crate::{Gate, Pinned, Reader, View, WriteError, snapshot};
 
 /// A delta up to this size takes a millisecond or two.
-const QUICK_DELTA_BYTES: usize = 4 << 10;
+const QUICK_DELTA_BYTES: usize = 8 << 10;
 
 /// Writes a region that no other writer has written or ever will (C6).
 pub struct Writer {

@@ -4,6 +4,7 @@
 //! those that differ from the state reach the delta. A receipt runs the same batch on a pin, and ends
 //! it with [`Batch::preview`] instead of [`Batch::finish`].
 
+mod bindings;
 mod conditions;
 mod fresh;
 mod lookups;
@@ -197,7 +198,7 @@ impl<'a> Batch<'a> {
         self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         let mut kept = kept.into_iter().peekable();
-        self.steps.reserve(ops.len() * (1 + self.stores.bindings.len()));
+        self.steps.reserve(ops.len() * (1 + self.stores.copies.len()));
         let mut turns = ops.iter().enumerate();
         // No change in a batch alters which stores and labels there are.
         let stores = self.stores.clone();
@@ -297,6 +298,7 @@ impl<'a> Batch<'a> {
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }
             | Op::BindGroups { .. }
+            | Op::Bind { .. }
             | Op::Supply { .. }
             | Op::RollBackModel { .. }
             | Op::RetireModel { .. } => {
@@ -401,7 +403,8 @@ impl<'a> Batch<'a> {
     /// emptying the subject spares it.
     fn lock_of(&self, subject: Id) -> Option<Edge> {
         let fresh = || self.fresh.id(Space::Subject, DEACTIVATED);
-        let group = self.view.id(Space::Subject, DEACTIVATED).or_else(fresh)?;
+        let staged = || self.view.hidden_id(Space::Subject, DEACTIVATED);
+        let group = self.view.id(Space::Subject, DEACTIVATED).or_else(fresh).or_else(staged)?;
         Some(Edge::link(Relation::Groups, subject, group))
     }
 
@@ -410,7 +413,8 @@ impl<'a> Batch<'a> {
         let includes = |action| Edge::link(Relation::Roles, action, role);
         let mut included = self.take_given(Owner::Role(role));
         if self.first_emptying(Owner::Role(role)) {
-            included.extend(self.view.edges(Relation::Actions, role).map(|it| includes(it.to)));
+            let actions = self.view.ignoring_removals().edges(Relation::Actions, role);
+            included.extend(actions.map(|it| includes(it.to)));
         }
         included.into_iter().for_each(|edge| self.remove(edge));
         for action in actions {

@@ -169,8 +169,9 @@ impl Ledger {
         let view = self.index.view();
         let folded = fold_subject(name);
         let hash = self.case_index.hash(&folded);
+        // G2: a plan must have read the folded name, since any new spelling touches that.
         let plain =
-            (folded != name && self.knows_subject(&folded)).then(|| Name::new(&*folded).ok());
+            (self.knows_subject(&folded) && folded != name).then(|| Name::new(&*folded).ok());
         let entries = self.case_index.entries.onward((hash, Id(0))).map(|(entry, ())| entry);
         let ids = entries.take_while(move |it| it.0 == hash).map(|(_, id)| id);
         let ids = ids.filter(move |&id| !view.hides(Space::Subject, id));

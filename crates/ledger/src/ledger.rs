@@ -161,6 +161,7 @@ impl Ledger {
             let mut index = new_region()?;
             index.load(&mut from, position)?;
             stores.recall_supplied(index.view());
+            stores.recall_bindings(index.view());
             let loaded = index.pin();
             let folding = scope.spawn(move || CaseIndex::of(loaded.view()));
             let mut reverse = Reverse::load(from)?;

@@ -36,6 +36,7 @@ mod request;
 mod reverse;
 mod roles;
 mod safeguards;
+mod scoping;
 mod search_cache;
 mod size;
 mod snapshot;
@@ -62,11 +63,14 @@ pub use receipt::Baseline;
 pub use request::{BadRequest, Heading, Op, Precondition, Request, Triple, TupleKey};
 pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;
-pub use stage::{Ending, Findings, Piece, Plan, Watch};
+pub use stage::{
+    EarlierStores, Ending, Findings, Piece, Plan, ReadSet, ReadSetPart, Reading, Topic, Touched,
+    Watch,
+};
 pub use stores::{
-    ListError, Lister, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS,
-    MAX_LISTED, MAX_MODELS, MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds,
-    UserKind, condition_bytes, type_check,
+    ListError, Lister, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS, MAX_LISTED, MAX_MODELS,
+    MAX_STORES, Model, Selection, Store, StoredTuple, TupleCursor, UserIds, UserKind,
+    condition_bytes, type_check,
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use inforce_index::{Edge, Id, Relation, Space, View};
+pub(crate) use inforce_index::mentioned_by;
+use inforce_index::{Id, Space, View};
 
 use crate::counts::Counts;
 use crate::name_set::NameSet;
@@ -151,32 +152,6 @@ impl Names {
     fn ids(&mut self, space: Space) -> &mut Ids {
         &mut self.0[space as usize]
     }
-}
-
-/// The names that an edge keeps in use.
-pub(crate) fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
-    use Space::{Action, Resource, Subject};
-    let spaces: &[Space] = match edge.relation {
-        Relation::Grants => &[Subject, Resource, Action],
-        Relation::Holders => &[Resource, Subject, Action],
-        Relation::Suspended | Relation::Departures => &[Subject],
-        Relation::Groups | Relation::Members => &[Subject, Subject],
-        Relation::Roles | Relation::Actions => &[Action, Action],
-        Relation::Parents | Relation::Children => &[Resource, Resource],
-        Relation::Objects
-        | Relation::Usersets
-        | Relation::Links
-        | Relation::Nestings
-        | Relation::Users
-        | Relation::Shares
-        | Relation::Tombstones => &[Subject, Action, Subject],
-        Relation::Plan => &[Action],
-        Relation::Clock | Relation::Departing | Relation::Traits | Relation::Committed => &[],
-        Relation::Text => &[Action, Action],
-    };
-    // The target of a text's edge is only a number.
-    let second = if edge.relation == Relation::Text { edge.action } else { edge.to };
-    spaces.iter().copied().zip([edge.from, second, edge.action])
 }
 
 #[cfg(test)]

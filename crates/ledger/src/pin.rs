@@ -79,7 +79,7 @@ impl Pin {
 
     /// Writes only what a cache needs, for [`Writer::load`](inforce_index::Writer::load).
     pub fn write_cache_snapshot(&self, to: impl Write) -> io::Result<()> {
-        self.index.trimmed().and_then(|index| index.write_snapshot(to)).map_err(io_error)
+        self.write_snapshot_for(None, to)
     }
 
     /// Calls `visit` with the subject, action and resource of every grant, subject by subject.

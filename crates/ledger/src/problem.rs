@@ -1,12 +1,9 @@
 //! Tells an administrator why the ledger did not apply a request, and what to do instead.
 
 use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind};
-use inforce_model::Plan;
+use inforce_model::{ALL_GROUPS, Plan};
 
-use crate::{
-    Hazard, MAX_BOUND_STORES, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey,
-    fold_subject,
-};
+use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey, fold_subject};
 
 impl Outcome {
     /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
@@ -123,12 +120,13 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::AmbiguousStore, _) => {
             (Conflict, "several stores have that name; use an id, or delete the others")
         }
-        (Hazard::HasTuples, _) => {
-            (Conflict, "that relation has tuples of its own; delete them, or bind another")
-        }
+        (Hazard::HasTuples, _) => (
+            Conflict,
+            "that relation has tuples of its own; delete them, unbind it, or bind another",
+        ),
         (Hazard::Bound, _) => return (Conflict, of_bound_tuple(op)),
-        (Hazard::Copying, Some(Op::BindGroups { .. })) => {
-            (Unavailable, "the store's memberships are being copied or removed; send it again")
+        (Hazard::Copying, Some(Op::BindGroups { .. } | Op::Bind { .. })) => {
+            (Unavailable, "the memberships are being copied or removed; send it again")
         }
         (Hazard::Copying, Some(Op::Join { .. })) => {
             (Unavailable, "memberships are being copied to a store; send it again, or in parts")
@@ -151,13 +149,13 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
         (Hazard::Copying, _) => {
             (Unavailable, "tuples that this model reads are being indexed or copied; send it again")
         }
-        (Hazard::CannotBind, _) => {
-            let needs = "the newest model's type `group` must have that relation, and admit `user` in it; the store must be bound to no other";
-            return (
-                Conflict,
-                format!("{needs}; and at most {MAX_BOUND_STORES} stores may be bound"),
-            );
+        (Hazard::CannotBind, Some(Op::Bind { prefix, .. })) if !prefix.starts_with(ALL_GROUPS) => {
+            (Conflict, "the prefix of the groups must start with `group/`")
         }
+        (Hazard::CannotBind, _) => (
+            Conflict,
+            "the newest model's type `group` must have that relation, and admit `user` in it; and the store must be bound to no other",
+        ),
         (Hazard::Full, _) => {
             return (
                 Conflict,

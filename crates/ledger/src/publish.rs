@@ -43,6 +43,7 @@ impl Ledger {
             }
             (!is_unused).then_some((space, id, Some(name)))
         }));
+        delta.find_emptied_sets(self.index.bare_view());
         self.write(&delta)?;
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };
@@ -96,7 +97,7 @@ impl Ledger {
         {
             let name = self.index.bare_view().name(space, id).expect("a hidden name is stored");
             stage.hidden_bytes -= bytes_of_name(name.len());
-            self.watches.tell(|| [Touch::name(space, &name)]);
+            self.watches.tell(|| Touch::name(space, &name));
         }
     }
 
@@ -105,10 +106,11 @@ impl Ledger {
         if !delta.is_empty() {
             let view = self.index.bare_view();
             self.watches.tell(|| {
-                delta.names().filter_map(|(space, id, name)| match name {
+                let touches = delta.names().filter_map(|(space, id, name)| match name {
                     Some(name) => Some(Touch::name(space, name)),
                     None => Some(Touch::name(space, &view.name(space, id)?)),
-                })
+                });
+                touches.flatten()
             });
             self.name_bytes = name_bytes_after(self.name_bytes, view, delta);
             self.case_index.follow(view, delta);

@@ -17,7 +17,9 @@ pub(crate) fn prefetched<T>(
 ) -> impl Iterator<Item = T> {
     let strides = std::iter::from_fn(move || {
         let stride: Vec<_> = items.by_ref().take(STRIDE).collect();
-        view.prefetch_ids(stride.iter().map(&record));
+        if stride.len() > 1 {
+            view.prefetch_ids(stride.iter().map(&record));
+        }
         (!stride.is_empty()).then_some(stride)
     });
     strides.flatten()

@@ -7,7 +7,7 @@ use std::io::BufWriter;
 
 use inforce_api::{Change, MAX_CHANGES, Must, Name, OldCondition, WriteRequest, unix_ms};
 use inforce_index::Space;
-use inforce_model::{Malformed, Object, SubjectName, Tuple, User, WILDCARD};
+use inforce_model::{ALL_GROUPS, Malformed, Object, SubjectName, Tuple, User, WILDCARD};
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -168,6 +168,7 @@ pub enum Op<'a> {
         tuple: TupleKey<'a>,
         strict: bool,
     },
+    /// Unbinds the store. Only release 0.1 gave a `relation`, and so bound it to a copy of its own.
     BindGroups {
         store: &'a str,
         relation: Option<&'a str>,
@@ -180,6 +181,11 @@ pub enum Op<'a> {
     RollBackModel {
         store: &'a str,
         model: &'a str,
+    },
+    Bind {
+        store: &'a str,
+        relation: &'a str,
+        prefix: &'a str,
     },
 }
 
@@ -241,10 +247,12 @@ impl<'a> Request<'a> {
     /// not alter what the request does. The hash is cryptographic, or whoever can choose a name in
     /// one request could have another taken for its retry.
     pub fn fingerprint(&self) -> u64 {
-        let hasher = BufWriter::with_capacity(HASHED_AT_ONCE, blake3::Hasher::new());
-        let hasher = postcard::to_io(&(&self.preconditions, &self.changes), hasher).ok();
+        let mut hasher = blake3::Hasher::new();
+        let room = HASHED_AT_ONCE.min(128 * self.changes.len());
+        let buffered = BufWriter::with_capacity(room, &mut hasher);
+        let buffered = postcard::to_io(&(&self.preconditions, &self.changes), buffered).ok();
         let hash =
-            hasher.and_then(|it| it.into_inner().ok()).expect("a hasher takes all").finalize();
+            buffered.and_then(|it| it.into_inner().ok()).expect("a hasher takes all").finalize();
         u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 }
@@ -282,6 +290,7 @@ impl<'a> Op<'a> {
                 | Self::WriteModel { .. }
                 | Self::RetireModel { .. }
                 | Self::BindGroups { .. }
+                | Self::Bind { .. }
                 | Self::Supply { .. }
                 | Self::RollBackModel { .. }
         )
@@ -295,6 +304,7 @@ impl<'a> Op<'a> {
             | Self::RetireModel { store, .. }
             | Self::Supply { store, .. }
             | Self::RollBackModel { store, .. }
+            | Self::Bind { store, .. }
             | Self::BindGroups { store, .. } => Some(store),
             _ => self.tuple().map(|tuple| tuple.store),
         }
@@ -372,8 +382,11 @@ impl<'a> From<&'a Change> for Op<'a> {
             &Change::CreateStore { ref name, ref id, allow_same_name } => {
                 Self::CreateStore { name, id: id.as_deref(), allow_same_name }
             }
-            Change::BindGroups { store, relation } => {
-                Self::BindGroups { store, relation: relation.as_deref() }
+            Change::BindGroups { store, relation: Some(relation), groups } => {
+                Self::Bind { store, relation, prefix: groups.as_deref().unwrap_or(ALL_GROUPS) }
+            }
+            Change::BindGroups { store, relation: None, .. } => {
+                Self::BindGroups { store, relation: None }
             }
             Change::Supply { store, relation } => {
                 Self::Supply { store, relation, is_supplied: true }

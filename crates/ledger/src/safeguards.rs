@@ -72,9 +72,9 @@ impl Ledger {
     /// The first `leave`, or the unbinding, that deletes a bound tuple through which a block may reach its user.
     fn first_unblocking(&self, ops: &[Op<'_>], steps: &mut usize) -> Option<usize> {
         if let [Op::BindGroups { store, relation: None }] = *ops {
-            let labels = self.stores.bindings.get(&self.stores.find(store)?.id)?.labels;
-            let blocks = |id| self.stores.labels[&id].can_deny && self.names.has_tuples(Id(id));
-            return labels.into_iter().any(blocks).then_some(0);
+            let store = self.stores.find(store)?;
+            let blocks = |id| self.stores.label_in(store, id).can_deny && self.names.has_tuples(id);
+            return self.stores.copy_of(store)?.labels.map(Id).into_iter().any(blocks).then_some(0);
         }
         if let [Op::Supply { store, relation, is_supplied: false }] = *ops {
             let labels = self.stores.labels_of(self.stores.find(store)?, relation);
@@ -101,7 +101,7 @@ impl Ledger {
         })
     }
 
-    /// Whether, in the store of `label`, a tuple that can deny names the members of `group` or of a
+    /// Whether, in a store of `label`, a tuple that can deny names the members of `group` or of a
     /// group above it. Those that have been `seen` in a store carry none. It says so too if it runs out
     /// of `steps`.
     fn carries_block<'a>(
@@ -112,7 +112,10 @@ impl Ledger {
         seen: &mut HashSet<(&'a str, Id)>,
         steps: &mut usize,
     ) -> bool {
-        let store = self.stores.labels[&label.0].store.as_str();
+        let own = &self.stores.labels[&label.0];
+        let store = own.store.as_str();
+        let is_reader =
+            |it: &str| it == store || (own.is_shared() && self.stores.sharers.contains(it));
         let mut unvisited = vec![group];
         while let Some(group) = unvisited.pop() {
             if !seen.insert((store, group)) {
@@ -124,7 +127,7 @@ impl Ledger {
                     return true;
                 }
                 let label = &self.stores.labels[&tuple.to.0];
-                if label.can_deny && label.store == store {
+                if label.can_deny && is_reader(&label.store) {
                     if !self.stores.is_bound(tuple.to) {
                         return true;
                     }

@@ -71,6 +71,8 @@ impl Op<'_> {
                 let terms = condition.map_or(0, |(name, context)| 2 * cost(&[name, context]));
                 cost(&[tuple.user, tuple.object]) + terms
             }
+            // Only compiling would tell. Whatever more it takes is charged afterwards.
+            Op::WriteModel { definition, .. } => definition.len() as u64,
             _ => 0,
         };
         fact + self.expiry_bytes()
@@ -182,6 +184,7 @@ impl Ledger {
             | Op::WriteTuple { .. }
             | Op::CreateStore { .. }
             | Op::WriteModel { .. }
+            | Op::Bind { .. }
             | Op::BindGroups { .. } => Growth::Ordinary,
         }
     }

@@ -10,6 +10,7 @@
 
 mod piece;
 mod plan;
+mod read_set;
 mod watch;
 
 use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Relation, Space};
@@ -20,7 +21,8 @@ use self::piece::Content;
 pub use self::piece::{Ending, Piece};
 pub(crate) use self::piece::{Staged, StoredEdge};
 pub use self::plan::{Findings, Plan};
-pub use self::watch::Watch;
+pub use self::read_set::{ReadSet, ReadSetPart, Reading, Topic};
+pub use self::watch::{EarlierStores, Touched, Watch};
 pub(crate) use self::watch::{Touch, Watches};
 use crate::batch::{Batch, Presence};
 use crate::expiries::Expiries;
@@ -209,15 +211,17 @@ impl Ledger {
     }
 
     /// Judges the request's key and preconditions (G4), and then commits the open stage or aborts it.
-    /// `before` sees the state just before a commit.
+    /// `before` sees the state just before a commit. What expires by `unix_ms` is removed instead.
     pub fn commit_stage(
         &mut self,
         position: Position,
+        unix_ms: u64,
         heading: &Heading<'_>,
         ending: &Ending,
         before: impl FnOnce(&Self),
     ) -> Result<(Outcome, Delta), Error> {
         assert!(self.has_open_stage(), "a commit needs an open stage");
+        assert!(!ending.is_outdated(unix_ms), "a commit would add what has expired");
         self.pass(position);
         let outcome = self.judge(heading, FirstOutcome::Applied);
         if outcome != Outcome::Applied {
@@ -226,10 +230,14 @@ impl Ledger {
         }
         before(self);
         let earlier = self.index.pin();
+        let (last_steps, lapsed) = ending.steps_at(unix_ms);
+        let mut delta = self.stage_steps(&lapsed);
         let mut batch = Batch::new(earlier.view(), &mut self.names, &mut self.stores);
         batch.resume(ending, || self.reverse.pin());
-        let mut finished = batch.finish_with(&ending.steps());
-        finished.delta.set_edge(Edge::COMMITTED, true);
+        let mut finished = batch.finish_with(&last_steps);
+        delta.merge(finished.delta);
+        delta.set_edge(Edge::COMMITTED, true);
+        finished.delta = delta;
 
         let stage = self.stage.as_mut().expect("it is open");
         stage.phase = Phase::Committed;

@@ -4,12 +4,14 @@
 //! that admit it, for as long as it has tuples. These types are part of a snapshot's format.
 
 mod binding;
+mod confinement;
 mod cursor;
 mod diff;
 mod export;
 mod judge;
 mod known_labels;
 mod lists;
+mod memberships;
 mod pages;
 mod passes;
 pub(crate) mod proof;
@@ -30,13 +32,14 @@ use inforce_model::{Plan, SubjectName, Tuple};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::binding::{Binding, Piece};
-pub use self::binding::{MAX_BOUND_STORES, MAX_COPIED_AHEAD};
+pub(crate) use self::binding::{Binding, exchanged};
 pub use self::cursor::TupleCursor;
 pub use self::judge::type_check;
 pub(crate) use self::known_labels::KnownLabels;
 pub(crate) use self::lists::walk;
 pub use self::lists::{ListError, Lister, MAX_LISTED, UserIds, UserKind};
+pub use self::memberships::MAX_COPIED_AHEAD;
+pub(crate) use self::memberships::{MembershipCopy, Piece};
 pub use self::pages::Selection;
 use self::passes::Passes;
 use self::remains::Remains;
@@ -78,12 +81,18 @@ pub(crate) struct Stores {
     pub(crate) passes: Passes,
     pub(crate) remains: Remains,
     pub(crate) models_written: u64,
-    /// By the id of their stores.
-    pub(crate) bindings: OrdMap<String, Binding>,
+    /// The shared one under [`plan::DIRECTORY`], and any other under the id of its store.
+    pub(crate) copies: OrdMap<String, MembershipCopy>,
+    /// The ids of the stores that have a [`Binding`].
+    #[serde(skip)]
+    pub(crate) sharers: OrdSet<String>,
+    /// These are only [an owner's stores](confinement).
+    #[serde(skip)]
+    pub(crate) is_confined: bool,
 }
 
 /// A family of tuples, and the models that they are read by.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Store {
     pub(crate) id: String,
     pub(crate) name: String,
@@ -93,6 +102,8 @@ pub struct Store {
     /// Those that answer, the newest first.
     pub(crate) models: Vec<Arc<Model>>,
     pub(crate) labels: OrdSet<u32>,
+    #[serde(skip)]
+    pub(crate) binding: Option<Binding>,
 }
 
 /// A model that answers.
@@ -230,7 +241,13 @@ impl Stores {
             action: String::new(),
             to: relation,
         });
-        names.chain(models).chain(conditional).chain(supplied).collect()
+        let binding = store.binding.as_ref().map(|it| Fact {
+            kind: FactKind::Binding,
+            from: id.clone(),
+            action: it.relation.clone(),
+            to: it.prefix.clone(),
+        });
+        names.chain(models).chain(conditional).chain(supplied).chain(binding).collect()
     }
 
     /// Whether there is nothing to keep, as in every cluster that has only grants.
@@ -283,6 +300,21 @@ impl Stores {
     }
 }
 
+/// No model is ever changed.
+impl PartialEq for Model {
+    fn eq(&self, other: &Self) -> bool {
+        self.nth == other.nth
+    }
+}
+
+/// It leaves out what follows from the other labels, which a restart works out again.
+impl PartialEq for Label {
+    fn eq(&self, other: &Self) -> bool {
+        let stored = |it: &Self| (postcard::to_stdvec(it).ok(), it.is_supplied);
+        stored(self) == stored(other)
+    }
+}
+
 impl Label {
     /// Whether writing one of its tuples is a lock-out. Joining a team that could be blocked is not.
     pub(crate) fn is_block(&self) -> bool {
@@ -326,9 +358,10 @@ impl Store {
         self.models.iter().find(|model| id.is_none_or(|id| model.id == id)).map(Arc::as_ref)
     }
 
-    /// The id of a label, which is named as [`Tuple::label`] does.
+    /// The id under which a label's tuples are stored. It is named as [`Tuple::label`] does.
     pub(crate) fn label(&self, view: View<'_>, label: &str) -> Option<Id> {
-        view.id(Space::Action, &plan::label_name(&self.id, label))
+        let own = view.id(Space::Action, &plan::label_name(&self.id, label))?;
+        Some(Id(self.stored_label(own.0)))
     }
 }
 

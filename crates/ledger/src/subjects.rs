@@ -65,7 +65,7 @@ impl Ledger {
 
     /// Whether any store follows the directory's memberships.
     pub fn has_bound_stores(&self) -> bool {
-        !self.stores.bindings.is_empty()
+        !self.stores.copies.is_empty()
     }
 
     /// The id of the store that answers to this id or name.

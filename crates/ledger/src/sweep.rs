@@ -4,12 +4,13 @@
 //! that a new model starts to follow, fills and empties bound relations, and erases retired models.
 //! Before all that, it clears away a [stage](crate::stage) that is over.
 
+use inforce_index::relate::plan::DIRECTORY;
 use inforce_index::{Delta, Id, View};
 use inforce_model::Plan;
 use inforce_protocol::Position;
 
 use crate::batch::Batch;
-use crate::stores::{Binding, Mirror, Piece, Stores};
+use crate::stores::{MembershipCopy, Mirror, Piece, Stores};
 use crate::{Error, Ledger, Op};
 
 /// An entry erases no further plan once it has erased this many edges.
@@ -25,10 +26,10 @@ impl Ledger {
 
     /// Whether it has any besides reclaiming what has ended.
     pub fn needs_sweep_of_stores(&self) -> bool {
-        let Stores { passes, bindings, .. } = &self.stores;
+        let Stores { passes, copies, .. } = &self.stores;
         passes.has_labels()
             || !passes.retired.is_empty()
-            || bindings.values().any(Binding::needs_sweep)
+            || copies.values().any(MembershipCopy::needs_sweep)
     }
 
     /// Does the next piece of that work. Only that for a binding changes an answer.
@@ -45,20 +46,25 @@ impl Ledger {
             batch.reclaim(&self.expiries, || self.reverse.pin());
         } else if batch.stores.passes.has_labels() {
             batch.sweep_tuples(view);
-        } else if !batch.sweep_binding(view) {
+        } else if !batch.sweep_memberships(view) {
             batch.erase_retired();
         }
         let finished = batch.finish();
         self.publish(finished)
     }
 
-    /// Starts the copy that a model has been told to wait for.
+    /// Starts the copy that a model or a binding has been told to wait for.
     pub(crate) fn start_copying(&mut self, changes: &[Op<'_>]) {
-        let [Op::WriteModel { store, definition, .. }] = *changes else { return };
-        let (Some(store), Ok(plan)) = (self.stores.find(store), Plan::compile(definition)) else {
-            return;
+        let [op] = changes else { return };
+        let Some(store) = op.store().and_then(|it| self.stores.find(it)) else { return };
+        let unmirrored = match *op {
+            Op::WriteModel { definition, .. } => {
+                Plan::compile(definition).map_or(Vec::new(), |it| self.unmirrored(store, &it))
+            }
+            Op::Bind { relation, .. } => Vec::from_iter(self.unmirrored_members(store, relation)),
+            _ => return,
         };
-        for Id(id) in self.unmirrored(store, &plan) {
+        for Id(id) in unmirrored {
             let label = &mut self.stores.labels[&id];
             if label.mirror == Mirror::None {
                 label.mirror = Mirror::Partial;
@@ -83,16 +89,17 @@ impl Batch<'_> {
         }
     }
 
-    /// Copies or removes the next tuples of a binding, and says whether one needed that.
-    fn sweep_binding(&mut self, view: View<'_>) -> bool {
-        let unsettled = self.stores.bindings.iter().find(|it| it.1.needs_sweep());
-        let Some(store) = unsettled.map(|it| it.0.clone()) else { return false };
-        let binding = &mut self.stores.bindings[&store];
-        let is_ending = binding.is_ending();
-        let can_deny = self.stores.labels[&binding.labels[0]].can_deny;
-        let Piece { moved, buried } = binding.advance(view, can_deny);
-        if binding.is_over() {
-            self.stores.bindings.remove(&store);
+    /// Fills or empties the next piece of a copy of the memberships, and says whether one needed that.
+    fn sweep_memberships(&mut self, view: View<'_>) -> bool {
+        let unsettled = self.stores.copies.iter().find(|it| it.1.needs_sweep());
+        let Some(key) = unsettled.map(|it| it.0.clone()) else { return false };
+        let copy = &mut self.stores.copies[&key];
+        let is_ending = copy.is_ending();
+        let labels = copy.labels;
+        let Piece { moved, buried } = copy.advance(view, self.stores.labels[&labels[0]].can_deny);
+        if copy.is_over() {
+            self.stores.copies.remove(&key);
+            labels.into_iter().filter(|_| key == DIRECTORY).for_each(|it| self.drop_label(it));
         }
         let step = if is_ending { Self::remove } else { Self::add };
         moved.into_iter().for_each(|tuple| step(self, tuple));

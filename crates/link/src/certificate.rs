@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use inforce_protocol::{CacheName, CertificateId, Position};
+use inforce_protocol::{Applicant, CacheName, CertificateId, Member, Position};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use webpki::EndEntityCert;
 
-use crate::Identity;
+use crate::{Identity, LinkError};
 
 /// What matters of a member's certificate.
 #[derive(Clone, Debug)]
@@ -21,7 +21,17 @@ pub struct Certificate {
     pub generation: Option<Generation>,
     /// For an enrolment token, the position of the entry that issued it.
     pub issued_at: Option<Position>,
+    /// Whether it has the [`SCOPED_NAME`].
+    pub is_scoped: bool,
+    /// Whether it has the name [`MAY_HOLD`].
+    pub may_hold: bool,
 }
+
+/// A DNS name beside the identity, which says that its holder has been given a scope (O3).
+pub const SCOPED_NAME: &str = "is.scoped.cache.inforce";
+
+/// The DNS name that lets a server have holds. It stands beside the identity.
+pub const MAY_HOLD: &str = "holds.permitted.cache.inforce";
 
 /// Follows that position, in a DNS name that stands beside the identity.
 pub(crate) const ISSUED_AT_SUFFIX: &str = ".issued.cache.inforce";
@@ -42,7 +52,20 @@ impl Certificate {
         };
         let position = |name: &str| name.strip_suffix(ISSUED_AT_SUFFIX)?.parse().ok().map(Position);
         let issued_at = leaf.valid_dns_names().find_map(position);
-        Some(Self { id, holder, generation, issued_at })
+        let is_scoped = leaf.valid_dns_names().any(|name| name == SCOPED_NAME);
+        let may_hold = leaf.valid_dns_names().any(|name| name == MAY_HOLD);
+        Some(Self { id, holder, generation, issued_at, is_scoped, may_hold })
+    }
+
+    /// Its holder, as somebody who asks for the state. No other role may open a link for that.
+    pub fn applicant(&self) -> Result<Applicant, LinkError> {
+        let member = match self.holder {
+            Identity::Cache(name) => Member::Server(name),
+            Identity::Relay { name, .. } => Member::Relay(name),
+            Identity::Node(_) => Member::Node,
+            _ => return Err(LinkError::Uncovered),
+        };
+        Ok(Applicant { member, is_scoped: self.is_scoped })
     }
 
     /// The server that it is for. One that the authority issued itself is of the first generation.

@@ -8,11 +8,13 @@ mod signature;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::Duration;
 
 use inforce_protocol::{CertificateId, Version};
 use parking_lot::{Mutex, RwLock};
+use rustix::time::{ClockId, clock_gettime};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{ClientConfig, CommonState, ServerConfig};
 use tokio_util::sync::CancellationToken;
@@ -92,6 +94,11 @@ impl Credentials {
         self.current().certificate.clone()
     }
 
+    /// Whether that lets this server have holds.
+    pub fn may_hold(&self) -> bool {
+        Certificate::of(&self.certificate()).is_some_and(|it| it.may_hold)
+    }
+
     /// Signs `hash` with the key that it would use now.
     pub fn sign(&self, hash: &[u8; 32]) -> io::Result<Signature> {
         Signature::make(&self.current().key, signature::CONTEXT, hash)
@@ -100,6 +107,7 @@ impl Credentials {
     /// Ends every link to the holders of these certificates, and makes no more.
     pub fn revoke(&self, certificates: &[CertificateId]) {
         self.0.peers.lock().revoke(certificates);
+        RULINGS.fetch_add(1, SeqCst);
     }
 
     /// Whether the log or a revocation list has revoked the certificate.
@@ -122,6 +130,7 @@ impl Credentials {
     pub fn upgrade(&self, cluster_version: Version) {
         let mut known = self.0.cluster_version.write();
         *known = cluster_version.max(*known);
+        RULINGS.fetch_add(1, SeqCst);
     }
 
     /// Notes the time that the nodes agree on. It tells a member whose own clock is before the start
@@ -175,7 +184,13 @@ impl Credentials {
         let (_, version) = agreed.ok_or(LinkError::WireVersion)?;
         let peer =
             self.0.peers.lock().admit(tls.peer_certificates().unwrap_or_default(), version)?;
-        Ok(Admission { credentials: self.clone(), peer, confirmed: Instant::now(), _slot: None })
+        Ok(Admission {
+            credentials: self.clone(),
+            peer,
+            refreshed: monotonic(),
+            rulings: 0,
+            _slot: None,
+        })
     }
 
     /// Takes up changed files, and so ends the links that a new revocation list names.
@@ -196,13 +211,24 @@ impl Credentials {
     }
 }
 
+/// Counts this process's revocations and upgrades. While it stands still, a link knows that it is still
+/// admitted without a look at three locks, each in memory that a turn would find cold.
+static RULINGS: AtomicU64 = AtomicU64::new(1);
+
+/// Unlike `Instant`, this takes no detour through the C library.
+fn monotonic() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+}
+
 /// A peer's permission to use a link, which ends when its certificate is revoked, or the cluster
 /// leaves the link's version behind.
 #[derive(Clone, Debug)]
 pub(crate) struct Admission {
     credentials: Credentials,
     peer: Arc<Peer>,
-    confirmed: Instant,
+    refreshed: Duration,
+    /// The [`RULINGS`] that it has been held to.
+    rulings: u64,
     _slot: Option<Arc<Slot>>,
 }
 
@@ -226,14 +252,22 @@ impl Admission {
 
     /// Links live for months, so checking only at the handshake would revoke nothing.
     pub(crate) fn confirm(&mut self) -> Result<(), LinkError> {
-        if self.confirmed.elapsed() >= RECHECK_INTERVAL {
+        if monotonic() >= self.refreshed + RECHECK_INTERVAL {
             self.credentials.refresh();
-            self.confirmed = Instant::now();
+            self.refreshed = monotonic();
+        }
+        let rulings = RULINGS.load(SeqCst);
+        if rulings == self.rulings {
+            return Ok(());
         }
         if self.peer.version < self.credentials.cluster_version() {
             return Err(LinkError::WireVersion);
         }
-        if self.peer.revoked.is_cancelled() { Err(LinkError::Revoked) } else { Ok(()) }
+        if self.peer.revoked.is_cancelled() {
+            return Err(LinkError::Revoked);
+        }
+        self.rulings = rulings;
+        Ok(())
     }
 
     /// Cancelled once the peer's certificate is revoked, for a link that is waiting.

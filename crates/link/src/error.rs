@@ -42,6 +42,9 @@ pub enum LinkError {
     /// The certificate of one of the two ends is on the other's revocation list.
     #[error("the certificate of one end has been revoked")]
     Revoked,
+    /// The peer is to hold more than this member does, or has a scope that this one has not heard of.
+    #[error("the peer's scope is not known to be within this member's")]
+    Uncovered,
     /// The listener holds as much as it will, of this member or of all.
     #[error(
         "over the limit on links or caches: see the node's --caches-per-server and its limit on \

@@ -35,7 +35,7 @@ pub use authority::{
     Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issued, Issuer, new_key,
 };
 pub use budget::FileBudget;
-pub use certificate::{Certificate, Generation};
+pub use certificate::{Certificate, Generation, MAY_HOLD, SCOPED_NAME};
 pub use credentials::{
     BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE,
     RevertDetector, Signature, Signers,

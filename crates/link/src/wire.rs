@@ -67,14 +67,9 @@ impl Wire {
         Ok(ciphertext.len())
     }
 
-    /// The next frame, if all of it has been read.
-    pub fn next_frame(&mut self) -> Result<Option<Frame>, LinkError> {
-        self.inbound.take_frame()
-    }
-
-    /// The same, decoded.
+    /// The next message, if all of it has been read.
     pub fn next_message<T: DeserializeOwned>(&mut self) -> Result<Option<T>, LinkError> {
-        self.next_frame()?.map(|frame| frame.decode()).transpose()
+        self.inbound.take_frame()?.map(|frame| frame.decode()).transpose()
     }
 
     /// Whether some of a further frame has been read.

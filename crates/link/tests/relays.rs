@@ -54,7 +54,8 @@ async fn a_nodes_issuer_can_make_no_relay() {
     let key = new_key().unwrap();
     let relay: Identity = RELAY.parse().unwrap();
     let issuer = Issuer::of(&node).unwrap();
-    let chain = issuer.sign(&relay, Generation::default(), &key, Authority::DEFAULT_LIFETIME);
+    let chain =
+        issuer.sign(&relay, Generation::default(), false, &key, Authority::DEFAULT_LIFETIME);
     let dir = world.0.path();
     std::fs::write(dir.join(CERT_FILE), chain.unwrap()).unwrap();
     std::fs::write(dir.join(KEY_FILE), key.serialize_pem()).unwrap();

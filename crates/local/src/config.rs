@@ -26,6 +26,8 @@ pub struct Config {
     pub spare_nodes: usize,
     /// Appended to each node's command line.
     pub node_args: Vec<String>,
+    /// A self-signed certificate in PEM, if those arguments have the nodes serve https with it.
+    pub http_certificate: Option<String>,
     /// The `--clock` of every member. Without it, they take that of any [`Process`](crate::Process).
     pub clock: Option<ClockSetting>,
     /// The `--longest-lease` of nodes and relays. Without it, that is the lease of [`server`](Self::server).
@@ -63,6 +65,7 @@ impl Config {
             nodes: 3,
             spare_nodes: 0,
             node_args: Vec::new(),
+            http_certificate: None,
             clock: None,
             longest_lease: None,
             router: None,

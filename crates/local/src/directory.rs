@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use inforce_files::{create_dir, lock_dir};
-use inforce_link::{Authority, CA_FILE, Identity};
+use inforce_link::{Authority, CA_FILE, Identity, MAY_HOLD};
 use serde::{Deserialize, Serialize};
 
 use crate::cleanup::Watchdog;
@@ -89,7 +89,8 @@ impl Directory {
     /// Issues credentials anew at every start, so that a resumed fleet's have not expired.
     pub(crate) fn tls(&self, name: &str, identity: &Identity) -> Result<PathBuf> {
         let tls = self.path.join("tls").join(name);
-        self.authority.issue(identity, Authority::DEFAULT_LIFETIME, &tls)?;
+        let names = Vec::from_iter(identity.server().map(|_| MAY_HOLD.to_owned()));
+        self.authority.issue_for_hosts(identity, &names, Authority::DEFAULT_LIFETIME, &tls)?;
         Ok(tls)
     }
 

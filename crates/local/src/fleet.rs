@@ -147,7 +147,9 @@ impl Fleet {
     /// A new client of every node, in the order of [`nodes`](Self::nodes).
     pub fn client(&self) -> Client {
         let urls = self.nodes.iter().map(|node| &node.url);
-        Client::new(urls, &self.token).expect("the fleet's own URLs and token are well formed")
+        let authority = self.config.http_certificate.as_ref().map(String::as_bytes);
+        Client::with_authority(urls, &self.token, authority)
+            .expect("the fleet's own URLs and token are well formed")
     }
 
     /// The bearer token of the HTTP API.
@@ -212,7 +214,9 @@ impl Fleet {
             .flag("--route", routes)
             .finish(&self.config.node_args);
         let process = Process::new(argv, directory.log(&name));
-        Ok(Node { name, address: address.clone(), url: url(http), tls, data, process })
+        let is_https = self.config.http_certificate.is_some();
+        let url = if is_https { format!("https://{http}") } else { url(http) };
+        Ok(Node { name, address: address.clone(), url, tls, data, process })
     }
 
     pub(crate) fn routes(&self, dialer: &str, nodes: &[NodeAddress]) -> Result<Vec<NodeAddress>> {

@@ -90,7 +90,10 @@ impl Fleet {
         };
         let mut check = Command::new(&self.config().binary);
         let check = check.args(["check", "a", "b", "c", "--cache"]).arg(&server.cache).output()?;
-        Ok(matches!(check.status.code(), Some(0 | 1)))
+        // A server without plain grants says so only once it is current.
+        let is_scoped = String::from_utf8_lossy(&check.stderr).contains("server's scope");
+        Ok(matches!(check.status.code(), Some(0 | 1))
+            || (check.status.code() == Some(2) && is_scoped))
     }
 
     fn status_client(&self) -> Client {

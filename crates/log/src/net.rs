@@ -3,6 +3,7 @@
 mod client;
 pub(crate) mod message;
 mod server;
+mod spares;
 #[cfg(test)]
 pub(crate) mod tests;
 mod transfer;
@@ -11,6 +12,7 @@ mod wire;
 pub(crate) use self::client::{CallError, RpcClient};
 pub(crate) use self::message::{BATCH_BYTES, Reply, Request};
 pub(crate) use self::server::serve;
+pub(crate) use self::spares::Spares;
 pub(crate) use self::transfer::fetch_snapshot;
 
 /// The most calls that may wait on one link, in either direction.

@@ -120,7 +120,9 @@ impl Phase {
 fn advice_on_absent(absent: &BTreeSet<NodeName>) -> String {
     let commands: Vec<_> = absent.iter().map(|it| format!("`inforce excuse {it}`")).collect();
     format!(
-        "Start {}: that loses nothing. Failing that, and if a majority remains, run {} with an \
+        "Start {}: that loses nothing. If one already runs, `inforce doctor` on this node says \
+         why it cannot be reached, as when it has another release. \
+         Failing that, and if a majority remains, run {} with an \
          operator's --tls and a --peer for each other node. The risk: if a remaining disk is \
          old or was emptied, acknowledged changes are lost, revocations included. If no majority \
          remains, the nodes need `inforce restore`.",

@@ -9,6 +9,7 @@ mod compiler;
 mod condition;
 pub mod filter;
 mod given;
+mod groups;
 mod known;
 mod step;
 mod syntax;
@@ -26,6 +27,7 @@ pub use given::{
     Context, ContextualTuple, Given, Links, MAX_CONTEXT_BYTES, MAX_CONTEXTUAL_TUPLES, MAX_LINKS,
     TupleCondition,
 };
+pub use groups::{ALL_GROUPS, DIRECTORY, is_hidden_group};
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD, spellings};
 pub use unanswerable::{ColumnFault, MAX_DEPTH, Unanswerable};

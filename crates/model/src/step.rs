@@ -48,6 +48,20 @@ impl Step {
         self
     }
 
+    /// The same step with another label, if it has one.
+    #[must_use]
+    pub fn relabelled(mut self, exchange: impl FnOnce(u32) -> u32) -> Self {
+        if let Self::Direct { label, .. }
+        | Self::Wildcard { label, .. }
+        | Self::Userset { label, .. }
+        | Self::Groups { label, .. }
+        | Self::From { label, .. } = &mut self
+        {
+            *label = exchange(*label);
+        }
+        self
+    }
+
     /// The label whose tuples it reads for a user of this `kind`, if it reads any.
     pub const fn label_for(self, user_kind: u32) -> Option<u32> {
         match self {

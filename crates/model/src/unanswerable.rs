@@ -48,12 +48,18 @@ pub enum Unanswerable {
         "the link `{0}` is misspelled, or names a wildcard or what the model would not admit, or there are over {MAX_LINKS} links"
     )]
     InvalidLink(Parameter),
+    #[error("this names a group outside the prefix to which the store is bound")]
+    HiddenGroup,
     #[error("the column `{0}` {1}")]
     InvalidColumn(Parameter, ColumnFault),
     #[error(
         "the filter needs over {MAX_IDS} ids or {MAX_READS} reads, and none is cut short; a column for the rows' parent would shorten it"
     )]
     FilterTooLarge,
+    #[error(
+        "the question is outside this server's scope: ask a server that holds it, or widen the scope with `inforce cert scope`"
+    )]
+    OutOfScope,
 }
 
 /// What is wrong with a column of a filter's question.
@@ -100,9 +106,11 @@ impl Unanswerable {
             Self::ConditionFailed => "condition_failed",
             Self::InvalidTuple => "invalid_tuple",
             Self::NoConditions => "no_conditions",
+            Self::HiddenGroup => "hidden_group",
             Self::MissingLink(_) => "missing_link",
             Self::InvalidLink(_) => "invalid_link",
             Self::InvalidColumn(..) => "invalid_column",
+            Self::OutOfScope => "out_of_scope",
         }
     }
 
@@ -140,9 +148,11 @@ impl Unanswerable {
             Self::ConditionFailed,
             Self::InvalidTuple,
             Self::NoConditions,
+            Self::HiddenGroup,
             Self::MissingLink(Parameter::new(parameter)),
             Self::InvalidLink(Parameter::new(parameter)),
             Self::InvalidColumn(Parameter::new(parameter), ColumnFault::Unknown),
+            Self::OutOfScope,
         ];
         all.into_iter().find(|it| it.code() == code)
     }

@@ -22,12 +22,15 @@ mod oidc;
 mod openfga;
 mod origin;
 mod overdue;
+mod owners;
 mod problems;
 mod questions;
 mod request_log;
 mod rights;
 mod roster;
 mod scim;
+mod server_scopes;
+mod service_accounts;
 mod status;
 mod stores;
 mod survey;
@@ -57,6 +60,7 @@ use self::lag::Lag;
 use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
+pub use self::service_accounts::{BadAccounts, ServiceAccounts};
 use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
@@ -220,7 +224,9 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(break_glass::review))
         .routes(routes!(certificates::revoke_certificate))
         .routes(routes!(certificates::issue_tokens))
+        .routes(routes!(service_accounts::issue_account_token))
         .routes(routes!(certificates::revoke_server))
+        .routes(routes!(server_scopes::set_scope))
         .routes(routes!(ceiling::set_ceiling))
         .merge(authzen::routes())
         .merge(openfga::routes())

@@ -148,6 +148,11 @@ impl StateReader {
         Ok(taken)
     }
 
+    /// Commits a barrier, and waits until this node has applied it. Unlike a read, this adds an entry.
+    pub(crate) async fn lengthen_log(&self) -> Result<(), WriteError> {
+        self.apply_through(self.log.barrier().await?).await
+    }
+
     /// Commits a barrier, waits until that is in force, and returns its position.
     pub(crate) async fn catch_up(&self) -> Result<Position, WriteError> {
         let barrier = self.log.barrier().await?;

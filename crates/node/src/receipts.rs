@@ -24,8 +24,13 @@ const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// Each waiting request pins the index, so at most 8,192 may wait however small they are.
 const LEAST_BYTES: usize = 32 << 10;
 
+/// The thread takes the node's raised priority back for a request of up to this size. A reply waits for
+/// a receipt that has been begun, however long a full machine keeps the thread from its core.
+const SHORT_BYTES: usize = 2 << 20;
+
 /// The memory for finished receipts: about 260,000 plain ones, or 8 minutes at 500 writes/s.
 const KEPT_BYTES: usize = 64 << 20;
+const LEAST_FOOTPRINT: usize = 256;
 
 /// The recent receipts, by position.
 pub(crate) struct Receipts {
@@ -73,9 +78,12 @@ impl Receipts {
         let receipts = Arc::new(Self { slots: Mutex::default(), backlog, plain, queue });
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
-            let _priority = UsualPriority::take();
+            let mut priority = Some(UsualPriority::take());
             for slot in waiting {
+                let bytes = slot.job.lock().as_ref().map(|job| job.request.len());
+                priority.take_if(|_| bytes.is_some_and(|it| it <= SHORT_BYTES));
                 let bytes = footprint(slot.finish());
+                priority.get_or_insert_with(UsualPriority::take);
                 Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
             }
         })?;
@@ -86,7 +94,11 @@ impl Receipts {
     pub(crate) async fn get(&self, position: Position) -> Option<Receipt> {
         let slot = {
             let slots = &self.slots.lock().by_position;
-            slots[slots.binary_search_by_key(&position, |it| it.0).ok()?].1.clone()
+            // Under load every position has one, and a search would miss the cache at each step.
+            let later = slots.back()?.0.0.checked_sub(position.0)?;
+            let guess = slots.len().checked_sub(1 + later as usize);
+            let search = || slots.binary_search_by_key(&position, |it| it.0).ok();
+            slots[guess.filter(|&it| slots[it].0 == position).or_else(search)?].1.clone()
         };
         match slot.receipt.get() {
             Some(receipt) => Some(receipt.clone()),
@@ -147,6 +159,11 @@ impl Receipts {
 }
 
 impl ReceiptSink for Receipts {
+    fn note_plain(&self, position: Position) {
+        self.keep(position, self.plain.clone());
+        self.make_room(LEAST_FOOTPRINT);
+    }
+
     /// A quick one is finished at once, which spares waking 2 other threads.
     fn begin(
         &self,
@@ -182,7 +199,7 @@ impl Slot {
             let request = Request::decode(&job.request).expect("the state machine has read it");
             let baseline = match job.before {
                 Before::Baseline(baseline) => *baseline,
-                Before::Fork(fork) => fork.baseline(&request.changes),
+                Before::Fork(fork) => fork.baseline(&request),
             };
             baseline.receipt(&request.changes, job.unix_ms)
         })
@@ -201,5 +218,8 @@ fn footprint(receipt: &Receipt) -> usize {
     let findings = still_allowed.iter().chain(still_denied).chain(&receipt.now_allowed);
     let missed = receipt.missed.iter().flat_map(serde_json::to_vec).map(|json| 4 * json.len());
     let missed: usize = missed.sum();
-    256 + 4 * indices + missed + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
+    LEAST_FOOTPRINT
+        + 4 * indices
+        + missed
+        + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
 }

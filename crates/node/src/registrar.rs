@@ -8,7 +8,7 @@ use inforce_api::{Administration, Name};
 use inforce_enrol::{MIN_INTERVAL, Reply, Request};
 use inforce_link::{BACKDATED, Certificate, Identity, Issuer};
 use inforce_log::WallClock;
-use inforce_protocol::{CacheName, Position};
+use inforce_protocol::{CacheName, Member, Position};
 use inforce_rights::{Act, Actor, Refusal};
 use parking_lot::Mutex;
 use rcgen::SubjectPublicKeyInfo;
@@ -47,10 +47,7 @@ impl Registrar {
         // First, so that no token is spent on a certificate that cannot be made.
         let key = SubjectPublicKeyInfo::from_der(&request.public_key).map_err(refused)?;
         let holder = Identity::Cache(server);
-        let issuer = Issuer::of(&self.writer.credentials);
-        let signed = issuer.and_then(|it| it.sign(&holder, generation, &key, self.lifetime));
-        let chain = signed.map_err(unavailable)?;
-
+        let issuer = Issuer::of(&self.writer.credentials).map_err(unavailable)?;
         if let (Identity::Enrolling(_), Some(issued_at)) = (&proof.holder, proof.issued_at) {
             let all = self.reader.read(|it| it.enrolments.clone()).await.map_err(unavailable)?;
             let expiry_ms = all.expiry_ms(&holder.to_string(), issued_at);
@@ -58,6 +55,13 @@ impl Registrar {
                 .admit_until(expiry_ms)
                 .map_err(|_| unavailable("this token may have expired"))?;
         }
+        // O3: after that read, this node knows of any scope that was set before the token.
+        let is_scoped =
+            proof.is_scoped || leases.membership().scopes.of(Member::Server(server)).is_some();
+        let issuer = if is_scoped { issuer.of_scoped_servers() } else { issuer };
+        let chain = issuer
+            .sign(&holder, generation, proof.may_hold, &key, self.lifetime)
+            .map_err(unavailable)?;
 
         let actor =
             Actor { name: Name::new(holder.to_string()).map_err(refused)?, ..Actor::root() };

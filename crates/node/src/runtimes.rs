@@ -15,7 +15,8 @@ pub(crate) struct Runtimes {
     /// Vouches, and what nodes tell each other. Every write waits for these, so they do not queue
     /// behind the relays' renewals.
     pub(crate) vouches: Handle,
-    /// The relays' requests and reports, and the leases of the node's own relay.
+    /// The relays' requests and reports, and the leases of the node's own relay. They all take the
+    /// grantor's lock, so a second thread would mostly be woken for nothing.
     pub(crate) leases: Handle,
     /// Ranges to relays, and to the node's own from other nodes.
     pub(crate) feeds: Handle,
@@ -30,7 +31,7 @@ impl Runtimes {
         let cores = available_parallelism().map_or(1, NonZero::get);
         Ok(Self {
             vouches: runtime("vouches", 1)?,
-            leases: runtime("leases", (cores / 4).clamp(1, 4))?,
+            leases: runtime("leases", 1)?,
             reception: runtime("reception", 1)?,
             feeds: runtime("feeds", 2)?,
             arrivals: runtime("arrivals", (cores / 4).clamp(1, 8))?,

@@ -11,7 +11,7 @@ use inforce_feed::{Batcher, Feed, Lender, PinnedState, RelayServer, Snapshots};
 use inforce_index::machine::MachineClock;
 use inforce_ledger::Pin;
 use inforce_link::Dialer;
-use inforce_protocol::{ClockSetting, Head};
+use inforce_protocol::{ClockSetting, Head, ServerScope};
 use inforce_relay::{OwnNode, Relay};
 
 use crate::leases::{Leases, probe_peers};
@@ -92,7 +92,7 @@ impl PinnedState for PinnedGrants {
         self.head.clone()
     }
 
-    fn write(self: Box<Self>, out: &mut dyn Write) -> io::Result<()> {
-        self.grants.write_cache_snapshot(out)
+    fn write(self: Box<Self>, scope: Option<&ServerScope>, out: &mut dyn Write) -> io::Result<()> {
+        self.grants.write_snapshot_for(scope, out)
     }
 }

@@ -37,7 +37,7 @@ use self::intake::Unlogged;
 use self::outbox::Outbox;
 pub(crate) use self::proposal::Proposal;
 use crate::audit::Stamper;
-use crate::leases::Leases;
+use crate::leases::{HOLDS_TIMEOUT, Leases};
 use crate::peers::Peers;
 use crate::shared_state::SharedRights;
 
@@ -205,11 +205,13 @@ impl Writer {
         if !committed(&reply, position) {
             return Ok((reply, position, Census::default()));
         }
+        let holds_until = Instant::now() + HOLDS_TIMEOUT;
         let patient_until = (!proposal.awaits_this_node).then_some(patient_until);
         let InForce { census, .. } = match proposed.in_force {
             Some(in_force) => in_force,
             None => Box::pin(self.await_force(position, patient_until)).await?,
         };
+        self.leases.await_holds(position, holds_until).await;
         refuse_if_retired(&self.leases).map_err(|_| ProposeError::Unknown)?;
         Ok((reply, position, census))
     }

@@ -34,6 +34,8 @@ pub enum Code {
     WriteFailedDueToInvalidInput,
     /// A write may have applied, or may yet.
     OutcomeUnknown,
+    /// The agent does not hold the store.
+    OutOfScope,
 }
 
 impl Code {
@@ -44,6 +46,7 @@ impl Code {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::StoreIdNotFound | Self::Unimplemented => 404,
+            Self::OutOfScope => 421,
             Self::OutcomeUnknown => 422,
             Self::ResourceExhausted => 429,
             Self::InternalError => 500,
@@ -113,6 +116,7 @@ impl From<Unanswerable> for Failure {
             Unanswerable::TooComplex => {
                 (Code::AuthorizationModelResolutionTooComplex, ProblemKind::TooComplex)
             }
+            Unanswerable::OutOfScope => (Code::OutOfScope, ProblemKind::OutOfScope),
             Unanswerable::InvalidTuple => (Code::InvalidTuple, ProblemKind::InvalidTuple),
             _ => (Code::ValidationError, ProblemKind::BadRequest),
         };

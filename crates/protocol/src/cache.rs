@@ -2,7 +2,10 @@
 
 mod effect;
 mod holder;
+mod holds;
+mod partials;
 mod replica;
 
-pub use effect::{Effect, Reload};
+pub use effect::{Effect, Motive, Move, Reload};
+pub use holds::Closing;
 pub use replica::{Replica, Settings};

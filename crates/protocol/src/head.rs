@@ -1,13 +1,16 @@
 //! What a cache knows of the log besides the grants, and the ranges that advance it.
 
+mod narrowing;
+
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::{
-    CertificateId, LogPrefix, Misfit, NodeAddress, NodeName, Origin, Position, Roster, Span,
+    Audience, CertificateId, LogPrefix, Misfit, NodeAddress, NodeName, Origin, Position, Roster,
+    Scopes, ServerScope, Span,
 };
 
 /// A history that is forgotten can only make a cache refuse, until it is replaced again.
@@ -27,6 +30,8 @@ pub struct Membership {
     pub held: bool,
     /// H1: the histories that this one has replaced, oldest first.
     pub replaced: Vec<Origin>,
+    /// What this copy of the state holds, and what those may hold to whom it is passed on.
+    pub scopes: Arc<Scopes>,
 }
 
 impl Membership {
@@ -67,25 +72,52 @@ pub struct Range {
     pub delta: Bytes,
     /// What the delta is made of, in order. A cache that applies all of it has no use for this.
     pub sections: Sections,
+    /// What the sections' parts weigh. It is zero only if they have none.
+    pub parts_bytes: usize,
+    /// The digest of the scope that it has been narrowed to.
+    pub scope: Option<u64>,
 }
 
-type Sections = SmallVec<[Section; 4]>;
+/// The parts of one delta, in order.
+pub type Sections = SmallVec<[Section; 2]>;
 
 /// A part of a range's delta that is a delta by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {
     /// The last entry that it comes from.
     pub upto: Position,
-    /// The one store that it changes, if it is known to change nothing else.
-    pub store: Option<u32>,
     /// Its length.
     pub bytes: u32,
+    /// Without one, it is only for members that have no scope.
+    pub part: Option<Arc<Part>>,
+}
+
+/// What a section is to members that have a scope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Those that are sent it.
+    pub audience: Audience,
+    /// A delta that they apply after it, with what others have from other sections.
+    pub supplement: Bytes,
+}
+
+impl Section {
+    fn part_bytes(&self) -> usize {
+        self.part.as_ref().map_or(0, |part| size_of::<Audience>() + part.supplement.len())
+    }
 }
 
 impl Range {
+    /// The bytes of its delta and of its parts.
+    pub fn bytes(&self) -> usize {
+        self.delta.len().saturating_add(self.parts_bytes)
+    }
+
     /// Drops what a copy at `position`, which is within the stretch, has already.
     pub(crate) fn trim(&mut self, position: Position) {
         let known = self.sections.partition_point(|section| section.upto <= position);
+        let parts_bytes = self.sections[..known].iter().map(Section::part_bytes).sum();
+        self.parts_bytes = self.parts_bytes.saturating_sub(parts_bytes);
         let bytes: usize = self.sections.drain(..known).map(|it| it.bytes as usize).sum();
         self.delta = self.delta.slice(bytes.min(self.delta.len())..);
         self.span.trim(position);
@@ -100,7 +132,8 @@ impl Range {
             let mut delta = BytesMut::from(std::mem::take(&mut self.delta));
             delta.extend_from_slice(&next.delta);
             self.delta = delta.freeze();
-            self.sections.extend_from_slice(&next.sections);
+            self.sections.extend(next.sections.iter().cloned());
+            self.parts_bytes = self.parts_bytes.saturating_add(next.parts_bytes);
         }
         joined
     }
@@ -117,11 +150,25 @@ impl Head {
 
     /// The range that leads from `earlier`, a past state of this head, to this one.
     pub fn range_since(&self, earlier: &Self, delta: Bytes) -> Range {
+        let bytes = u32::try_from(delta.len()).expect("a delta is far smaller than 4 GiB");
+        let whole = Section { upto: self.history.position(), bytes, part: None };
+        self.range_in_sections(earlier, delta, [whole])
+    }
+
+    /// The same, with a delta that is made of these `sections`.
+    pub fn range_in_sections(
+        &self,
+        earlier: &Self,
+        delta: Bytes,
+        sections: impl IntoIterator<Item = Section>,
+    ) -> Range {
         // Not by value: nodes that changed and changed back are news to a cache in between.
         let described = !Arc::ptr_eq(&self.membership, &earlier.membership);
-        let bytes = u32::try_from(delta.len()).expect("a delta is far smaller than 4 GiB");
+        let sections = Sections::from_iter(sections);
         Range {
-            sections: smallvec![Section { upto: self.history.position(), store: None, bytes }],
+            parts_bytes: sections.iter().map(Section::part_bytes).sum(),
+            sections,
+            scope: None,
             span: self.history.span_after(earlier.history.position()),
             membership: described.then(|| Arc::clone(&self.membership)),
             delta,
@@ -132,6 +179,9 @@ impl Head {
     pub fn after(&self, range: &Range) -> Result<Self, Misfit> {
         let mut history = self.history.clone();
         history.extend(&range.span)?;
+        if range.scope != self.membership.scopes.own().map(ServerScope::digest) {
+            return Err(Misfit::Rescoped);
+        }
         let membership = Arc::clone(range.membership.as_ref().unwrap_or(&self.membership));
         Ok(Self { history, membership })
     }

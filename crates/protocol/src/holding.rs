@@ -4,7 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{GRACE_PERIOD, Lease, LogPrefix, MAX_LEASE, Moment, RequestId, Round, WallTime};
+use crate::{
+    GRACE_PERIOD, Lease, LogPrefix, MAX_LEASE, Moment, RequestId, Roster, Round, WallTime,
+};
 
 /// A reply to a round before these is too late to be of use.
 const ROUNDS_REMEMBERED: usize = 256;
@@ -106,6 +108,21 @@ pub(crate) struct GrantorsClock {
 }
 
 impl GrantorsClock {
+    /// The clock that a majority of `roster` has reached.
+    pub(crate) fn median(roster: &Roster, of: impl Fn(&crate::NodeName) -> Self) -> Self {
+        Self {
+            time: roster.reached_by_majority(|node| of(node).time),
+            request: roster.reached_by_majority(|node| of(node).request),
+        }
+    }
+
+    /// Takes the place of this one, unless it was read before.
+    pub(crate) fn follow(&mut self, other: Self) {
+        if other.request >= self.request {
+            *self = other;
+        }
+    }
+
     /// The grantor's clock showed `unix_ms` after request `id` was sent, and before `by`.
     ///
     /// Counting from the sending is never late. After a slow round trip it could be early by more than a

@@ -7,8 +7,8 @@
 //!
 //! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
-//! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H6 for histories
-//! and R1 to R3 for the roster.
+//! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H6 for histories,
+//! O1 to O4 for scopes, L1 to L6 for holds and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod node;
@@ -19,6 +19,7 @@ pub mod relay;
 mod address;
 mod backoff;
 mod book;
+mod bulletin;
 mod clock;
 mod founding;
 mod head;
@@ -29,6 +30,7 @@ mod name;
 mod position;
 mod reason;
 mod roster;
+mod scope;
 pub mod sharing;
 mod time;
 mod timeline;
@@ -41,8 +43,12 @@ pub use address::{BadAddress, NodeAddress};
 pub use backoff::Backoff;
 pub use clock::{BadClockSetting, ClockSetting, ClockTrust, HOST_SKEW};
 pub use founding::{FoundingRecord, Foundings, SignedRecord};
-pub use head::{Head, Membership, Range, Section};
+pub use head::{Head, Membership, Part, Range, Section, Sections};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
+pub use message::holds::{
+    Blame, HOLDS_CURRENT_FOR, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, NodeHolds, RelayHolds,
+    TALLIES_KEPT_FOR,
+};
 pub use message::{
     CacheRequest, Census, Fleet, FromFeeder, FromNode, FromRelay, Grant, Headcount, Health, Lease,
     NodeGrant, Readiness, RecordRequest, RelayRequest, Report, RequestId, Round, SMALL_RANGE_BYTES,
@@ -55,6 +61,7 @@ pub use policy::tuning::DEFAULT_LONGEST_LEASE;
 pub use position::Position;
 pub use reason::Reason;
 pub use roster::{Roster, Rosters};
+pub use scope::{Allotment, Applicant, Audience, Member, Scopes, ServerScope, StoreId};
 pub use time::{
     ASKS_WITHIN, BadLeaseLength, FOUNDING_WAIT, GRACE_PERIOD, LeaseLength, MAX_CACHE_LEASE,
     MAX_LEASE, Moment, WallTime,

@@ -118,6 +118,8 @@ pub enum Misfit {
     Gap,
     /// It belongs to another history.
     Foreign,
+    /// The range is for another scope than that of the state (O2).
+    Rescoped,
 }
 
 impl Default for LogPrefix {

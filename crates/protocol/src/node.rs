@@ -1,10 +1,14 @@
 //! The rules for a node: it grants leases to relays, vouches and collects vouches.
 
+mod closings;
 mod collector;
+mod doubt;
 mod grantor;
+mod holders;
 mod own_history;
 mod relays;
 
+pub use closings::{Closed, Closings};
 pub use collector::{Collector, InForce};
 pub use grantor::{Grantor, SURVEY_EVERY};
 pub use own_history::OwnHistory;

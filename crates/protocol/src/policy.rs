@@ -4,10 +4,12 @@
 //! No right answer depends on this module. A grantor keeps whatever it proposes within the rules, which
 //! the simulation shows by [overruling](Overrule) it at random.
 
+pub(crate) mod beat;
 pub(crate) mod contact;
 mod delay;
 pub(crate) mod due;
 pub(crate) mod flow;
+pub(crate) mod hold_ups;
 pub(crate) mod home;
 pub(crate) mod length;
 pub(crate) mod pacer;

@@ -9,6 +9,7 @@ mod backing;
 mod caches;
 mod effect;
 mod histories;
+mod holds;
 mod link;
 mod replaced_agents;
 mod table;

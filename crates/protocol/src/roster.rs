@@ -39,9 +39,19 @@ impl Rosters {
         self.unsettled.last().map_or(&self.settled, |(_, roster)| roster)
     }
 
+    /// R1: the roster that vouches for `position`, or the oldest that may still be there.
+    pub(crate) fn before(&self, position: Position) -> &Roster {
+        self.unsettled.iter().rfind(|(at, _)| *at < position).map_or(&self.settled, |(_, it)| it)
+    }
+
     /// The latest change, unless the log already records that it is in force.
     pub fn unsettled(&self) -> Option<Position> {
         self.unsettled.last().map(|&(at, _)| at)
+    }
+
+    /// The latest change that the log records as being in force, or zero.
+    pub(crate) fn settled_at(&self) -> Position {
+        self.settled_at
     }
 
     /// Applies an entry that names the roster. The first roster replaces none, so it waits for none.

@@ -135,7 +135,7 @@ async fn greet(relay: &Arc<Relay>, region: &Region, arrival: Arrival) -> Result<
         (Purpose::Lease, Identity::Cache(server)) => relay.serve_cache(server, link),
         (Purpose::Feed | Purpose::Share, Identity::Cache(_)) => {
             let records = relay.hub.lock().upstream.shown_to(None);
-            relay.lender.serve(purpose, link, records, || region.may_be_lent(relay)).await
+            relay.lender.serve(purpose, link, records, || region.scopes_to_lend_by(relay)).await
         }
         (Purpose::Records, Identity::Cache(_)) => take_records(relay, link).await,
         (_, identity) => Err(LinkError::Forbidden { identity: identity.into(), purpose }),

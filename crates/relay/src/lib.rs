@@ -10,6 +10,7 @@ mod hub;
 mod node_links;
 mod own_node;
 mod past;
+mod recipient;
 mod relay;
 mod turns;
 

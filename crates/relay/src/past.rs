@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use inforce_feed::{Gone, Stretch, WINDOW_BYTES, Window};
 use inforce_link::{LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Head, Mark, NodeAddress, Origin, Position, Range, ToFeeder};
+use inforce_protocol::{
+    FromFeeder, Head, Mark, NodeAddress, Origin, Position, Range, Scopes, ToFeeder,
+};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -34,12 +36,16 @@ pub(crate) struct Past {
     kept: Mutex<Option<Kept>>,
     /// Counts the restarts. The same positions may mean other entries after one.
     epoch: AtomicU64,
+    /// Counts the changes to the scopes that are kept.
+    scopes_edition: AtomicU64,
     is_wanted: Notify,
 }
 
 struct Kept {
     origin: Origin,
     window: Window,
+    /// As of the window's end.
+    scopes: Arc<Scopes>,
     /// The lowest position that a follower waits at, before the window.
     wanted: Option<Position>,
     /// The highest position from which the nodes have said that they cannot go on.
@@ -65,6 +71,7 @@ impl Past {
             own_node: own_node.cloned(),
             kept: Mutex::default(),
             epoch: AtomicU64::new(0),
+            scopes_edition: AtomicU64::new(0),
             is_wanted: Notify::new(),
         }
     }
@@ -73,14 +80,27 @@ impl Past {
         self.epoch.load(Ordering::Acquire)
     }
 
+    #[inline]
+    pub(crate) fn scopes_edition(&self) -> u64 {
+        self.scopes_edition.load(Ordering::Acquire)
+    }
+
+    /// That number, and the scopes, unless the relay has no head.
+    pub(crate) fn scopes(&self) -> (u64, Option<Arc<Scopes>>) {
+        let kept = self.kept.lock();
+        (self.scopes_edition(), kept.as_ref().map(|it| Arc::clone(&it.scopes)))
+    }
+
     /// Empties the window, which then begins at `start` in the history of `head`.
     pub(crate) fn restart(&self, start: Option<Position>, head: Option<&Head>) {
         let bytes = if self.own_node.is_some() { OWN_WINDOW_BYTES } else { WINDOW_BYTES };
         let mut kept = self.kept.lock();
         self.epoch.fetch_add(1, Ordering::Release);
+        self.scopes_edition.fetch_add(1, Ordering::Release);
         *kept = start.zip(head).map(|(start, head)| Kept {
             origin: head.history.origin(),
             window: Window::new(start, bytes),
+            scopes: Arc::clone(&head.membership.scopes),
             wanted: None,
             compacted: None,
         });
@@ -88,6 +108,10 @@ impl Past {
 
     pub(crate) fn keep(&self, range: Range) {
         if let Some(kept) = &mut *self.kept.lock() {
+            if let Some(membership) = &range.membership {
+                kept.scopes = Arc::clone(&membership.scopes);
+                self.scopes_edition.fetch_add(1, Ordering::Release);
+            }
             kept.window.push(range);
         }
     }
@@ -106,9 +130,13 @@ impl Past {
         }
         if let Some(node) = &self.own_node {
             let origin = kept.origin;
+            let end = kept.window.end();
             drop(guard);
             return match node.feed.next_after(position, max_bytes) {
                 _ if node.granting.fed_history() != Some(origin) => Next::Later,
+                Ok(Some(next)) if next.range.span.upto > end && changes_scopes(&next) => {
+                    Next::Later
+                }
                 Ok(next) => next.map_or(Next::Later, Next::Stretch),
                 Err(Gone) => Next::Compacted,
             };
@@ -120,6 +148,11 @@ impl Past {
         self.is_wanted.notify_one();
         Next::Later
     }
+}
+
+/// O2: such a range is sent only once the relay has taken it in itself.
+fn changes_scopes(stretch: &Stretch) -> bool {
+    stretch.range.membership.as_ref().is_some_and(|it| !it.scopes.is_empty())
 }
 
 /// Fetches the ranges before the window that followers wait for. They ask again until they have them.

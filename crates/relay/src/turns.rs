@@ -15,7 +15,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use inforce_feed::clock;
 use inforce_index::boottime;
@@ -35,6 +35,10 @@ use crate::Relay;
 /// for a fraction of a millisecond, and not for the round.
 const STEPS_A_PASS: usize = 32;
 const EVENTS_A_PASS: usize = 64;
+
+/// A pass has this many steps more for each message that it has read. Replies go before turns, so a
+/// thread that read more than it answered would in the end give no turn at all.
+const STEPS_A_MESSAGE: usize = 2;
 
 /// A cache that has said nothing for this long dials again if it ever wakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,6 +67,7 @@ pub(crate) fn start(relay: Arc<Relay>, index: usize) -> io::Result<()> {
         small_ranges: SmallRanges::default(),
         alarms: BinaryHeap::new(),
         next_sweep: Moment::ZERO,
+        heard: 0,
     };
     std::thread::Builder::new().name("turns".into()).spawn(move || turns.run()).map(drop)
 }
@@ -80,6 +85,8 @@ struct Turns {
     /// When to look at a link again that may not be read, or sent bulk, for now.
     alarms: BinaryHeap<Reverse<(Moment, usize)>>,
     next_sweep: Moment,
+    /// The messages that this pass has read.
+    heard: usize,
 }
 
 impl Turns {
@@ -124,7 +131,9 @@ impl Turns {
         let mailbox = &self.relay.mailboxes[self.index];
         self.relay.with_upstream(|upstream, _| {
             mailbox.answer_ring();
-            self.table.sync(clocks(), upstream);
+            let now = clocks();
+            self.table.set_wall_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
+            self.table.sync(now, upstream);
         });
     }
 
@@ -150,6 +159,7 @@ impl Turns {
         while let Some(message) = peer.wire.next_message()? {
             peer.admit(&self.relay, now.raw, &message)?;
             self.table.hear(now, link, message);
+            self.heard += 1;
         }
         if let Some(until) = peer.pay(now.raw) {
             self.alarms.push(Reverse((until, link)));
@@ -169,6 +179,7 @@ impl Turns {
     }
 
     fn open(&mut self, server: CacheName, wire: Wire) -> Result<(), LinkError> {
+        let may_hold = wire.peer_certificate().may_hold;
         let peer = Box::new(Peer::new(&self.relay, wire)?);
         let link = self.vacant.last().copied().unwrap_or(self.peers.len());
         let data = EventData::new_u64(link as u64);
@@ -178,7 +189,13 @@ impl Turns {
             None => self.peers.push(Some(peer)),
         }
         self.table.open(link, server);
-        self.with_peer(link, |this, peer| this.hear(link, peer));
+        if may_hold {
+            self.table.permit_holds(link);
+        }
+        self.with_peer(link, |this, peer| {
+            this.table.set_line(link, peer.wire.under_way().distance);
+            this.hear(link, peer)
+        });
         Ok(())
     }
 
@@ -205,7 +222,8 @@ impl Turns {
     /// Returns whether more turns may be due.
     fn give_turns(&mut self) -> bool {
         let mut steps = 0;
-        while steps < STEPS_A_PASS
+        let most = STEPS_A_PASS + STEPS_A_MESSAGE * std::mem::take(&mut self.heard);
+        while steps < most
             && let Some(step) = self.table.next_step(clocks())
         {
             steps += 1;
@@ -227,7 +245,7 @@ impl Turns {
         if steps > 0 {
             self.relay.turns.fetch_add(steps as u64, Relaxed);
         }
-        steps == STEPS_A_PASS
+        steps == most
     }
 
     /// Does `work` on a link, sends what that has queued, and sees to it that the link is looked at

@@ -47,7 +47,9 @@ pub enum Need {
     Nothing,
     /// `read`.
     Read,
-    /// `change` or `change_under`. Whether that covers a write is for its position to tell.
+    /// `read` or `own_stores`. What is read must then be [confined](Rights::confinement).
+    ReadOwn,
+    /// `change`, `change_under` or `own_stores`. Whether that covers a write is for its position to tell.
     Change,
     /// `operate`.
     Operate,
@@ -56,11 +58,13 @@ pub enum Need {
 }
 
 impl Need {
-    pub(crate) fn check(self, rights: &Rights) -> Result<(), Refusal> {
+    /// Whether `rights` meet it.
+    pub fn check(self, rights: &Rights) -> Result<(), Refusal> {
         let (met, right) = match self {
             Self::Nothing => return Ok(()),
             Self::Read => (rights.read, "read"),
-            Self::Change => (rights.change || !rights.change_under.is_empty(), "change"),
+            Self::ReadOwn => (rights.read || !rights.own_stores.is_empty(), "read"),
+            Self::Change => (rights.change || rights.has_scope(), "change"),
             Self::Operate => (rights.operate, "operate"),
             Self::Provision => (rights.provision, "provision"),
         };

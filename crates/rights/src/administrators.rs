@@ -26,8 +26,14 @@ const MAX_GONE: usize = 64;
 const MAX_FORMER_TOKENS: usize = 8;
 const DAY_MS: u64 = 86_400_000;
 
-static EVERY_RIGHT: Rights =
-    Rights { read: true, change: true, change_under: Vec::new(), operate: true, provision: true };
+static EVERY_RIGHT: Rights = Rights {
+    read: true,
+    change: true,
+    change_under: Vec::new(),
+    operate: true,
+    provision: true,
+    own_stores: Vec::new(),
+};
 
 /// The administrators, and the hashes of their tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -226,7 +232,7 @@ impl Administrators {
     ) -> Result<(), Refusal> {
         let rights = self.rights_of(request.actor, credential, context)?;
         Need::Change.check(rights)?;
-        if rights.change { Ok(()) } else { scope::check(request, &rights.change_under, ledger) }
+        if rights.change { Ok(()) } else { scope::check(request, rights, ledger) }
     }
 
     /// What `name` was appointed to, whether or not they are locked out. Root was never appointed.
@@ -352,6 +358,7 @@ impl Administrators {
             | Administration::RenewCertificate { .. }
             | Administration::RevokeServer { .. }
             | Administration::SetCeiling { .. }
+            | Administration::SetScope { .. }
             | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }
@@ -499,10 +506,11 @@ impl Administrators {
 
 /// Whether `held` includes every one of `rights`.
 fn covers(held: &Rights, rights: &Rights) -> bool {
-    let Rights { read, change, change_under, operate, provision } = rights;
+    let Rights { read, change, change_under, operate, provision, own_stores } = rights;
     (held.read || !read)
         && (held.change || !change)
         && (held.change || change_under.iter().all(|it| held.change_under.contains(it)))
+        && ((held.read && held.change) || own_stores.iter().all(|it| held.own_stores.contains(it)))
         && (held.operate || !operate)
         && (held.provision || !provision)
 }

@@ -1,20 +1,25 @@
-//! The right to change only under certain resources, or only certain tuples.
+//! The right to change only under certain resources, only certain tuples, or only certain stores.
 
 use std::collections::HashSet;
 use std::fmt::Display;
 
-use inforce_api::{BREAK_GLASS_PREFIX, Name};
+use inforce_api::{BREAK_GLASS_PREFIX, Name, Rights};
 use inforce_ledger::{Ledger, Op, Request, TupleKey};
 
 use crate::Refusal;
 
-/// Whether all that `request` touches was under one of `scopes` before it, and whether it leaves
+/// Whether all that `request` touches was within a scope of `rights` before it, and whether it leaves
 /// other people's checks quick.
 pub(crate) fn check(
     request: &Request<'_>,
-    scopes: &[Name],
+    rights: &Rights,
     ledger: &Ledger,
 ) -> Result<(), Refusal> {
+    let scopes = &rights.change_under;
+    let owned = Vec::from_iter(rights.own_stores.iter().filter_map(|it| ledger.store_id(it)));
+    // A store that does not exist is as far out of scope as any other, so a refusal reveals nothing.
+    let owns =
+        |store| !owned.is_empty() && ledger.store_id(store).is_some_and(|id| owned.contains(&id));
     let mut subtree = ledger.subtree(scopes);
     let mut within = |resource| subtree.contains(resource);
     let relations = Relations::of(scopes, ledger);
@@ -38,17 +43,19 @@ pub(crate) fn check(
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
         // It marks its whole relation as able to deny, for good, and so closes it to emergencies.
-        Op::WriteTuple { tombstone: true, .. } => true,
+        Op::WriteTuple { tuple, tombstone: true, .. } if !owns(tuple.store) => true,
         Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
-            !relations.contain(tuple, ledger)
+            !(owns(tuple.store) || relations.contain(tuple, ledger))
+                || ledger.reaches_into_directory(change)
         }
         // A model says what every tuple means.
+        Op::WriteModel { store, .. }
+        | Op::RetireModel { store, .. }
+        | Op::RollBackModel { store, .. }
+        | Op::Supply { store, .. } => !owns(store),
         Op::CreateStore { .. }
         | Op::DeleteStore { .. }
-        | Op::WriteModel { .. }
-        | Op::RetireModel { .. }
-        | Op::Supply { .. }
-        | Op::RollBackModel { .. }
+        | Op::Bind { .. }
         | Op::BindGroups { .. } => true,
     });
     if let Some(index) = outside {
@@ -73,7 +80,6 @@ impl<'a> Relations<'a> {
         Self(scopes.iter().filter_map(read).collect())
     }
 
-    /// A store that does not exist is as far out of scope as any other, so a refusal reveals nothing.
     fn contain(&self, tuple: TupleKey<'_>, ledger: &Ledger) -> bool {
         let relation = tuple.object.split_once(':').map(|(kind, _)| (kind, tuple.relation));
         let store = ledger.store_id(tuple.store);
@@ -91,8 +97,12 @@ mod tests {
 
     use super::*;
 
+    fn under(scope: &str) -> Rights {
+        Rights { change_under: vec![Name::new(scope).unwrap()], ..Rights::default() }
+    }
+
     fn judge(change: Op<'_>) -> Result<(), Refusal> {
-        check(&request(vec![change]), &[Name::new("patient:17").unwrap()], &Ledger::new().unwrap())
+        check(&request(vec![change]), &under("patient:17"), &Ledger::new().unwrap())
     }
 
     fn request(changes: Vec<Op<'_>>) -> Request<'_> {
@@ -125,8 +135,7 @@ mod tests {
             old_condition: Default::default(),
             tombstone: false,
         });
-        let scopes = [Name::new(format!("tuples:s:unit#{relation}")).unwrap()];
-        check(&request(chain.collect()), &scopes, &ledger)
+        check(&request(chain.collect()), &under(&format!("tuples:s:unit#{relation}")), &ledger)
     }
 
     #[test]

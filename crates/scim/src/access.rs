@@ -15,6 +15,9 @@ use inforce_ledger::{
 
 use crate::{Error, MAX_UNLISTED};
 
+/// Moving so much of a context takes as long as a change.
+const CONTEXT_BYTES_A_CHANGE: usize = 64;
+
 /// Who the administrators are.
 #[derive(Clone, Copy)]
 pub struct Staff<'a> {
@@ -32,7 +35,7 @@ impl Staff<'_> {
 /// Collects the changes of one position.
 pub(crate) struct Access<'a> {
     /// The state before them.
-    ledger: &'a Ledger,
+    pub(crate) ledger: &'a Ledger,
     /// The same, if it has stores. Taken late, since that waits for the reverse index.
     pin: OnceCell<Option<Pin>>,
     staff: Staff<'a>,
@@ -65,6 +68,12 @@ impl<'a> Access<'a> {
         self.changes
     }
 
+    /// Spends the fuel of one change. Each loop that the request does not bound ends once this fails.
+    /// Its result is then wrong, and the entry applies nothing.
+    pub(crate) fn pay(&self) -> bool {
+        self.ledger.pay_for(1)
+    }
+
     pub(crate) fn is_deactivated(&self, user: &Name) -> bool {
         self.ledger.is_member(user, DEACTIVATED)
     }
@@ -88,7 +97,8 @@ impl<'a> Access<'a> {
 
     /// The other subjects that a provider cannot tell from `name`.
     pub(crate) fn known_spellings(&self, name: &Name) -> Vec<Name> {
-        if self.ignores_case { self.ledger.other_spellings(name).collect() } else { Vec::new() }
+        let others = self.ignores_case.then(|| self.ledger.other_spellings(name));
+        others.into_iter().flatten().take_while(|_| self.pay()).collect()
     }
 
     pub(crate) fn unknown_folded_spelling(&self, name: &Name) -> Option<Name> {
@@ -106,7 +116,7 @@ impl<'a> Access<'a> {
     }
 
     pub(crate) fn has_members_from(&self, name: &Name, count: usize) -> bool {
-        self.ledger.members_of(name, count).count() == count
+        self.ledger.members_of(name, count).take_while(|_| self.pay()).count() == count
     }
 
     pub(crate) fn is_handed_over(&self, name: &Name) -> bool {
@@ -185,7 +195,7 @@ impl<'a> Access<'a> {
         let groups = [before].into_iter().chain((now != before).then_some(now));
         // Only an administrator can deactivate a group, so that counts as a suspension.
         let groups = Vec::from_iter(groups.map(|it| (it, ledger.locks_out(it))));
-        for member in members {
+        for member in members.take_while(|_| !ledger.is_out_of_fuel()) {
             let joined = groups.iter().filter(|(group, _)| ledger.is_member(&member, group));
             // None if the member is in neither.
             let suspended = joined.map(|&(_, suspended)| suspended).max();
@@ -231,7 +241,8 @@ impl<'a> Access<'a> {
         let on_it = pin.iter().flat_map(|pin| pin.tuples_on(name)).filter(|it| !it.is_bound);
         let mut bytes = 0;
         for tuple in on_it {
-            if self.changes.len() >= MAX_UNLISTED || bytes > MAX_CONDITION_BYTES / 2 {
+            if self.changes.len() >= MAX_UNLISTED || bytes > MAX_CONDITION_BYTES / 2 || !self.pay()
+            {
                 self.is_partial = true;
                 break;
             }
@@ -308,6 +319,7 @@ impl<'a> Access<'a> {
 
     /// No limit refuses a change that takes access away.
     fn take_away(&mut self, change: Change) {
+        self.pay();
         self.changes.push(change);
     }
 
@@ -323,9 +335,13 @@ impl<'a> Access<'a> {
         if let Op::WriteTuple { condition: Some((_, context)), .. } = op {
             self.counted_bytes +=
                 condition_bytes(context) * (MAX_REQUEST_BYTES / MAX_CONDITION_BYTES);
+            self.ledger.pay_for(context.len() / CONTEXT_BYTES_A_CHANGE);
         }
         self.changes.push(change);
-        if self.counted_changes > MAX_CHANGES || self.counted_bytes > MAX_REQUEST_BYTES {
+        if self.counted_changes > MAX_CHANGES
+            || self.counted_bytes > MAX_REQUEST_BYTES
+            || !self.pay()
+        {
             Err(Error::TooMany)
         } else {
             Ok(())

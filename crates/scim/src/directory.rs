@@ -1,6 +1,8 @@
 //! The users and groups as the provider has described them, at one position.
 
 mod administrators;
+mod amendments;
+mod aspects;
 mod cost;
 mod follow;
 mod people;
@@ -12,11 +14,13 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Ledger, deactivation_bytes, fold_case, fold_subject};
+use inforce_ledger::{Ledger, Reading, deactivation_bytes, fold_case, fold_subject};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::administrators::Stated;
+pub use self::amendments::Amendment;
+pub(crate) use self::aspects::Aspect;
 pub use self::provision::{MAX_UNLISTED, Provisioned};
 use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
@@ -39,7 +43,7 @@ pub struct Directory {
     members: OrdSet<(Id, Id)>,
     /// A member, then a group.
     groups: OrdSet<(Id, Id)>,
-    removals: LastRemovals,
+    pub(crate) removals: LastRemovals,
     /// The users who are inactive only by an administrator's word, and not by the provider's.
     deactivated_by_hand: OrdSet<Id>,
     /// What their appointments said of administrators.
@@ -55,7 +59,7 @@ pub struct Directory {
     /// Keys `by_subject` at random, so that no names can be chosen to collide.
     #[serde(skip)]
     hasher: RandomState,
-    plain_groups: PlainGroups,
+    pub(crate) plain_groups: PlainGroups,
     /// The sum of [`Record::bytes`].
     #[serde(skip)]
     record_bytes: usize,
@@ -65,6 +69,9 @@ pub struct Directory {
     /// The same for their folded spellings.
     #[serde(skip)]
     folded_bytes: u64,
+    /// Only a copy on which a request is planned has one.
+    #[serde(skip)]
+    reading: Option<Arc<Reading>>,
 }
 
 impl Serialize for Directory {
@@ -90,7 +97,7 @@ impl<'de> Deserialize<'de> for Directory {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     subject: Name,
     /// As JSON, which takes a fraction of the memory of a parsed object.
@@ -100,7 +107,7 @@ pub(crate) struct Record {
 }
 
 /// A user or a group.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resource {
     pub(crate) id: Id,
     pub(crate) record: Arc<Record>,
@@ -122,7 +129,8 @@ impl Directory {
 
     /// The subject of the user or the group that has this id.
     pub fn subject(&self, id: Id) -> Option<&Name> {
-        self.record(id).map(|record| &record.subject)
+        self.note(Aspect::Subject(id));
+        self.all(id.kind).get(&id).map(|record| &record.subject)
     }
 
     /// Whether `subject` is one of the provider's users.
@@ -142,19 +150,20 @@ impl Directory {
         self.has_user(name)
             || (TypedId::of_subject(name).is_some_and(|it| it.kind == Kind::User.subject_type())
                 && ledger.is_member(name, DEACTIVATED)
-                && !self.plain_groups.contains(name))
+                && !self.is_plain_group(name))
     }
 
-    fn user(&self, subject: &str) -> Option<(Id, &Record)> {
-        self.named(Kind::User, subject).find(|it| *it.1.subject == *subject)
+    fn user(&self, subject: &str) -> Option<(Id, &Name)> {
+        self.named(Kind::User, subject).find(|it| **it.1 == *subject)
     }
 
     /// The resources whose subject this is, without regard to case.
-    fn named(&self, kind: Kind, subject: &str) -> impl Iterator<Item = (Id, &Record)> {
+    fn named(&self, kind: Kind, subject: &str) -> impl Iterator<Item = (Id, &Name)> {
+        self.note(Aspect::Named(subject));
         let ids =
             paired(&self.by_subject, self.subject_key(subject)).filter(move |id| id.kind == kind);
-        let records = ids.filter_map(|id| Some((id, &**self.record(id)?)));
-        records.filter(move |it| fold_case(&it.1.subject) == fold_case(subject))
+        let subjects = ids.filter_map(|id| Some((id, self.subject(id)?)));
+        subjects.filter(move |it| fold_case(it.1) == fold_case(subject))
     }
 
     fn subject_key(&self, subject: &str) -> u64 {
@@ -162,11 +171,12 @@ impl Directory {
     }
 
     pub(crate) fn resource(&self, id: Id, with_members: bool) -> Option<Resource> {
-        let members = if with_members { paired(&self.members, id).collect() } else { Vec::new() };
+        let members = if with_members { self.members(id).collect() } else { Vec::new() };
         Some(Resource { id, record: self.record(id)?.clone(), members })
     }
 
     pub(crate) fn record(&self, id: Id) -> Option<&Arc<Record>> {
+        self.note(Aspect::Record(id));
         self.all(id.kind).get(&id)
     }
 
@@ -176,6 +186,7 @@ impl Directory {
 
     /// Every resource whose name, `externalId` or email is `text`, and now and then some other.
     pub(crate) fn called(&self, kind: Kind, text: &str) -> impl Iterator<Item = Id> {
+        self.note(Aspect::Keyed(key(text)));
         paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
     }
 
@@ -185,24 +196,31 @@ impl Directory {
             return Vec::new();
         };
         // Release 0.1 let 2 users differ only by case beyond ASCII, and a provider expects one.
-        let exact = self.named(kind, &subject).find(|it| it.1.subject == subject);
+        let exact = self.named(kind, &subject).find(|it| *it.1 == subject);
         exact.map_or_else(|| self.named(kind, &subject).map(|it| it.0).collect(), |it| vec![it.0])
     }
 
     pub(crate) fn members(&self, group: Id) -> impl Iterator<Item = Id> {
+        self.note(Aspect::MembersOf(group));
         paired(&self.members, group)
     }
 
     pub(crate) fn has_member(&self, group: Id, member: Id) -> bool {
+        self.note(Aspect::Membership(group, member));
         self.members.contains(&(group, member))
     }
 
-    fn unlink(&mut self, id: Id) {
+    fn unlink(&mut self, id: Id, ledger: &Ledger) {
+        self.note(Aspect::MembersOf(id));
+        self.note(Aspect::GroupsOf(id));
         self.deactivated_by_hand.remove(&id);
         let members = self.members.clone();
         let groups = self.groups.clone();
-        paired(&members, id).for_each(|member| self.set_member(id, member, false));
-        paired(&groups, id).for_each(|group| self.set_member(group, id, false));
+        let below = paired(&members, id).map(|member| (id, member));
+        let links = below.chain(paired(&groups, id).map(|group| (group, id)));
+        for (group, member) in links.take_while(|_| ledger.pay_for(1)) {
+            self.set_member(group, member, false);
+        }
     }
 
     fn insert(&mut self, id: Id, record: Record) {
@@ -223,6 +241,7 @@ impl Directory {
     }
 
     fn take(&mut self, id: Id) -> Option<Arc<Record>> {
+        self.note(Aspect::Record(id));
         let record = self.records[id.kind as usize].remove(&id)?;
         self.record_bytes -= record.bytes();
         self.reserved_bytes -= record.reserved_bytes(id);

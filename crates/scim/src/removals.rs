@@ -8,6 +8,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::directory::{Aspect, Directory};
 use crate::{Error, Id};
 
 /// The log entry that holds an operation.
@@ -15,7 +16,7 @@ use crate::{Error, Id};
 pub struct LogEntry {
     /// Whatever the log holds after this may have been sent later than the operation was.
     pub arrived: Position,
-    /// The operation's own position.
+    /// The operation's own position, or that at which its stage was opened.
     pub position: Position,
     /// When the leader appended the operation.
     pub unix_ms: u64,
@@ -34,20 +35,27 @@ pub(crate) enum Entitlement<'a> {
     Membership(Id, Id),
     /// Every membership of a group. A whole list of members removes all whom the list leaves out.
     Group(Id),
+    /// Some membership of a group. Without it, a request of many members would meet every collision.
+    AnyMembership(Id),
 }
 
 /// The position at which each entitlement was last removed, hashed into 65,536 slots to bound the
 /// memory. A collision can only refuse a request that was in flight, and its sender retries.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct LastRemovals(OrdMap<u16, Position>);
+pub(crate) struct LastRemovals(pub(crate) OrdMap<u16, Position>);
 
 impl LastRemovals {
-    pub(crate) fn record(&mut self, entitlement: Entitlement<'_>, entry: LogEntry) {
+    pub(crate) fn raise(&mut self, slot: u16, position: Position) {
         // A large removal meets each slot many times, and looking is quicker than writing.
-        let slot = entitlement.slot();
-        if self.0.get(&slot) != Some(&entry.position) {
-            self.0.insert(slot, entry.position);
+        if self.0.get(&slot) < Some(&position) {
+            self.0.insert(slot, position);
         }
+    }
+}
+
+impl Directory {
+    pub(crate) fn record_removal(&mut self, entitlement: Entitlement<'_>, entry: LogEntry) {
+        self.removals.raise(entitlement.slot(), entry.position);
     }
 
     /// Fails if the entitlement has been removed since the operation arrived.
@@ -56,7 +64,8 @@ impl LastRemovals {
         entitlement: Entitlement<'_>,
         entry: LogEntry,
     ) -> Result<(), Error> {
-        match self.0.get(&entitlement.slot()) {
+        self.note(Aspect::Removal(entitlement.slot()));
+        match self.removals.0.get(&entitlement.slot()) {
             Some(&removed) if removed > entry.arrived => Err(Error::overtaken()),
             _ => Ok(()),
         }
@@ -69,6 +78,7 @@ impl Entitlement<'_> {
             Self::Login(name) => xxh3_64(name.as_bytes()),
             Self::Membership(group, member) => group.digest().rotate_left(1) ^ member.digest(),
             Self::Group(group) => group.digest(),
+            Self::AnyMembership(group) => !group.digest(),
         };
         hash as u16
     }

@@ -33,7 +33,7 @@ impl Allowance {
         if rights.change || rights.provision || rights.operate {
             // 60 million grants, or a provider's 3 million accounts, go in at once.
             Self::daily(24_000 * MB)
-        } else if !rights.change_under.is_empty() {
+        } else if rights.has_scope() {
             // 500 requests of 500 bytes in every second.
             Self::hourly(1_000 * MB)
         } else {

@@ -5,7 +5,6 @@ use std::cell::LazyCell;
 use inforce_api::{Administration, DEACTIVATED, InDirectory, Name, Rights, RightsChange};
 use inforce_ledger::{Op, Request, also_covered};
 use inforce_rights::{Act, Actor, Credential, Refusal};
-use inforce_scim::Directory;
 
 use super::State;
 
@@ -17,7 +16,19 @@ impl State {
         }
         let Some(appointment) = Appointment::of(&act.action) else { return Ok(()) };
         self.admit_identity(appointment, &act.actor)?;
+        self.admit_owner(appointment)?;
         self.admit_provider(appointment)
+    }
+
+    /// A misspelt name would give its owner whichever store came to be called so.
+    fn admit_owner(
+        &self,
+        Appointment { name, rights, .. }: Appointment<'_>,
+    ) -> Result<(), Refusal> {
+        let held = self.administrators.rights(name).map_or(&[][..], |it| &it.own_stores);
+        let mut gained = rights.own_stores.iter().filter(|it| !held.contains(it));
+        let unknown = gained.find(|it| self.ledger.store_id(it).is_none());
+        unknown.map_or(Ok(()), |it| Err(Refusal::NoSuch(format!("store as {:?}", &**it))))
     }
 
     fn admit_identity(
@@ -107,15 +118,6 @@ impl State {
         is_admitted.then_some(()).ok_or_else(|| Refusal::Unidentified(name.to_string()))
     }
 
-    /// Takes on the directory as a request of `sender` has left it. There is no sender to note if it
-    /// may only remove people, and is to stay so.
-    pub(super) fn replace_directory(&mut self, mut directory: Directory, sender: Option<&Name>) {
-        if let Some(sender) = sender.filter(|it| self.administrators.contains(it)) {
-            directory.note_sender(sender, &self.directory);
-        }
-        self.directory = directory;
-    }
-
     /// Only an operator may lock a provider out, or put it in a group, whose lock-out it would
     /// share, or deactivate a user who could be it. Anybody with `change` could otherwise stop her
     /// own deactivation.
@@ -150,12 +152,6 @@ impl State {
                 && (has_begun || self.ledger.groups_of(name).next().is_none())
                 && !self.directory.may_have_left(name)
         })
-    }
-
-    /// The providers whom that spares, and whether each is unidentified.
-    pub(super) fn providers(&self) -> Vec<(Name, bool)> {
-        let providers = self.provisioners().filter(|it| self.is_provider(it));
-        providers.map(|it| (it.clone(), self.directory.identify(it).is_none())).collect()
     }
 
     /// The holders of `provision`.

@@ -86,7 +86,7 @@ impl State {
         } else if rights.change && before.size.of_expiries().is_full() {
             account.reserve.add(expiries, now_ms, RESERVE);
         }
-        if rights.change || rights.change_under.is_empty() {
+        if rights.change || !rights.has_scope() {
             return;
         }
         let share = self.ceiling.share(before.size.taken_bytes());

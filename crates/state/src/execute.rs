@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_ledger::{Baseline, Heading, Ledger, Op, Outcome};
+use inforce_ledger::{Baseline, Heading, Ledger, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
@@ -32,13 +32,7 @@ impl State {
         let before = self.usage();
         let news_before = consequences.news.len();
         let rest = command.slice_ref(rest);
-        let may_change = matches!(decoded, Command::Expire(..) | Command::Sweep(_));
-        let is_request =
-            matches!(decoded, Command::Write { .. } | Command::Act(..) | Command::Provision(_));
         let reply = self.carry_out(at, decoded, rest, search, consequences)?;
-        if may_change || (is_request && !reply.is_empty()) {
-            self.last_change = at.position;
-        }
         if let Some(sender) = sender {
             let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
             self.charge(&sender, command.len().max(recorded), before, at.unix_ms);
@@ -125,7 +119,7 @@ impl State {
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
             Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),
-            Command::Searched(search) if self.is_unchanged_since(search.as_of) => {
+            Command::Searched(search) if self.confirm(&search.premise) => {
                 return self.execute(at, &rest, Some(&search), consequences);
             }
             Command::Searched(_) => return Ok(Bytes::new()),
@@ -195,10 +189,14 @@ impl State {
                 let locked_out =
                     &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
                 let context = Context { now_ms, locked_out };
+                let scopes = self.scopes_after(&act.action, position);
                 let allowed = match act.action {
                     // Its retention counts back from the stamp, and nothing can undo it.
                     Administration::Trim { .. } if at.lead_ms > At::MAX_LEAD_MS => {
                         Err(Refusal::NoTime)
+                    }
+                    Administration::SetScope { .. } => {
+                        scopes.as_ref().map(drop).map_err(Clone::clone)
                     }
                     _ => self.admit_appointment(&act),
                 };
@@ -210,6 +208,7 @@ impl State {
                 let done = done.inspect(|_| self.enrolments.note(&act, at));
                 if done == Ok(Done::Now) {
                     self.change_capacity(&act.action);
+                    scopes.into_iter().flatten().for_each(|it| self.set_scopes(it.into()));
                     self.note_appointment(&act.action);
                 }
                 done.inspect(|_| self.change_mode(&act.action))
@@ -263,19 +262,21 @@ impl State {
             let is_person =
                 |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
             let changes = &request.changes;
-            let baseline = || ledger.baseline(changes).with_people(changes, is_person);
+            if let Some(receipts) = receipts.as_ref().filter(|_| ledger.has_plain_receipt(changes))
+            {
+                return receipts.note_plain(position);
+            }
+            let owned = || self.administrators.rights(request.actor)?.confinement();
+            let baseline =
+                || ledger.baseline(changes).with_people(changes, is_person).confined_to(owned());
             receipts.iter().for_each(|it| it.begin(position, unix_ms, encoded, changes, &baseline));
         };
         let findings = search.map(|it| &it.findings);
         let applied = self.ledger.apply_with(position, unix_ms, request, findings, begin_receipt);
         let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {
-            self.follow(
-                credential == Credential::Root,
-                request,
-                &request.changes,
-                self.ledger.position(),
-            );
+            self.directory.follow(&request.changes, credential == Credential::Root, &self.ledger);
+            self.repeats.note(request, position, &self.ledger);
         }
         delta.merge(effect);
         Ok(Some(Ok(outcome)))
@@ -321,9 +322,13 @@ impl State {
         Ok(repeat.or_else(|| self.directory.objection(&request.changes, &self.ledger)))
     }
 
-    /// What the receipt of `changes` needs of this state.
-    pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
-        self.ledger.baseline(changes).with_people(changes, |it| self.is_person(it))
+    /// What the receipt of `request` needs of this state.
+    pub fn baseline(&self, Request { actor, changes, .. }: &Request<'_>) -> Baseline {
+        let owned = self.administrators.rights(actor).and_then(|it| it.confinement());
+        self.ledger
+            .baseline(changes)
+            .with_people(changes, |it| self.is_person(it))
+            .confined_to(owned)
     }
 
     /// Whether somebody has this name even while they hold nothing.

@@ -40,7 +40,7 @@ impl State {
         self.rosters = Rosters::default();
         self.rosters.change(self.head.history.position(), roster.clone());
         self.mode.refounded = true;
-        self.abort_stage();
+        self.forget_jobs();
         if self.founding_kind == FoundingKind::First {
             self.founding_kind = FoundingKind::Ordinary;
         }

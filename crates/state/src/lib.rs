@@ -17,6 +17,7 @@ pub mod mode;
 mod old_leavers;
 pub mod provision;
 mod repeats;
+mod scopes;
 mod skip;
 pub mod snapshot;
 pub mod stage;
@@ -29,15 +30,16 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use inforce_audit::TrailInput;
-use inforce_index::Delta;
+use inforce_index::{Delta, Parts};
 use inforce_ledger::{Baseline, Ledger, Op, Pin};
 use inforce_log::{Body, Committed};
 use inforce_protocol::{
     Author, CertificateId, Head, Membership, NodeAddress, NodeName, Position, Roster, Rosters,
-    Version,
+    ServerScope, Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::Directory;
+use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
 pub use self::applied_rights::AppliedRights;
@@ -50,7 +52,7 @@ use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
-use self::stage::{Fork, Staging};
+use self::stage::{Fork, Guards, Staging};
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {
@@ -78,20 +80,21 @@ pub struct State {
     pub accounts: Accounts,
     /// How the history began.
     pub founding_kind: FoundingKind,
+    /// The union of the members' scopes, if any has one.
+    in_any_scope: Option<Arc<ServerScope>>,
     ceiling: Ceiling,
     old_leavers: OldLeavers,
     repeats: Repeats,
     staging: Option<Staging>,
     /// The parts of its entry, joined as they come.
     staged_entry: BytesMut,
-    /// The last position that can have spoilt a plan.
-    last_change: Position,
-    /// The last entry that a leader has stamped since this state was made. Only forks go by it.
+    guards: Guards,
+    /// The last entry that a leader has stamped. Only plans go by it.
     latest: At,
 }
 
 /// Where an entry is in the log, and when the leader appended it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct At {
     pub(crate) position: Position,
     pub(crate) unix_ms: u64,
@@ -114,7 +117,9 @@ impl At {
 /// What a batch of entries means for others.
 #[derive(Default)]
 pub struct Consequences {
-    /// For the caches.
+    /// For the caches, once any has a scope. Take it with [`Self::take_parts`].
+    pub parts: Parts,
+    /// For the caches, after those parts.
     pub delta: Delta,
     /// For the audit trail.
     pub news: Vec<TrailInput>,
@@ -126,6 +131,9 @@ pub struct Consequences {
 
 /// Works out receipts, which are no part of the replicated state.
 pub trait ReceiptSink: Send + Sync {
+    /// The write at `position` has [the plain receipt](Ledger::has_plain_receipt).
+    fn note_plain(&self, position: Position);
+
     /// Begins the receipt of the encoded `request`, which is about to be applied at `position`.
     fn begin(
         &self,
@@ -171,12 +179,13 @@ impl State {
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
             founding_kind: FoundingKind::default(),
+            in_any_scope: None,
             ceiling: Ceiling::default(),
             old_leavers: OldLeavers::default(),
             repeats: Repeats::default(),
             staging: None,
             staged_entry: BytesMut::new(),
-            last_change: Position::ZERO,
+            guards: Guards::new(),
             latest: At {
                 position: Position::ZERO,
                 unix_ms: 0,
@@ -211,8 +220,9 @@ impl State {
     pub fn set_membership(&mut self, nodes: Vec<NodeAddress>, roster: Roster) {
         let revoked = self.revoked_certificates.clone();
         let replaced = self.head.membership.replaced.clone();
+        let scopes = Arc::clone(&self.head.membership.scopes);
         self.head.membership =
-            Arc::new(Membership { nodes, roster, revoked, held: self.mode.held, replaced });
+            Arc::new(Membership { nodes, roster, revoked, held: self.mode.held, replaced, scopes });
     }
 
     /// Tells the caches of a change to what travels with the membership.
@@ -221,8 +231,8 @@ impl State {
         self.set_membership(nodes, roster);
     }
 
-    /// Applies one entry, adds to the `consequences`, and returns the reply.
-    pub fn apply(
+    /// Applies one entry as if nobody had a scope.
+    fn apply_whole(
         &mut self,
         entry: &Committed,
         consequences: &mut Consequences,
@@ -232,8 +242,7 @@ impl State {
         match body {
             Body::Blank => {
                 self.head.history.append(Author::Consensus { term, content: &[] });
-                // Only the last leader had its plan.
-                self.abort_stage();
+                self.forget_jobs();
             }
             Body::Members { nodes, voters } => {
                 let content = postcard::to_stdvec(&(nodes, voters)).map_err(io::Error::other)?;
@@ -260,7 +269,9 @@ impl State {
                     let at =
                         At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms, edition };
                     self.latest = At { edition: Edition::CURRENT, ..at };
+                    let earlier = self.before_entry();
                     reply = self.execute(at, command, None, consequences)?;
+                    earlier.inspect(|it| self.after_entry(it));
                 }
             }
         }

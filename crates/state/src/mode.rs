@@ -26,7 +26,7 @@ impl Mode {
     pub fn admit_need(self, credential: Credential, need: Need) -> Result<(), Refusal> {
         match need {
             Need::Nothing | Need::Change | Need::Provision => Ok(()),
-            Need::Read | Need::Operate => self.admit_root(credential),
+            Need::Read | Need::ReadOwn | Need::Operate => self.admit_root(credential),
         }
     }
 

@@ -4,11 +4,11 @@
 use std::io;
 
 use bytes::Bytes;
-use inforce_api::AuditOutcome;
+use inforce_api::{AuditOutcome, Rights};
 use inforce_audit::{Event, EventKind};
 use inforce_ledger::{Op, Outcome, Request};
-use inforce_rights::{Context, Need, Refusal};
-use inforce_scim::{Error, LogEntry, Operation, Provisioned, Resource, Staff};
+use inforce_rights::{Actor, Context, Need, Refusal};
+use inforce_scim::{Directory, Error, LogEntry, Operation, Provisioned, Resource, Staff};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Edition, Provision};
@@ -22,25 +22,77 @@ pub type Answer = Result<Result<Progress, Error>, Refusal>;
 pub enum Progress {
     /// What to reply with.
     Done(Option<Resource>),
-    /// It has taken some members out of a huge group, or the directory has had to catch up with a
-    /// large request first. The same command must be logged again.
+    /// It has taken some members out of a huge group. The same command must be logged again.
     Partial,
 }
 
+/// What an operation comes to. Nothing has changed yet.
+pub(crate) struct Judged<'a> {
+    actor: &'a str,
+    /// Those of the write that it stands for.
+    id: String,
+    reason: String,
+    result: Result<Result<Provisioned, Error>, Refusal>,
+}
+
+impl Judged<'_> {
+    fn provisioned(&self) -> Option<&Provisioned> {
+        self.result.as_ref().ok()?.as_ref().ok()
+    }
+
+    /// The write that it stands for, which has no changes unless it applies.
+    pub(crate) fn request(&self) -> Request<'_> {
+        let Self { actor, id, reason, .. } = self;
+        let changes = self.provisioned().map_or(&[][..], |it| &it.changes);
+        let changes = changes.iter().map(Op::from).collect();
+        Request { id, actor, reason: Some(reason), preconditions: Vec::new(), changes }
+    }
+
+    /// The directory that it leaves, if it applies.
+    pub(crate) fn directory(&self) -> Option<&Directory> {
+        self.provisioned().map(|it| &it.directory)
+    }
+
+    pub(crate) fn outcome(&self) -> AuditOutcome {
+        match &self.result {
+            Ok(Ok(_)) => AuditOutcome::Applied,
+            Ok(Err(_)) => AuditOutcome::Rejected,
+            Err(refusal) => refusal.outcome(),
+        }
+    }
+
+    pub(crate) fn answer(&self, with_resource: bool) -> Answer {
+        Ok(match self.result.as_ref().map_err(Refusal::clone)? {
+            Ok(Provisioned { is_partial: true, .. }) => Ok(Progress::Partial),
+            Ok(it) => Ok(Progress::Done(it.resource.as_ref().filter(|_| with_resource).cloned())),
+            Err(error) => Err(error.clone()),
+        })
+    }
+}
+
 impl State {
-    /// What an operation comes to, and whether its actor may only remove. Nothing changes yet.
-    fn judge_provision(
+    /// The rights of `actor`, and whether it may remove people although it is refused.
+    pub(crate) fn admit_sender_of_provision(
         &self,
-        at @ At { position, unix_ms, .. }: At,
-        Provision { actor, arrived, .. }: &Provision,
-        operation: &Operation,
-    ) -> (Result<Result<Provisioned, Error>, Refusal>, bool) {
+        at @ At { unix_ms, .. }: At,
+        actor: &Actor,
+    ) -> (Result<&Rights, Refusal>, bool) {
         let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
         let context = Context { now_ms: unix_ms, locked_out };
         let admitted = self.administrators.admit(actor, Need::Provision, context);
         let only_removes = admitted.is_err()
             && self.applied_rights().may_only_remove(actor, unix_ms)
             && at.edition != Edition::First;
+        (admitted, only_removes)
+    }
+
+    pub(crate) fn judge_provision<'a>(
+        &self,
+        at @ At { position, unix_ms, .. }: At,
+        Provision { actor, id, arrived, .. }: &'a Provision,
+        operation: &Operation,
+    ) -> Judged<'a> {
+        let (admitted, only_removes) = self.admit_sender_of_provision(at, actor);
         let apply = |operation: &Operation, sender_may_change| {
             let part = self.mode.admit_operation(actor.credential, operation)?;
             let ignores_case = at.edition != Edition::First;
@@ -51,7 +103,7 @@ impl State {
             };
             self.within_ceiling(at.edition, part.as_ref().unwrap_or(operation), apply)
         };
-        let judged = match admitted {
+        let mut result = match admitted {
             Ok(rights) => {
                 self.admit_provisioner(actor).and_then(|()| apply(operation, rights.change))
             }
@@ -61,77 +113,54 @@ impl State {
                 .and_then(|it| apply(&it, false)),
             Err(refusal) => Err(refusal),
         };
-        (judged, only_removes)
+        let mut id = id.to_string();
+        if let Ok(Ok(Provisioned { directory, is_partial, .. })) = &mut result {
+            // One who may only remove people is to stay so.
+            if !only_removes && self.administrators.contains(&actor.name) {
+                directory.note_sender(&actor.name, &self.directory);
+            }
+            // Only the last part takes the command's own idempotency key.
+            if *is_partial {
+                id = format!("{id}-{position}");
+            }
+        }
+        Judged { actor: &actor.name, id, reason: operation.reason(), result }
     }
 
     /// Carries out an operation, and returns its [`Answer`]. There is none if the fuel runs out.
     pub(crate) fn provision(
         &mut self,
         at @ At { position, unix_ms, .. }: At,
-        provision @ Provision { actor, id, in_force, .. }: &Provision,
+        provision @ Provision { actor, in_force, .. }: &Provision,
         operation: &Operation,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        if self.is_directory_behind() {
-            consequences.work += self.ledger.take_fuel();
-            self.sweep_stage(at, consequences)?;
-            return encode(&Ok(Ok(Progress::Partial)));
-        }
-        let Consequences { delta, news, .. } = consequences;
-        let (judged, only_removes) = self.judge_provision(at, provision, operation);
+        let judged = self.judge_provision(at, provision, operation);
         if self.ledger.is_out_of_fuel() {
             return Ok(Bytes::new());
         }
-        let reason = operation.reason();
-        // Only the last part takes the command's own idempotency key.
-        let is_partial = matches!(judged, Ok(Ok(Provisioned { is_partial: true, .. })));
-        let id = if is_partial { format!("{id}-{position}") } else { id.to_string() };
-        let mut request = Request {
-            id: &id,
-            actor: &actor.name,
-            reason: Some(&reason),
-            preconditions: Vec::new(),
-            changes: Vec::new(),
-        };
-        let outcome = match &judged {
-            Ok(Ok(Provisioned { directory, changes, .. })) => {
-                request.changes = changes.iter().map(Op::from).collect();
-                if !self.ledger.pay_for(changes.len()) {
-                    return Ok(Bytes::new());
-                }
-                // A rename writes grants and blocks again, with their expiries.
-                let applied =
-                    self.ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ());
-                let Some((outcome, effect)) = applied.map_err(io::Error::other)? else {
-                    return Ok(Bytes::new());
-                };
-                if outcome != Outcome::Applied {
-                    return encode(&Err(Refusal::IdReused));
-                }
-                let (Operation::Create(id, _) | Operation::Revise(id, _) | Operation::Delete(id)) =
-                    *operation;
-                let names = [&self.directory, directory].map(|it| it.subject(id));
-                if names[0] != names[1] {
-                    names.into_iter().flatten().for_each(|it| self.ledger.touch_in_directory(it));
-                }
-                self.replace_directory(directory.clone(), (!only_removes).then_some(&actor.name));
-                delta.merge(effect);
-                AuditOutcome::Applied
+        let request = judged.request();
+        if let Some(directory) = judged.directory() {
+            // A rename writes grants and blocks again, with their expiries.
+            let applied =
+                self.ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ());
+            match applied.map_err(io::Error::other)? {
+                Some((Outcome::Applied, delta)) => consequences.delta.merge(delta),
+                Some(_) => return Ok(encode_answer(&Err(Refusal::IdReused))),
+                None => return Ok(Bytes::new()),
             }
-            Ok(Err(_)) => AuditOutcome::Rejected,
-            Err(refusal) => refusal.outcome(),
-        };
-        if outcome != AuditOutcome::Applied {
+            self.directory = directory.clone();
+        } else {
             self.ledger.pass(position);
         }
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let in_force = *in_force;
+        let outcome = judged.outcome();
         let api_token = self.administrators.token(actor.credential);
-        news.push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
-        let progress = |it: Provisioned| {
-            if is_partial { Progress::Partial } else { Progress::Done(it.resource) }
-        };
-        encode(&judged.map(|applied| applied.map(progress)))
+        consequences
+            .news
+            .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
+        Ok(encode_answer(&judged.answer(true)))
     }
 
     pub(super) fn with_staff<T>(&self, work: impl FnOnce(Staff<'_>) -> T) -> T {
@@ -161,6 +190,6 @@ impl State {
     }
 }
 
-fn encode(answer: &Answer) -> io::Result<Bytes> {
-    postcard::to_stdvec(answer).map(Bytes::from).map_err(io::Error::other)
+pub(crate) fn encode_answer(answer: &Answer) -> Bytes {
+    postcard::to_stdvec(answer).expect("answers suit postcard").into()
 }

@@ -1,18 +1,17 @@
 //! The state and the audit trail, as the body of a snapshot or a backup.
 
 use std::collections::BTreeSet;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, BufWriter, Read};
 use std::sync::Arc;
 
 use inforce_audit::Trail;
 use inforce_ledger::{KeyAges, Ledger};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
-    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
-    Version,
+    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Roster, Rosters, Scopes, Version,
 };
 use inforce_rights::Administrators;
-use inforce_scim::Directory;
+use inforce_scim::{Amendment, Directory};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Accounts;
@@ -21,8 +20,15 @@ use super::enrolments::Enrolments;
 use super::mode::Mode;
 use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
-use super::stage::Staging;
-use super::{FoundingKind, State};
+use super::stage::{Guards, Staging};
+use super::{At, FoundingKind, State};
+
+/// It saves a quarter of the bytes, and is quicker than the state is read. Level 1 saves 4% more, at a
+/// quarter of the speed.
+const COMPRESSION_LEVEL: i32 = -3;
+
+/// Starts a frame of zstd. Release 0.1 did not compress.
+const COMPRESSED: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +57,10 @@ pub struct Additions {
     repeats: SavedRepeats,
     sealed_keys: Option<KeyAges>,
     staging: Option<Staging>,
-    last_change: Position,
+    staged_amendments: Vec<Amendment>,
+    guards: Guards,
+    latest: Option<At>,
+    scopes: Arc<Scopes>,
 }
 
 impl State {
@@ -83,12 +92,19 @@ impl State {
             repeats: self.repeats.save(),
             sealed_keys: self.ledger.sealed_key_ages(),
             staging: self.staging.clone(),
-            last_change: self.last_change,
+            staged_amendments: Vec::new(),
+            guards: self.guards.clone(),
+            latest: Some(self.latest),
+            scopes: Arc::clone(&self.head.membership.scopes),
         };
+        let staged_amendments = self.staged_amendments();
         Box::new(move |out| {
-            ledger.write(&mut *out)?;
-            trail()?.write(&mut *out)?;
-            postcard::to_io(&(snapshot, additions), out).map(drop).map_err(io::Error::other)
+            let mut out = BufWriter::new(zstd::Encoder::new(out, COMPRESSION_LEVEL)?);
+            ledger.write(&mut out)?;
+            trail()?.write(&mut out)?;
+            let additions = Additions { staged_amendments: staged_amendments(), ..additions };
+            postcard::to_io(&(snapshot, additions), &mut out).map_err(io::Error::other)?;
+            out.into_inner()?.finish().map(drop)
         })
     }
 
@@ -99,8 +115,18 @@ impl State {
 
     /// The same for any state.
     pub fn restore_with(from: impl Read, extras: Extras) -> io::Result<(Self, Trail)> {
-        let Extras { founding, attachments } = extras;
         let mut from = BufReader::new(from);
+        if from.fill_buf()?.first() == COMPRESSED.first() {
+            Self::read(BufReader::new(zstd::Decoder::with_buffer(from)?), extras)
+        } else {
+            Self::read(from, extras)
+        }
+    }
+
+    fn read(
+        mut from: impl BufRead,
+        Extras { founding, attachments }: Extras,
+    ) -> io::Result<(Self, Trail)> {
         let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
@@ -129,12 +155,15 @@ impl State {
             repeats: Repeats::restore(additions.repeats),
             staged_entry: additions.staging.as_ref().map(Staging::joined).unwrap_or_default(),
             staging: additions.staging,
-            last_change: additions.last_change,
+            guards: additions.guards,
             ..Self::with(ledger)
         };
+        state.latest = additions.latest.unwrap_or(state.latest);
+        state.stage_amendments(&additions.staged_amendments);
         state.adopt(additions.sealed_keys, attachments)?;
         state.set_membership(snapshot.nodes, snapshot.roster);
         state.replace(snapshot.replaced);
+        state.set_scopes(additions.scopes);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }

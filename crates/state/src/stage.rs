@@ -5,14 +5,17 @@
 //! plans the request on a [`Fork`], on another thread, and logs what it has found:
 //!
 //! - If only its search was long, one entry has the request and the search's result.
-//! - Otherwise it opens a *stage*. Pieces bring the request's bytes and its edges, and a small entry
-//!   commits them. Sweeps then tidy up, and tell the directory of the request's memberships.
+//! - Otherwise it opens a *stage*. Pieces bring the request's bytes, its edges and its amendments to
+//!   the directory, and a small entry [commits](commit) them. Sweeps then tidy up. A provider's request
+//!   is staged as the write that it comes to.
 //!
-//! Either last entry names the position up to which the job has seen that nothing spoilt its plan. It
-//! applies only if nothing has changed since (G2), and judges the sender's rights again (G4).
+//! Either last entry applies only if a [guard] shows that its plan is current (G2), and judges the
+//! sender's rights again (G4).
 
+mod commit;
 mod follow;
 mod fork;
+mod guard;
 mod hold;
 mod job;
 mod planner;
@@ -23,18 +26,21 @@ use std::io;
 
 use bytes::{Bytes, BytesMut};
 use inforce_api::Name;
-use inforce_audit::{Event, EventKind};
-use inforce_ledger::{Ending, Findings, Ledger, Objection, Outcome, Piece, Request};
+use inforce_ledger::{Findings, Objection, Piece, ReadSetPart};
 use inforce_protocol::Position;
-use inforce_rights::{Actor, Context, Credential, Need, Refusal};
+use inforce_rights::Refusal;
+use inforce_scim::{Amendment, Directory};
 use serde::{Deserialize, Serialize};
 
+pub use self::commit::Conclusion;
 use self::follow::Following;
 pub use self::fork::Fork;
+pub(crate) use self::guard::Guards;
+pub use self::guard::Premise;
+pub use self::hold::Hold;
 pub use self::job::{Job, Next};
 pub use self::planner::{Plan, Planner};
 use crate::command::Command;
-use crate::execute::{audited, unreadable};
 use crate::{At, Consequences, State};
 
 /// What judging a write has come to, apart from its key and its preconditions.
@@ -43,7 +49,7 @@ pub(crate) type Verdict = Result<Option<Objection>, Refusal>;
 /// The result of the search for the write that follows it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Search {
-    pub(crate) as_of: Position,
+    pub(crate) premise: Premise,
     pub(crate) verdict: Verdict,
     pub(crate) findings: Findings,
 }
@@ -71,6 +77,17 @@ pub enum StageCommand {
     },
     /// Gives up the open stage.
     Abort,
+    /// A part of the guard of a job, which need not have a stage.
+    Guard {
+        /// That of the job.
+        id: u64,
+        /// Whether it begins a new plan's.
+        is_first: bool,
+        /// Some of what the plan has read.
+        part: ReadSetPart,
+    },
+    /// A job waits for this to know that earlier entries have been applied.
+    Nothing,
 }
 
 /// What one entry adds to a stage.
@@ -80,19 +97,12 @@ pub enum Step {
     Bytes,
     /// A piece of its plan.
     Piece(Piece),
-    /// Has it applied or refused, unless something has changed after this position.
-    Commit(Position, Box<Conclusion>),
-}
-
-/// What a commit needs to know of its plan.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Conclusion {
-    fingerprint: u64,
-    /// There is none if the request's key had been used, and so nothing was planned.
-    verdict: Option<Verdict>,
-    ending: Ending,
-    has_memberships: bool,
-    has_tuples: bool,
+    /// A piece of what it does to the directory.
+    Amend(Vec<Amendment>),
+    /// Drops the bytes so far. So many others will come, since a provider's request has a new plan.
+    Rewind(u32),
+    /// Has it applied or refused, unless its plan is out of date.
+    Commit(Box<(Premise, Conclusion)>),
 }
 
 /// The entry that gives up a stage which no job drives.
@@ -106,12 +116,16 @@ pub(crate) struct Staging {
     id: u64,
     next_step: u32,
     sender: Option<Name>,
-    /// The time by which grants had ended when it was opened.
-    witnessed_ms: u64,
+    opened: Position,
+    /// What the sender has been charged for.
     bytes: u32,
     /// The staged entry so far.
     parts: imbl::Vector<Bytes>,
     following: Option<Following>,
+    /// From its first amendment on, the directory as the commit would leave it. After the commit, the
+    /// one that was replaced.
+    #[serde(skip)]
+    directory: Option<Directory>,
 }
 
 impl Staging {
@@ -125,6 +139,31 @@ impl Staging {
 }
 
 impl State {
+    /// The second directory of the open stage, if it has one.
+    fn staged_directory(&mut self) -> Option<&mut Directory> {
+        self.staging.as_mut().filter(|_| self.ledger.has_open_stage())?.directory.as_mut()
+    }
+
+    /// What a snapshot holds of that. Working it out is left to another thread.
+    pub(crate) fn staged_amendments(&self) -> impl FnOnce() -> Vec<Amendment> + use<> {
+        let open = self.staging.as_ref().filter(|_| self.has_open_stage());
+        let both = open.and_then(|it| Some((self.directory.clone(), it.directory.clone()?)));
+        move || both.iter().flat_map(|(live, staged)| live.amendments_to(staged)).collect()
+    }
+
+    pub(crate) fn stage_amendments(&mut self, amendments: &[Amendment]) {
+        if let Some(staging) = self.staging.as_mut().filter(|_| !amendments.is_empty()) {
+            let staged = staging.directory.get_or_insert_with(|| self.directory.clone());
+            amendments.iter().for_each(|it| staged.amend(it));
+        }
+    }
+
+    /// Gives up all that the jobs of an earlier leader have logged.
+    pub(crate) fn forget_jobs(&mut self) {
+        self.abort_stage();
+        self.guards.clear();
+    }
+
     /// Whether a stage awaits its pieces or its commit.
     pub fn has_open_stage(&self) -> bool {
         self.ledger.has_open_stage()
@@ -162,20 +201,23 @@ impl State {
                 self.ledger.open_stage();
                 // Pages are taken only as they are filled.
                 self.staged_entry = BytesMut::with_capacity(bytes as usize);
-                let witnessed_ms = at.witnessed_ms();
                 let parts = Default::default();
                 self.staging = Some(Staging {
                     id,
                     next_step: 0,
                     sender,
-                    witnessed_ms,
+                    opened: at.position,
                     bytes,
                     parts,
                     following: None,
+                    directory: None,
                 });
             }
-            StageCommand::Open { .. } => {}
+            StageCommand::Open { .. } | StageCommand::Nothing => {}
             StageCommand::Abort => self.abort_stage(),
+            StageCommand::Guard { id, is_first, part } => {
+                self.extend_guard(at.position, id, is_first, part)
+            }
             StageCommand::Step { id, nth, step } => {
                 let Some(staging) = self.open_staging(id) else { return Ok(Bytes::new()) };
                 if nth != staging.next_step {
@@ -195,103 +237,28 @@ impl State {
                         let delta = self.ledger.stage(at.position, &piece);
                         consequences.delta.merge(delta.map_err(io::Error::other)?);
                     }
-                    Step::Commit(as_of, it) if self.is_unchanged_since(as_of) => {
-                        return self.commit(at, &it, consequences);
+                    Step::Amend(amendments) => self.stage_amendments(&amendments),
+                    Step::Rewind(bytes) => {
+                        staging.parts.clear();
+                        self.staged_entry = BytesMut::with_capacity(bytes as usize);
                     }
-                    Step::Commit(..) => {}
+                    Step::Commit(commit) => {
+                        let (premise, conclusion) = *commit;
+                        if self.confirm(&premise)
+                            && !conclusion.ending.is_outdated(at.witnessed_ms())
+                        {
+                            return self.commit(at, &conclusion, consequences);
+                        }
+                    }
                 }
             }
         }
         Ok(Bytes::new())
     }
 
-    /// G2: whether what was true at `position` is still so, for all that a plan can have read.
-    pub(crate) fn is_unchanged_since(&self, position: Position) -> bool {
-        self.last_change <= position
-    }
-
-    fn commit(
-        &mut self,
-        At { position, unix_ms, .. }: At,
-        conclusion: &Conclusion,
-        consequences: &mut Consequences,
-    ) -> io::Result<Bytes> {
-        let entry = std::mem::take(&mut self.staged_entry).freeze();
-        let (command, rest) = Command::decode(&entry).map_err(|it| unreadable(position, it))?;
-        let Command::Write { credential, in_force, first_sent } = command else {
-            return Err(unreadable(position, "only a write can be staged"));
-        };
-        let encoded = entry.slice_ref(rest);
-        let (request, ..) =
-            Request::without_changes(rest).map_err(|it| unreadable(position, it))?;
-        let heading = request.heading_with(conclusion.fingerprint);
-        let first_outcome = self.ledger.recall(&heading);
-        if conclusion.verdict.is_none() && first_outcome.is_none() {
-            // Its key has been forgotten meanwhile. The job starts again.
-            self.abort_stage();
-            return Ok(Bytes::new());
-        }
-        self.last_change = position;
-        let before = self.usage();
-        let api_token = self.administrators.token(credential);
-        let verdict = (self.admit_age(first_sent))
-            .and_then(|()| self.admit_again(credential, request.actor, unix_ms))
-            .and(conclusion.verdict.clone().unwrap_or(Ok(None)))
-            .map(|objection| objection.or_else(|| self.objection_to_repeat(&encoded)));
-        let outcome = match (verdict, first_outcome) {
-            (Err(refusal), _) => self.unless_applied(&heading, refusal),
-            (Ok(_), Some(outcome)) => Ok(outcome),
-            (Ok(Some(objection)), _) => {
-                Ok(self.ledger.refuse_heading(position, &heading, objection))
-            }
-            (Ok(None), _) => {
-                let witnessed_ms = self.staging.as_ref().map_or(0, |it| it.witnessed_ms);
-                let mut fork = None;
-                let wants_fork = consequences.receipts.is_some();
-                let keep =
-                    |it: &Ledger| fork = wants_fork.then(|| it.fork(request.actor, request.id));
-                let committed =
-                    self.ledger.commit_stage(position, &heading, &conclusion.ending, keep);
-                let (outcome, delta) = committed.map_err(io::Error::other)?;
-                consequences.delta.merge(delta);
-                if let Some((receipts, ledger)) = consequences.receipts.as_ref().zip(fork) {
-                    receipts.begin_staged(position, witnessed_ms, &encoded, self.fork_with(ledger));
-                }
-                if outcome == Outcome::Applied {
-                    self.begin_following(credential, &encoded, conclusion, position)?;
-                }
-                Ok(outcome)
-            }
-        };
-        self.ledger.abort_stage();
-        self.drop_staged_entry();
-        self.charge_for_stage(before, unix_ms);
-        if let Some(outcome) = audited(&outcome) {
-            let effects =
-                (outcome == inforce_api::AuditOutcome::Applied).then(|| self.ledger.take_effects());
-            let kind = EventKind::Write(encoded, effects.unwrap_or_default());
-            let event = Event { position, unix_ms, in_force, outcome, kind, api_token };
-            consequences.news.push(event.into());
-        }
-        postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
-    }
-
-    /// G4: a token can expire without any entry, so no plan can vouch for it.
-    pub(crate) fn admit_again(
-        &self,
-        credential: Credential,
-        actor: &str,
-        now_ms: u64,
-    ) -> Result<(), Refusal> {
-        let name = Name::new(actor).map_err(|_| Refusal::Stranger(actor.to_owned()))?;
-        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
-        let context = Context { now_ms, locked_out };
-        self.administrators.admit(&Actor { name, credential }, Need::Change, context).map(drop)
-    }
-
-    fn charge_for_stage(&mut self, before: crate::capacity::Usage, now_ms: u64) {
+    fn charge_for_stage(&mut self, bytes: usize, before: crate::capacity::Usage, now_ms: u64) {
         if let Some(sender) = self.staging.as_ref().and_then(|it| it.sender.clone()) {
-            self.charge(&sender, 0, before, now_ms);
+            self.charge(&sender, bytes, before, now_ms);
         }
     }
 
@@ -312,9 +279,12 @@ impl State {
         if self.ledger.sweeps_for_stage() > 0 {
             consequences.delta.merge(self.ledger.sweep(at.position).map_err(io::Error::other)?);
         }
-        self.charge_for_stage(before, at.unix_ms);
-        if self.sweeps_for_stage() == 0 {
-            self.staging = None;
+        self.charge_for_stage(0, before, at.unix_ms);
+        if self.sweeps_for_stage() == 0
+            && let Some(unused) = self.staging.take().and_then(|it| it.directory)
+        {
+            // Freeing what only it has takes as long as many pieces.
+            _ = std::thread::Builder::new().name("directory".into()).spawn(move || drop(unused));
         }
         Ok(())
     }

@@ -233,6 +233,10 @@ fn an_act_without_a_key_is_dropped_too_if_it_was_held_up_for_an_hour() {
 }
 
 impl ReceiptSink for mpsc::Sender<Position> {
+    fn note_plain(&self, position: Position) {
+        self.send(position).unwrap();
+    }
+
     fn begin(&self, position: Position, _: u64, _: &Bytes, _: &[Op<'_>], _: &dyn Fn() -> Baseline) {
         self.send(position).unwrap();
     }

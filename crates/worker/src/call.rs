@@ -11,6 +11,9 @@ pub(crate) trait Call {
     /// How many questions it has.
     fn size(&self) -> usize;
 
+    /// Whether a question is outside the scope of this region.
+    fn is_outside(&self, reader: &Reader) -> bool;
+
     /// Makes one attempt on a region.
     fn read(&mut self, reader: &Reader, began: &mut Began) -> Result<Position, ReadError>;
 
@@ -25,6 +28,10 @@ pub(crate) struct Checks<'a> {
 impl Call for Checks<'_> {
     fn size(&self) -> usize {
         self.questions.len()
+    }
+
+    fn is_outside(&self, reader: &Reader) -> bool {
+        self.questions.iter().any(|it| reader.withholds(it.scope))
     }
 
     #[inline]
@@ -45,6 +52,10 @@ pub(crate) struct Planning<'a> {
 impl Call for Planning<'_> {
     fn size(&self) -> usize {
         1
+    }
+
+    fn is_outside(&self, reader: &Reader) -> bool {
+        reader.withholds(self.question.scope)
     }
 
     fn read(&mut self, reader: &Reader, began: &mut Began) -> Result<Position, ReadError> {

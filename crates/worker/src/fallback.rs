@@ -19,7 +19,8 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
-use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Scope, Unanswerable};
+use crate::spelling::spelled;
+use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Unanswerable};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -200,19 +201,6 @@ impl Neighbour for Agent {
         let record = self.record.load();
         record.as_ref().is_some_and(|it| it.history == history && it.replaces.contains(&earlier))
     }
-}
-
-/// A question as the agent's routes take it.
-fn spelled(scope: Option<Scope<'_>>, names: [(&str, &str); 3]) -> Value {
-    let mut question = json!(scope.and_then(|it| it.given));
-    for (key, name) in names {
-        question[key] = Value::from(name);
-    }
-    if let Some(scope) = scope.filter(|it| it.parents().is_none()) {
-        question["store"] = scope.store.into();
-        question["model"] = scope.model.into();
-    }
-    question
 }
 
 impl Agent {

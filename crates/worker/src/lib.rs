@@ -18,6 +18,7 @@
 //! On a virtual machine that trusts no clock, each check waits for a round trip to its relay.
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 //! With the feature `conditions`, a model's conditions are evaluated. That allocates.
+//! With the feature `holds`, `Holds` ends open sessions before a revocation returns.
 //!
 //! To list or search, [`Cache::plan`] gives a [`filter`] for the application's own query.
 
@@ -29,11 +30,15 @@ mod error;
 #[cfg(feature = "fallback")]
 mod fallback;
 mod floors;
+#[cfg(feature = "holds")]
+mod holds;
 #[cfg(feature = "private")]
 mod mailbox;
 mod neighbours;
 #[cfg(feature = "private")]
 mod private;
+#[cfg(any(feature = "fallback", feature = "holds"))]
+mod spelling;
 
 pub use cache::Cache;
 pub use decisions::Decisions;
@@ -41,6 +46,8 @@ pub use demand::{Answered, Decision, Demand, Plan, Via, Wait};
 pub use error::{BadName, CheckError, Refusal};
 #[cfg(feature = "fallback")]
 pub use fallback::{BadFallback, Fallback};
+#[cfg(feature = "holds")]
+pub use holds::{Hold, HoldError, Holds, Revocation, Terms};
 #[cfg(feature = "private")]
 pub use inforce_cache::Site;
 pub use inforce_decisions::flush_all as flush_decision_logs;

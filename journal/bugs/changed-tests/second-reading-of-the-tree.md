@@ -15,7 +15,7 @@ Somebody who wrote none of the changes since `8d965878` compared the two version
 | a hostile server's lies | All writes together could be delayed for a quarter of the time at most. That bound is gone. Each write's is far stricter: 145 ms, where it was 2 s. |
 | the 15 tests of downloads and allowances | 4 replace them, and hold both former known issues to their bounds. The limit of 36 MiB a second is gone, on purpose. No test now shows that a slow range may take minutes while a stuck one is given up. |
 | floods of reports | 3 tests demanded that the link be closed. One now demands only that it be slowed, to 20,000 messages a second. Lease requests had 3,200. |
-| the 8 tests of admission, and that of a costly dry run | The scheduler's 7 tests cover lanes and turns at the leader. The callers' quotas in `outbox.rs`, `stager.rs` and `dry_run.rs` have no unit test. |
+| the 8 tests of admission, and that of a costly dry run | The scheduler's 7 tests cover lanes and turns at the leader. The callers' quotas in `outbox.rs`, `stager.rs` and `dry_run.rs` had no unit test. Those in `outbox.rs` and `dry_run.rs` now have. |
 | the 2 tests of expiries behind one long batch | They went with the blind proposals, but a large SCIM rename is still one long entry. That is a listed defect, whose test does not look at expiries. |
 | the protocol's 7 tests of learners | The tests of histories have no learner. Only the simulation and the cluster tests found a history on one. |
 | 10 mutants of leases | The protocol's own tests must now catch them, in place of the simulation. So they no longer show that the simulation would find such a mistake. It must catch 14 in all, where it had 36. |
@@ -53,4 +53,10 @@ Somebody who wrote none of the changes since `8d965878` compared the two version
 
 ## Since that reading
 
-The bound for a request of over 1,000 changes is again the greater of its lease's and 750 ms. The other entries under "Weaker" stand.
+The bound for a request of over 1,000 changes is again the greater of its lease's and 750 ms.
+
+- `Available` again holds when all nodes are cut from each other, and the test of expiry again cuts every link between them.
+- The 4 mutants are back, for the protocol's tests to catch.
+- For `Refuse` with a fixed lease, a relay's unseen lease counts as the most that its policy asks for: 824 ms with `--lease 500ms`. It cannot be 500 ms again, since a relay must hold more than it grants. It is still 2 s with adaptive leases, and within 5 s of a fault that may have slowed a line.
+
+The other entries under "Weaker" stand.

@@ -17,6 +17,10 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 pub(crate) const EXPIRY_BOUND: Duration = Duration::from_secs(1);
 /// With the checks' grace period, adaptive leases must ride out the stalls that this fixed one does.
 const ADAPTIVE_SLACK: Duration = Duration::from_millis(500);
+/// A relay that can grant answers each request within this time.
+const RAREST_TURN: Duration = Duration::from_millis(100);
+/// A cache closes a link that has left a request unanswered for this long.
+const REDIAL_AFTER: Duration = Duration::from_secs(2);
 /// Shorter stalls count all the same, but are too many to list.
 const NOTABLE_STALL: Duration = Duration::from_millis(40);
 
@@ -28,6 +32,7 @@ pub(crate) struct Conditions<'a> {
     pub(crate) relay_leases: Lengths<'a>,
     /// When servers could reach only a node that was isolated.
     stranded: Vec<(&'a [Server], Span)>,
+    muted: Vec<(&'a [Server], Span)>,
     stalls: BTreeMap<StallMonitor, Spans>,
     node_trouble: Spans,
     /// When a core stalled for so much of a lease that a healthy cache may have lost its own.
@@ -43,6 +48,7 @@ impl<'a> Conditions<'a> {
                 Event::Staged(stage) => this.stage = Some(stage),
                 Event::Fault(fault) => this.faults.push(fault),
                 Event::Stall(bystander, span) => stalls.entry(*bystander).or_default().push(*span),
+                Event::Muted(servers, span) => this.muted.push((servers, *span)),
                 Event::OneNodeLeft(servers, node, span) => {
                     let spans = isolation(events, node).overlaps(*span);
                     this.stranded.extend(spans.into_iter().map(|span| (&servers[..], span)));
@@ -51,9 +57,8 @@ impl<'a> Conditions<'a> {
             }
         }
         this.stalls = stalls.into_iter().map(|(who, spans)| (who, Spans::of(spans))).collect();
-        this.node_trouble = this.during(|reach| {
-            matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Split(_) | Reach::Outage)
-        });
+        this.node_trouble = this
+            .during(|reach| matches!(reach, Reach::Minority | Reach::Leaderless | Reach::Outage));
         if let Some(stage) = this.stage {
             this.starved = this.starvation(stage.lease.unwrap_or(ADAPTIVE_SLACK));
             this.leases = Lengths::of_servers(stage, events);
@@ -72,7 +77,6 @@ impl<'a> Conditions<'a> {
             Reach::Silenced(servers)
             | Reach::Relayed(servers)
             | Reach::Hampered(servers)
-            | Reach::Split(servers)
             | Reach::Relays(RelayFault { cut_off: servers, .. }) => servers.contains(&server),
             reach => *reach == Reach::Outage,
         })
@@ -95,19 +99,32 @@ impl<'a> Conditions<'a> {
     pub(crate) fn leaseless(&self, server: Server) -> Spans {
         let lapses = self.faults.iter().flat_map(|fault| match &fault.reach {
             Reach::Silenced(servers) if servers.contains(&server) => {
-                self.leases.lapsed(&[server], fault.held)
+                let hears = self.muted.contains(&(servers, fault.held));
+                let held = if hears { self.longest_hold(fault.held) } else { Duration::ZERO };
+                self.leases.lapsed(&[server], fault.held, held)
             }
             Reach::Relays(RelayFault { relays, cut_off, .. }) if cut_off.contains(&server) => {
-                self.relay_leases.lapsed(relays, fault.held)
+                self.relay_leases.lapsed(relays, fault.held, Duration::ZERO)
             }
-            Reach::Split(servers) if servers.contains(&server) => {
-                self.relay_leases.lapsed(&[], fault.held)
-            }
-            Reach::Outage => self.relay_leases.lapsed(&[], fault.held),
+            Reach::Outage => self.relay_leases.lapsed(&[], fault.held, Duration::ZERO),
             _ => Vec::new(),
         });
         let stranded = self.stranded(server).0.into_iter();
-        Spans::of(lapses.chain(stranded.flat_map(|cut| self.relay_leases.lapsed(&[], cut))))
+        Spans::of(
+            lapses
+                .chain(stranded.flat_map(|cut| self.relay_leases.lapsed(&[], cut, Duration::ZERO))),
+        )
+    }
+
+    /// How long a relay may hold a request that it had at the start of `span`.
+    fn longest_hold(&self, span: Span) -> Duration {
+        let on_relays = self.during(|reach| matches!(reach, Reach::Relays(_) | Reach::Hampered(_)));
+        if self.nodes_are_well(span) && on_relays.meeting(span).is_empty() {
+            let stalled = self.cores().map(|stalls| stalls.within(span)).max();
+            RAREST_TURN + stalled.unwrap_or_default()
+        } else {
+            REDIAL_AFTER
+        }
     }
 
     /// When a server was cut off together with its site.

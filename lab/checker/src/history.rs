@@ -52,6 +52,38 @@ pub enum Event {
     Restores(crate::restores::Record),
     /// A node was asked for the leases that it has granted to relays.
     RelayLeases(Leases),
+    /// The run's servers have holds.
+    Holding,
+    /// A session under a hold has ended.
+    Session(crate::holds::Session),
+    /// An attempt was acknowledged, with this word on holds.
+    HoldsReceipt(crate::holds::HoldsReceipt),
+    /// The nemesis changed a server's scope.
+    Rescoping(Rescoping),
+    /// Throughout the span, these [silenced](Reach::Silenced) servers could still hear their relays.
+    Muted(Vec<Server>, Span),
+}
+
+/// A change of one server's scope.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rescoping {
+    /// The server.
+    pub server: Server,
+    /// Where it is in the log.
+    pub position: Position,
+    /// A moment after the reply.
+    pub acknowledged: Moment,
+    /// Without one, the server holds everything.
+    pub scope: Option<Held>,
+}
+
+/// What a scoped server holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// The stores that had these numbers when it was given its scope.
+    pub stores: Vec<u8>,
+    /// Whether it holds the plain grants.
+    pub grants: bool,
 }
 
 /// What is known of the leases that were granted between two looks at one node's status.
@@ -235,9 +267,6 @@ pub enum Reach {
     Leaderless,
     /// A majority of the nodes. No write may succeed, and every server must refuse.
     Outage,
-    /// All links between all nodes. No write may succeed. These servers have only the nodes' own
-    /// relays, and must refuse. Checks must go on in the sites.
-    Split(Vec<Server>),
     /// Relays apart from the nodes. They may delay a write by one lease of their own.
     Relays(RelayFault),
 }
@@ -329,4 +358,6 @@ pub enum Reply {
     NoModel,
     /// A retryable refusal that blames an overdue expiry.
     Overdue,
+    /// The server does not hold what the question is about.
+    OutOfScope,
 }

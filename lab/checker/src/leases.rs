@@ -7,15 +7,21 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::history::{Event, Leases, Moment, Span, Stage};
+use crate::history::{Event, Leases, Moment, Reach, Span, Stage};
 
 /// No server's adaptive lease is longer, whatever a node says.
 const LONGEST_OF_A_SERVER: Duration = Duration::from_millis(1_500);
 /// No relay's is, whatever a node says, or leaves unsaid when it dies.
 const LONGEST_OF_A_RELAY: Duration = Duration::from_secs(2);
+/// A relay asks for what it grants, a renewal and twice its worst delay, and counts 88% of that (P3).
+const MOST_THAT_A_RELAY_ADDS: Duration = Duration::from_millis(225);
+/// A relay's lease goes on allowing for a slow line for this long.
+const DISTANCE_IS_REMEMBERED: Duration = Duration::from_secs(5);
 /// What a relay may have granted that no look has seen, since it died or was cut off first: the
 /// default of `--longest-lease`, and one turn for which it held the request (T7).
 const UNSEEN: Duration = Duration::from_millis(110);
+/// What a look shows of a lease that has ended, since it rounds up.
+const ENDED: Duration = Duration::from_millis(1);
 
 /// The leases of one tier. Its holders are servers or relays, by their numbers.
 #[derive(Default)]
@@ -58,7 +64,10 @@ impl<'a> Lengths<'a> {
             Event::RelayLeases(leases) => Some(leases),
             _ => None,
         });
-        let looks = by_node(leases, LONGEST_OF_A_RELAY);
+        let mut looks = by_node(leases, LONGEST_OF_A_RELAY);
+        for look in looks.iter_mut().flatten().filter(|look| look.leases.left_ms.is_none()) {
+            look.longest = unsaid_of_a_relay(stage, events, look.leases.span);
+        }
         Self {
             fixed: None,
             quorum: stage.nodes / 2 + 1,
@@ -72,7 +81,9 @@ impl<'a> Lengths<'a> {
     /// request that they send then is granted.
     ///
     /// An earlier request may still be granted, but that lease counts from when it was sent (C2).
-    pub(crate) fn lapsed(&self, holders: &[usize], cut: Span) -> Vec<Span> {
+    /// Only to a server's adaptive lease is the time held added (T7). So if such a request may be
+    /// `held` and its answer heard, that lease counts from so much later, while a look shows it to run.
+    pub(crate) fn lapsed(&self, holders: &[usize], cut: Span, held: Duration) -> Vec<Span> {
         if let Some(lease) = self.fixed {
             return vec![Span { from: cut.from + lease, ..cut }];
         }
@@ -91,7 +102,8 @@ impl<'a> Lengths<'a> {
         let mut ends = vec![Moment(0); self.looks.len()];
         let until_next = looks.iter().zip(next_looks.chain([cut.to])).map(|((node, look), to)| {
             let from = look.leases.span.from.max(cut.from + self.least);
-            ends[*node] = ends[*node].max(look.end(holders, cut.from));
+            let granted_by = if look.left(holders) > ENDED { cut.from + held } else { cut.from };
+            ends[*node] = ends[*node].max(look.end(holders, granted_by));
             Span { from: self.of_quorum(ends.clone()).max(from), to }
         });
         until_next.collect()
@@ -112,6 +124,19 @@ impl<'a> Lengths<'a> {
         by_node.sort_unstable_by(|one, other| other.cmp(one));
         by_node.get(self.quorum.saturating_sub(1)).copied().unwrap_or_default()
     }
+}
+
+/// The longest that a relay's lease can be which was granted in `span`, by a node that never said so.
+/// A fixed lease of the servers bounds it, unless a line may have been slowed.
+fn unsaid_of_a_relay(stage: &Stage, events: &[Event], span: Span) -> Duration {
+    let lately = Span { from: span.from.less(DISTANCE_IS_REMEMBERED), ..span };
+    let slows_a_line = |event: &Event| {
+        matches!(event, Event::Fault(fault) if fault.span.meets(lately)
+            && matches!(fault.reach, Reach::Hampered(_) | Reach::Minority))
+    };
+    let fixed = stage.lease.filter(|_| !events.iter().any(slows_a_line));
+    let asked = fixed.map(|lease| (lease + MOST_THAT_A_RELAY_ADDS + 3 * stage.travel) * 100 / 88);
+    asked.map_or(LONGEST_OF_A_RELAY, |asked| asked.min(LONGEST_OF_A_RELAY))
 }
 
 fn by_node<'a>(all: impl Iterator<Item = &'a Leases>, longest: Duration) -> Vec<Vec<Look<'a>>> {

@@ -20,6 +20,8 @@ pub enum Rule {
     Prefix,
     /// No grant allows anything for over 1 s after its time, with a leader or without.
     Expiry,
+    /// A question is an error exactly if it is outside its server's scope, as last acknowledged or later.
+    Scope,
     /// A cache without leases refuses.
     Refuse,
     /// A well-formed call fails only in the documented, retryable ways.
@@ -44,6 +46,8 @@ pub enum Rule {
     Inquiry,
     /// The trail has each applied request once, in order, and is the same on every node.
     Trail,
+    /// A hold ends with its permission, and a receipt counts as closed only what is.
+    Holds,
     /// Nodes that can hear that their history was replaced acknowledge nothing.
     Retired,
     /// Writes go on without a minority, and everything comes back by itself.
@@ -71,6 +75,8 @@ pub enum Count {
     ByTuple,
     ByModel,
     ByRetirement,
+    WithinScope,
+    OutOfScope,
     WithToken,
     Together,
     LeftToNeighbours,
@@ -102,6 +108,11 @@ pub enum Count {
     Exports,
     Inquiries,
     Watched,
+    Sessions,
+    SessionsNotCurrent,
+    HoldsClosed,
+    HoldsUnconfirmed,
+    HoldsUnheard,
     SharedWhole,
     SharedInPart,
     WaitsTimed,
@@ -133,6 +144,8 @@ impl Count {
             Self::ByTuple => "  just reversed by a change to tuples or users",
             Self::ByModel => "  just reversed by a new model, or the store's end",
             Self::ByRetirement => "  pinned to a model that had just been retired",
+            Self::WithinScope => "checks that a scoped server answered",
+            Self::OutOfScope => "checks that were outside their server's scope",
             Self::WithToken => "checks asked with a token",
             Self::Together => "checks asked many in one call",
             Self::LeftToNeighbours => "checks with neighbours to ask, on a server with no lease",
@@ -166,6 +179,11 @@ impl Count {
             Self::Exports => "exports compared",
             Self::Inquiries => "lists and explanations compared",
             Self::Watched => "entries of the audit trail watched",
+            Self::Sessions => "sessions under a hold",
+            Self::SessionsNotCurrent => "  ended for want of a lease or an agent",
+            Self::HoldsClosed => "holds that receipts counted as closed",
+            Self::HoldsUnconfirmed => "holds that they counted as unconfirmed",
+            Self::HoldsUnheard => "holds that they left open on a server that was not heard",
             Self::SharedWhole => "snapshots that an agent was made to load from another",
             Self::SharedInPart => "snapshots that a node had to finish for another agent",
             Self::WaitsTimed => "waits held against the bound",

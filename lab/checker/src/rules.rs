@@ -3,8 +3,10 @@
 pub(crate) mod checks;
 pub(crate) mod evidence;
 pub(crate) mod exports;
+pub(crate) mod holds;
 pub(crate) mod inquiries;
 pub(crate) mod restores;
+mod scopes;
 pub(crate) mod stores;
 pub(crate) mod trail;
 pub(crate) mod waits;

@@ -30,7 +30,7 @@ impl fmt::Display for Moment {
 }
 
 /// A stretch of time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     /// Its beginning.
     pub from: Moment,

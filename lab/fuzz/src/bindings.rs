@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use inforce_api::{Change, MAX_CHANGES, Safeguard, WriteRequest};
-use inforce_ledger::MAX_BOUND_STORES;
 use inforce_rights::Actor;
 use inforce_scim::{Kind, Operation};
 use inforce_standalone::{Entry, Job, Wanted};
@@ -15,12 +14,14 @@ use serde_json::{Value, json};
 use crate::requests::{Family, patch};
 use crate::runner::{Runner, thread_time};
 
+const BOUND_STORES: usize = 30;
+
 const USERS: Family = Family { kind: Kind::User, length: 1 };
 
 /// Sends `requests` requests of `scale` changes each, and the sweeps that they call for.
 pub(crate) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize) {
     let mut random = StdRng::seed_from_u64(seed);
-    let stores = Vec::from_iter((0..MAX_BOUND_STORES).map(|n| format!("bound-{n}")));
+    let stores = Vec::from_iter((0..BOUND_STORES).map(|n| format!("bound-{n}")));
     stores.iter().for_each(|store| create(runner, store));
     for nth in 0..requests {
         let store = stores.choose(&mut random).unwrap();
@@ -90,7 +91,7 @@ fn send(runner: &mut Runner, what: &str, changes: impl IntoIterator<Item = Value
 #[test]
 fn the_largest_request_holds_the_log_no_longer_than_a_small_one() {
     let mut runner = Runner::new();
-    (0..MAX_BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
+    (0..BOUND_STORES).for_each(|n| create(&mut runner, &format!("bound-{n}")));
     let firm = "-of-the-contracting-firm.example.org".repeat(2);
     let mut hold = |series, changes| {
         let join = |n| Change::Join {
@@ -115,7 +116,7 @@ fn the_largest_request_holds_the_log_no_longer_than_a_small_one() {
             );
             if wanted.is_last {
                 assert!(!applied.delta.is_empty(), "the request was refused");
-                job.iter_mut().for_each(Job::finished);
+                job.iter_mut().for_each(|it| _ = it.finished(applied.reply.clone()));
             }
         }
         held

@@ -12,7 +12,7 @@ use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
-/// Memory, as docs/guarantees.md states it.
+/// Memory, as docs/limits.md states it.
 const BASE_BYTES: usize = 32 << 20;
 /// The entry that fills a segment of the audit trail also pays for the filter of its 8 MiB.
 const SEALING_BYTES: u64 = 96 << 20;

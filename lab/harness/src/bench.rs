@@ -12,6 +12,7 @@ mod clock;
 mod cpu_priority;
 mod data;
 mod histogram;
+mod holds;
 mod hostile;
 mod load;
 mod local;
@@ -68,10 +69,12 @@ pub(crate) struct Args {
 enum Part {
     Reads(reads::Args),
     Models(models::Args),
+    Scopes(models::scopes::Args),
     Scale(scale::Args),
     PowerCut(scale::power_cut::Args),
     Rejoin(scale::rejoin::Args),
     Writes(writes::Args),
+    Holds(holds::Args),
     /// Run one machine's share of the servers, in a benchmark that spans machines
     Servers(remote::servers::Args),
     /// Send the changes, in a benchmark that spans machines
@@ -121,9 +124,11 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         Some(Part::Reads(args)) => print_rows(format, |show| reads::run(args, show))?,
         Some(Part::Merge(args)) => return remote::merge::run(args, format),
         Some(Part::Models(args)) => print_rows(format, |show| models::run(args, show))?,
+        Some(Part::Scopes(args)) => print_rows(format, |show| models::scopes::run(args, show))?,
         Some(Part::Scale(args)) => runtime()?.block_on(scale::run(args, format))?,
         Some(Part::PowerCut(args)) => runtime()?.block_on(scale::power_cut::run(args, format))?,
         Some(Part::Rejoin(args)) => print_rows(format, |show| scale::rejoin::run(args, show))?,
+        Some(Part::Holds(args)) => print_rows(format, |show| holds::run(args, show))?,
         Some(Part::Writes(args)) => print_rows(format, |show| writes::run(args, show))?,
         Some(Part::Servers(args)) => remote::servers::run(args)?,
         Some(Part::Load(args)) => remote::load::run(args)?,

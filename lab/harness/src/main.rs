@@ -5,6 +5,7 @@
 mod bench;
 mod binaries;
 mod chance;
+mod hold_lines;
 mod models;
 mod verify;
 

@@ -9,6 +9,7 @@ mod clock;
 mod event_log;
 mod flags;
 mod geography;
+mod holder;
 mod http_probe;
 mod judge;
 mod lease_monitor;

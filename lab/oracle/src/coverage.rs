@@ -93,6 +93,17 @@ pub(crate) enum SeenStaged {
     OutOfFuel,
 }
 
+/// The same, for a history with scopes.
+#[derive(Clone, Copy, Debug, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case", prefix = "scoped: ")]
+pub(crate) enum SeenScoped {
+    Changed,
+    Allowed,
+    OutOfScope,
+    HiddenLockout,
+    JudgedBehindScopedRelay,
+}
+
 impl Coverage {
     pub(crate) fn note(&mut self, what: impl Into<&'static str>) {
         self.count(what, 1);
@@ -121,6 +132,11 @@ impl Coverage {
     /// The same for what histories with stages are to meet.
     pub fn missing_of_stages(&self) -> Vec<&'static str> {
         self.missing_of(SeenStaged::VARIANTS.to_vec())
+    }
+
+    /// The same for histories with scopes.
+    pub fn missing_of_scopes(&self) -> Vec<&'static str> {
+        self.missing_of(SeenScoped::VARIANTS.to_vec())
     }
 
     fn missing_of(&self, kinds: Vec<&'static str>) -> Vec<&'static str> {

@@ -2,6 +2,8 @@
 
 mod models;
 
+use std::ops::Range;
+
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,16 +18,30 @@ use crate::step::{
     Change, Emergency, Lifetime, NewTuple, Provision, Request, Shift, Step, WAIT_MINUTES,
 };
 use crate::world::{Check, HOUR, World};
+use crate::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED};
+
+/// The seeds of the histories that bind many stores: plain ones, staged ones, and ones with scopes.
+pub const MANY_BINDINGS: [Range<u64>; 3] = [
+    FIRST_STAGED_SEED / 2..FIRST_STAGED_SEED,
+    FIRST_STAGED_SEED / 2 * 3..FIRST_SCOPED_SEED,
+    2 * FIRST_SCOPED_SEED..3 * FIRST_SCOPED_SEED,
+];
 
 pub(crate) struct Generator {
     random: StdRng,
     /// Steps that have to come next, since chance would rarely put them in a row.
     planned: Vec<Step>,
+    /// Whether the history starts by binding every store there is. Otherwise it uses only two.
+    binds_many: bool,
 }
 
 impl Generator {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), planned: Vec::new() }
+        Self {
+            random: StdRng::seed_from_u64(seed),
+            planned: Vec::new(),
+            binds_many: MANY_BINDINGS.iter().any(|it| it.contains(&seed)),
+        }
     }
 
     /// The `nth` step of a history. The first few furnish the world.
@@ -37,13 +53,34 @@ impl Generator {
             2 => vec![Change::BindGroups { store, is_bound: self.chance(0.6) }],
             3..6 => return Step::Provision(Provision::Create(self.provisionable())),
             6 => (0..14).map(|_| self.directory_addition()).collect(),
-            7 => (0..24)
-                .filter_map(|_| self.fitting_tuple(store, world))
-                .map(Change::WriteTuple)
-                .collect(),
+            7 => self.furniture(store, world),
+            _ if self.binds_many
+                && let Some(&store) = StoreName::VARIANTS.get(nth / 4 - 1) =>
+            {
+                match nth % 4 {
+                    0 => vec![Change::CreateStore(store)],
+                    1 => vec![Change::WriteModel(store, self.model())],
+                    2 => vec![Change::BindGroups { store, is_bound: true }],
+                    _ => self.furniture(store, world),
+                }
+            }
             _ => return self.planned.pop().unwrap_or_else(|| self.any_step(world)),
         };
         Step::Write(Request { changes, is_guarded: false })
+    }
+
+    /// How many steps furnish the stores after the first.
+    pub(crate) fn extra_steps(&self) -> usize {
+        if self.binds_many { 4 * (StoreName::VARIANTS.len() - 1) } else { 0 }
+    }
+
+    fn furniture(&mut self, store: StoreName, world: &World) -> Vec<Change> {
+        (0..24).filter_map(|_| self.fitting_tuple(store, world)).map(Change::WriteTuple).collect()
+    }
+
+    fn any_store(&mut self) -> StoreName {
+        let all = StoreName::VARIANTS;
+        self.pick(if self.binds_many { all } else { &all[..2] }.iter().copied())
     }
 
     /// A seed for the questions that are asked after a step.
@@ -147,7 +184,7 @@ impl Generator {
     fn store_change(&mut self, world: &World) -> Change {
         let store = self.store(world);
         match self.random.random_range(0..12) {
-            0..2 => Change::CreateStore(self.pick(StoreName::VARIANTS.iter().copied())),
+            0..2 => Change::CreateStore(self.any_store()),
             2 if self.chance(0.5) => Change::DeleteStore(store),
             2..8 => Change::WriteModel(store, self.model()),
             8 => Change::RetireModel(store),
@@ -288,7 +325,7 @@ impl Generator {
     }
 
     fn store(&mut self, world: &World) -> StoreName {
-        let any = self.pick(StoreName::VARIANTS.iter().copied());
+        let any = self.any_store();
         self.mostly(world.stores.keys().copied(), any)
     }
 

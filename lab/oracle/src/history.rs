@@ -17,6 +17,9 @@ const STEPS: usize = 28;
 /// From this seed on, requests are staged and run out of fuel, as only large ones do on a node.
 pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
 
+/// From this seed on, there are also servers and a relay whose scopes change.
+pub const FIRST_SCOPED_SEED: u64 = 2_000_000_000;
+
 /// A stage takes two steps of its own.
 const STEPS_WITH_STAGES: usize = 44;
 
@@ -40,13 +43,16 @@ pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
     let mut stager = (seed >= FIRST_STAGED_SEED).then(|| Stager::new(seed));
     let mut trial = trial(seed);
     let mut turns = Vec::new();
-    for nth in 0..if stager.is_some() { STEPS_WITH_STAGES } else { STEPS } {
+    let steps = if stager.is_some() { STEPS_WITH_STAGES } else { STEPS };
+    for nth in 0..steps + generator.extra_steps() {
         let step = match &mut stager {
             Some(stager) => stager.step(&mut generator, trial.world()),
             None => generator.step(nth, trial.world()),
         };
         turns.push(Turn { step, salt: generator.salt() });
         if let Err(error) = turns[nth].take(&mut trial) {
+            // A failure that does not repeat can shrink to another, of a history that no seed gives.
+            eprintln!("seed {seed} first failed at step {}: {error:#}", nth + 1);
             return Err(Failure { seed, turns, error }.shrink());
         }
     }
@@ -54,7 +60,8 @@ pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
 }
 
 fn trial(seed: u64) -> Trial {
-    Trial::new(removals(seed), seed >= FIRST_STAGED_SEED)
+    let trial = Trial::new(removals(seed), seed >= FIRST_STAGED_SEED);
+    if seed >= FIRST_SCOPED_SEED { trial.with_scopes() } else { trial }
 }
 
 fn removals(seed: u64) -> Removals {

@@ -10,6 +10,7 @@ mod history;
 mod model;
 mod names;
 mod product;
+mod scopes;
 mod staging;
 mod statements;
 mod step;
@@ -20,8 +21,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
+pub use self::generate::MANY_BINDINGS;
 pub use coverage::Coverage;
-pub use history::{FIRST_STAGED_SEED, Failure};
+pub use history::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, Failure};
 
 /// Runs the history of each seed, and stops at a failure.
 pub fn run(seeds: Range<u64>, threads: usize) -> Result<Coverage, Failure> {

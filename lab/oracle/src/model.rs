@@ -80,6 +80,12 @@ pub(crate) struct Reading {
 }
 
 impl Label {
+    /// Whether the directory's memberships are of this kind.
+    pub(crate) fn is_membership(self) -> bool {
+        self.key == Key::BOUND
+            && matches!(self.user, UserKind::One(Type::User) | UserKind::Members(Type::Group))
+    }
+
     pub(crate) fn of(tuple: Tuple) -> Self {
         let user = match tuple.user {
             User::One(entity) => UserKind::One(entity.kind()),

@@ -198,6 +198,8 @@ pub(crate) struct Link<T = Name> {
 pub(crate) enum StoreName {
     Hospital,
     Clinic,
+    Cafe,
+    Pharmacy,
 }
 
 #[derive(

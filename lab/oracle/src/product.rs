@@ -1,10 +1,13 @@
 //! The product under test: a node's state machine, and a cache that is fed its deltas.
 
 mod filters;
+mod holds;
 mod jobs;
 mod node;
+pub(crate) mod scoped;
 mod wire;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -23,6 +26,7 @@ use serde_json::{Value, json};
 pub(crate) use self::filters::Planned;
 pub(crate) use self::jobs::Staged;
 use self::node::Node;
+use self::scoped::ScopedCopies;
 pub(crate) use self::wire::context;
 use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Change, Emergency, NewTuple, Provision, Request, WAIT_MINUTES};
@@ -33,6 +37,8 @@ pub(crate) struct Product {
     /// The state after the last step.
     pub(crate) pin: Pin,
     cache: Writer,
+    pub(crate) scoped: ScopedCopies,
+    holds: RefCell<holds::Holds>,
     full_context: Given,
     /// What the identity provider has been told.
     ids: BTreeMap<Entity, Id>,
@@ -58,7 +64,15 @@ impl Product {
             context: context(Context::Full).parse().expect("it is JSON"),
             ..Given::default()
         };
-        Self { cache: cache_of(&pin), node, pin, full_context, ids: BTreeMap::new() }
+        Self {
+            cache: cache_of(&pin),
+            scoped: ScopedCopies::default(),
+            holds: RefCell::default(),
+            node,
+            pin,
+            full_context,
+            ids: BTreeMap::new(),
+        }
     }
 
     /// Lets the node finish its work in the background, and the cache catch up. What has ended gets
@@ -69,9 +83,18 @@ impl Product {
         self.pin = self.node.pin();
         let delta = self.node.take_delta();
         if !delta.is_empty() {
-            self.cache.apply(&delta.encode(), self.node.position())?;
+            self.holds.get_mut().sift(&mut self.cache, &delta.encode(), self.node.position())?;
+        }
+        if let Some(range) = self.node.take_range() {
+            self.holds.get_mut().sift(&mut self.cache, &range.delta, range.span.upto)?;
+            self.scoped.follow(&self.node, range)?;
         }
         Ok(is_behind)
+    }
+
+    /// The cache that holds everything.
+    pub(crate) fn view(&self) -> inforce_index::View<'_> {
+        self.cache.view()
     }
 
     /// Whether some user's tuples are taken only by a mark, since the sweep has not come to them.
@@ -82,7 +105,8 @@ impl Product {
     pub(crate) fn restart(&mut self) -> Result<()> {
         self.node.restart()?;
         self.cache = cache_of(&self.node.pin());
-        Ok(())
+        self.holds.take();
+        self.scoped.restart()
     }
 
     /// Whether some edge has two deadlines, and whether the second ones count.
@@ -245,11 +269,8 @@ impl Product {
     }
 
     /// A reader of the cache, whose clock has come to `now_ms`.
-    fn reader_at(&self, now_ms: u64) -> Reader {
-        let gate = self.cache.gate();
-        gate.set_deadline(boottime() + Duration::from_secs(3_600));
-        gate.set_overdue(WallTime::showing(now_ms, boottime()));
-        self.cache.reader()
+    pub(crate) fn reader_at(&self, now_ms: u64) -> Reader {
+        reader_of(&self.cache, now_ms)
     }
 
     /// Asks the cache at the node's time, when no expiry has been committed yet.
@@ -267,7 +288,7 @@ impl Product {
         checks.flat_map(|it| [ask(it, Context::Full), ask(it, Context::Empty)]).collect()
     }
 
-    fn read_from(
+    pub(crate) fn read_from(
         &self,
         reader: &Reader,
         check: Check,
@@ -304,6 +325,14 @@ impl Product {
             self.pin.export(self.pin.store(store.into())?).map(|it| serde_json::to_string(&it));
         lines.map(|line| serde_json::from_str(&line?).context("a line of the export")).collect()
     }
+}
+
+/// A reader of `cache`, whose clock has come to `now_ms`.
+pub(crate) fn reader_of(cache: &Writer, now_ms: u64) -> Reader {
+    let gate = cache.gate();
+    gate.set_deadline(boottime() + Duration::from_secs(3_600));
+    gate.set_overdue(WallTime::showing(now_ms, boottime()));
+    cache.reader()
 }
 
 /// A check as the evaluator takes it.

@@ -48,6 +48,7 @@ pub(crate) fn judge(
     overdue_plans: &[Planned],
 ) -> Result<()> {
     scene.checks().context("a check")?;
+    scene.holds().context("a hold")?;
     scene.overdue_checks(overdue).context("a check while expiries are overdue")?;
     overdue_plans.iter().try_for_each(|it| scene.filter(it)).context("a filter while they are")?;
     scene.copies().context("a copy")?;

@@ -12,9 +12,11 @@ use inforce_rights::Actor;
 use inforce_standalone::MAX_FUEL;
 use serde_json::json;
 
-use crate::coverage::{Coverage, Seen, SeenStaged};
+use crate::coverage::{Coverage, Seen, SeenScoped, SeenStaged};
+use crate::model::Key;
 use crate::names::{Name, StoreName};
 use crate::product::{Product, Staged, read};
+use crate::scopes::Scoper;
 use crate::statements::{self, Scene};
 use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
 use crate::world::{Check, Context, Duty, Venue, World};
@@ -49,6 +51,7 @@ pub(crate) struct Trial {
     moments: Vec<Moment>,
     pub(crate) coverage: Coverage,
     has_stages: bool,
+    scoper: Option<Scoper>,
     /// The request that is being staged, and the time from which its lifetimes count.
     staged: Option<(Request, Staged, u64)>,
 }
@@ -87,8 +90,14 @@ impl Trial {
             moments: vec![first],
             coverage: Coverage::default(),
             has_stages,
+            scoper: None,
             staged: None,
         }
+    }
+
+    pub(crate) fn with_scopes(mut self) -> Self {
+        self.product.node.cut_ranges();
+        Self { scoper: Some(Scoper::default()), ..self }
     }
 
     pub(crate) fn world(&self) -> &World {
@@ -143,10 +152,7 @@ impl Trial {
             }
             Step::Namesake(store) => self.namesake(store)?,
         };
-        let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
-        let is_behind = self.product.settle(sweeps)?;
-        self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
-        self.note_stages();
+        self.settle(salt)?;
         let is_departing = self.product.is_departing();
         self.coverage.note_if(is_departing, Seen::JudgedDuringDeparture);
         let world = if is_applied { next } else { world };
@@ -156,7 +162,7 @@ impl Trial {
         self.coverage
             .note_if(was_departing && is_departing && writes_tuple, Seen::WrittenDuringDeparture);
         let position = self.product.node.position();
-        let touched = world.facts_beyond(self.world()).chain(self.world().facts_beyond(&world));
+        let touched = facts_between(self.world(), &world);
         let mentions = asked.iter().cloned().chain(touched).map(|it| it.mentions()).collect();
         self.moments.push(Moment {
             allowed: world.allowed(),
@@ -166,8 +172,23 @@ impl Trial {
             mentions,
             position,
         });
+        if let (Some(scoper), Some(Moment { world, .. })) = (&self.scoper, self.moments.last()) {
+            scoper.judge(&self.product, world, &mut self.coverage)?;
+        }
         let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
         statements::judge(scene, receipt.as_ref(), &overdue.0, &overdue.1)
+    }
+
+    /// May change a scope, and then lets the sweep go on and the caches catch up.
+    fn settle(&mut self, salt: u64) -> Result<()> {
+        if let Some(scoper) = &mut self.scoper {
+            self.coverage.note_if(scoper.disturb(&mut self.product, salt)?, SeenScoped::Changed);
+        }
+        let sweeps = SWEEPS[salt as usize % SWEEPS.len()];
+        let is_behind = self.product.settle(sweeps)?;
+        self.coverage.note_if(is_behind, Seen::JudgedBeforeSweep);
+        self.note_stages();
+        Ok(())
     }
 
     fn note_stages(&mut self) {
@@ -363,4 +384,19 @@ impl Trial {
         }
         Ok(reply.is_ok())
     }
+}
+
+/// The facts that only one of two worlds has. A store that starts or stops reading the tuples which
+/// others share changes none of those.
+fn facts_between<'a>(old: &'a World, new: &'a World) -> impl Iterator<Item = Change> {
+    let bound = |world: &World| {
+        Vec::from_iter(world.stores.iter().filter(|it| it.1.is_bound).map(|it| *it.0))
+    };
+    let [before, after] = [old, new].map(bound);
+    let only_shares = before != after && !before.is_empty() && !after.is_empty();
+    let is_shared =
+        |it: &Change| matches!(it, Change::DeleteTuple(_, tuple) if Key::of(*tuple) == Key::BOUND);
+    new.facts_beyond(old)
+        .chain(old.facts_beyond(new))
+        .filter(move |it| !(only_shares && is_shared(it)))
 }

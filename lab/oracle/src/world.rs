@@ -41,6 +41,8 @@ pub(crate) struct Store {
     /// The kinds of tuple that any model of the store has ever subtracted, unless forgotten since.
     pub(crate) denying: BTreeSet<Label>,
     pub(crate) is_bound: bool,
+    /// The kinds of membership that could deny in any bound store, since there last was none.
+    denying_anywhere: BTreeSet<Label>,
 }
 
 /// What a store keeps beside a tuple's names.
@@ -93,6 +95,7 @@ impl World {
     pub(crate) fn facts(&self) -> Self {
         let mut world = self.clone();
         world.stores.values_mut().for_each(|it| it.denying.clear());
+        world.stores.values_mut().for_each(|it| it.denying_anywhere.clear());
         world
     }
 
@@ -132,10 +135,18 @@ impl World {
         }
     }
 
-    /// Makes each bound relation equal the directory, but for tombstones.
+    /// Makes each bound relation equal the directory, but for tombstones, which they all share.
     fn follow_directory(&mut self) {
+        let bound = || self.stores.values().filter(|it| it.is_bound);
+        let mut tombstones =
+            Vec::from_iter(bound().flat_map(|it| &it.tuples).map(|it| (*it.0, *it.1)));
+        tombstones.retain(|&(tuple, terms)| terms.is_tombstone && Key::of(tuple) == Key::BOUND);
+        let denying = bound().flat_map(|it| it.denying.union(&it.denying_anywhere));
+        let denying = BTreeSet::from_iter(denying.copied().filter(|it| it.is_membership()));
         for store in self.stores.values_mut().filter(|it| it.is_bound) {
-            store.tuples.retain(|&tuple, terms| terms.is_tombstone || Key::of(tuple) != Key::BOUND);
+            store.denying_anywhere.clone_from(&denying);
+            store.tuples.retain(|&tuple, _| Key::of(tuple) != Key::BOUND);
+            store.tuples.extend(tombstones.iter().copied());
             let tuples = self.memberships.iter().filter_map(|&it| bound_tuple(it));
             store.tuples.extend(tuples.map(|tuple| (tuple, Terms::default())));
         }
@@ -155,7 +166,10 @@ impl Store {
     fn bury(&mut self, doomed: impl Fn(Tuple) -> bool) {
         self.tuples.retain(|&tuple, terms| {
             terms.is_tombstone |= doomed(tuple);
-            !doomed(tuple) || self.denying.contains(&Label::of(tuple))
+            let label = Label::of(tuple);
+            !doomed(tuple)
+                || self.denying.contains(&label)
+                || self.denying_anywhere.contains(&label)
         });
     }
 }

@@ -4,12 +4,16 @@ use std::env;
 use std::ops::Range;
 use std::time::Instant;
 
-use inforce_oracle::FIRST_STAGED_SEED;
+use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS};
 
 /// Enough for the rarest statement to occur some dozens of times.
 const HISTORIES: u64 = 1_000;
 
 const STAGED_HISTORIES: u64 = 400;
+
+const SCOPED_HISTORIES: u64 = 120;
+
+const HISTORIES_OF_MANY_BINDINGS: u64 = 50;
 
 const THREADS: usize = 4;
 
@@ -35,6 +39,23 @@ fn every_tool_agrees_with_brute_force_while_requests_are_staged() {
     let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
     println!("{coverage}");
     assert_eq!(coverage.missing_of_stages(), [""; 0], "the run proves nothing about these");
+}
+
+#[test]
+fn scoped_servers_agree_within_their_scopes_and_hold_nothing_else() {
+    let seeds = FIRST_SCOPED_SEED..FIRST_SCOPED_SEED + SCOPED_HISTORIES;
+    let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
+    println!("{coverage}");
+    assert_eq!(coverage.missing_of_scopes(), [""; 0], "the run proves nothing about these");
+}
+
+/// Four stores with models of their own share the memberships and their tombstones.
+#[test]
+fn every_tool_agrees_with_brute_force_while_many_stores_are_bound() {
+    for Range { start, .. } in MANY_BINDINGS {
+        let seeds = start..start + HISTORIES_OF_MANY_BINDINGS;
+        println!("{}", inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}")));
+    }
 }
 
 /// In the first, a rename moves a typed name's membership. In the second, only one spelling of a

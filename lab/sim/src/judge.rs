@@ -3,6 +3,7 @@
 //! Of durability the simulation can say little, since its consensus is given: only that nothing is
 //! acknowledged before a majority holds it.
 
+mod holds;
 mod knowledge;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use inforce_protocol::node::Collector;
 use inforce_protocol::{Incarnation, Position, Vouch};
 
+pub(crate) use self::holds::{HoldId, HoldsJudge};
 pub(crate) use self::knowledge::Knowledge;
 use crate::clock::Time;
 use crate::log::{Entry, HistoryId, Log};
@@ -35,6 +37,9 @@ pub enum Violation {
     /// No cache delays a write by more than one lease.
     #[error("promise 5 is broken: {0}")]
     Overdue(String),
+    /// A receipt counts no hold as closed that is not, and overlooks none that is open.
+    #[error("promise 20 is broken: {0}")]
+    OpenHold(String),
     /// The faults are over, and the cluster has not done what it should by itself.
     #[error("no progress: {0}")]
     Stuck(String),
@@ -66,6 +71,7 @@ pub(crate) struct Lease {
 pub(crate) struct Judge {
     /// The last entry that any node could have acknowledged, in the newest history that has been put to use.
     pub(crate) acknowledged: Rc<Entry>,
+    pub(crate) holds: HoldsJudge,
     /// A grantor that has granted a lease that it knew better than to, and in which history.
     wrongful_grant: Option<(String, HistoryId)>,
     histories: [Progress; HistoryId::MAX_COUNT],
@@ -73,6 +79,8 @@ pub(crate) struct Judge {
     relays: BTreeMap<Incarnation, [Vec<Lease>; NodeId::COUNT]>,
     /// What relays have granted to each cache, for as long as the nodes' leases back that.
     caches: BTreeMap<Incarnation, Vec<Lease>>,
+    /// The same for partial leases, by the node that backs them.
+    partials: BTreeMap<Incarnation, [Vec<Lease>; NodeId::COUNT]>,
 }
 
 /// How far one history has come.
@@ -159,6 +167,20 @@ impl Judge {
         keep(self.caches.entry(to).or_default(), now, lease);
     }
 
+    /// T12: a partial lease is worth what the relay's own `node` has granted it.
+    pub(crate) fn relay_granted_alone(
+        &mut self,
+        now: Time,
+        (node, relay): (NodeId, Incarnation),
+        to: Incarnation,
+        floor: &Rc<Entry>,
+    ) {
+        let held = self.relays.get(&relay).into_iter().flat_map(|held| &held[node.0]);
+        let expiry = held.filter(|it| floor.reflects(&it.floor)).map(|it| it.expiry).max();
+        let lease = Lease { floor: Rc::clone(floor), expiry: expiry.unwrap_or_default() };
+        keep(&mut self.partials.entry(to).or_default()[node.0], now, lease);
+    }
+
     pub(crate) fn vouched(&mut self, now: Time, log: &Log, node: NodeId, vouch: Vouch) -> Verdict {
         let eavesdropper = &mut self.histories[log.id.0].eavesdropper;
         eavesdropper.hear(node.name(), vouch);
@@ -191,11 +213,23 @@ impl Judge {
 
     /// Promise 4: a deadline that lasts `until` rests on a majority's leases, which last as long.
     /// Nothing backs one at a held position (H2).
-    pub(crate) fn backs(&self, holder: Incarnation, state: &Entry, until: Time) -> bool {
+    pub(crate) fn backs(&self, holder: Incarnation, state: &Rc<Entry>, until: Time) -> bool {
         let mut leases = self.caches.get(&holder).into_iter().flatten();
         // Each clock on the way rounds to a nanosecond.
         let lasts = |lease: &Lease| until <= lease.expiry + Duration::from_nanos(4);
-        !state.head.membership.held && leases.any(|it| lasts(it) && state.reflects(&it.floor))
+        let serves = |lease: &Lease| lasts(lease) && state.reflects(&lease.floor);
+        // The cache may have counted them at any position from their floors to its own.
+        let add_up = |partials: &[Vec<Lease>; NodeId::COUNT]| {
+            let floors = partials.iter().flatten().filter(|it| serves(it));
+            let Some(lowest) = floors.map(|it| it.floor.position()).min() else { return false };
+            (lowest.0..=state.position().0).map(|at| state.back_at(Position(at))).any(|entry| {
+                let counts = |it: &Lease| lasts(it) && entry.reflects(&it.floor);
+                let backers = entry.roster.iter().filter(|it| partials[it.0].iter().any(counts));
+                backers.count() > entry.roster.len() / 2
+            })
+        };
+        !state.head.membership.held
+            && (leases.any(serves) || self.partials.get(&holder).is_some_and(add_up))
     }
 
     /// The log has been cut back, and with it what was acknowledged.

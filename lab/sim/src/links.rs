@@ -2,7 +2,7 @@
 //!
 //! While a link lasts, its messages are still at the mercy of the weather.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use inforce_protocol::Position;
@@ -25,6 +25,8 @@ pub(crate) struct Listeners {
     last: Link,
     /// The last link that was made before each began to listen.
     since: [Option<Link>; RelayAt::COUNT],
+    /// The links that their dialers have given up, and that lose what was still on its way.
+    reset: BTreeSet<Link>,
 }
 
 impl Listeners {
@@ -38,7 +40,7 @@ impl Listeners {
 
     /// Whether the process that accepted `link` is still there.
     pub(crate) fn knows(&self, at: RelayAt, link: Link) -> bool {
-        self.since[at.index()].is_some_and(|since| link > since)
+        self.since[at.index()].is_some_and(|since| link > since) && !self.reset.contains(&link)
     }
 }
 
@@ -93,6 +95,9 @@ impl<P: Copy + Ord> Dials<P> {
         peer: P,
         at: RelayAt,
     ) -> Option<Duration> {
+        if env.judge.holds.is_on && env.dice.chance(0.7) {
+            env.listeners.reset.extend(self.link(peer));
+        }
         let was_under_way =
             std::mem::replace(self.0.get_mut(&peer)?, Dial::UnderWay) == Dial::UnderWay;
         let distance = env.network.wire(here, at.party(), Lane::Control).distance;

@@ -27,6 +27,8 @@ pub enum Scene {
     Foundings,
     /// The same as the first, on virtual machines that are paused, moved and put back to snapshots.
     Pauses,
+    /// The same as the first, while servers have holds. Only every third seed has it.
+    Holds,
 }
 
 impl Scene {

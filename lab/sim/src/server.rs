@@ -1,5 +1,6 @@
 //! A server: a cache that starts, loads, stops and crashes, and the regions that it leaves behind.
 
+mod holds;
 mod hypervisor;
 mod process;
 mod region;

@@ -21,6 +21,7 @@ pub(crate) enum Count {
     LeasesFromRelays,
     LeasesFromRelaysThatTrustNoClock,
     EmptyLeases,
+    PartialLeases,
     MovesToAnotherRelay,
     Vouches,
     ChecksAnswered,
@@ -94,6 +95,10 @@ pub(crate) enum Count {
     RoundsConfirmed,
     ChecksAnsweredByTheHostsClock,
     ChecksAnsweredByALeaseThatHadEnded,
+    HoldsClosed,
+    HoldsUnconfirmed,
+    HoldsEndedForWantOfALease,
+    OpenHoldsOnUnheardServers,
 }
 
 impl Count {
@@ -103,8 +108,10 @@ impl Count {
             Scene::Storm
         } else if self < Self::ServersFrozen {
             Scene::Foundings
-        } else {
+        } else if self < Self::HoldsClosed {
             Scene::Pauses
+        } else {
+            Scene::Holds
         }
     }
 }

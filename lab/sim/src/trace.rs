@@ -70,6 +70,7 @@ impl Display for ToNode {
                 write!(f, "<- {from}: has {}", it.applied.position)
             }
             Self::Lease(from, _, protocol::ToNode::Left(..)) => write!(f, "<- {from}: has left"),
+            Self::Lease(from, _, protocol::ToNode::Holds(it)) => write!(f, "<- {from}: {it:?}"),
             Self::Lease(from, ..) => write!(f, "<- {from}: describes its caches"),
             Self::Feed(from, _, ToFeeder::Follow { applied, all, .. }) => {
                 let share = if *all { "all" } else { "the small ranges" };
@@ -193,6 +194,7 @@ fn to_relay(message: &protocol::ToRelay) -> impl Display {
             let applied = it.applied.position;
             write!(f, "round {round}, has {applied}, follows {:?}, wants {:?}", it.follow, it.want)
         }
+        protocol::ToRelay::Holds(it) => write!(f, "at {}, {:?}", it.blame.upto, it.count),
         protocol::ToRelay::Left(_) => write!(f, "has left"),
     })
 }

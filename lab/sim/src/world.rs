@@ -4,6 +4,7 @@ mod consensus;
 mod contacts;
 mod drills;
 mod foundings;
+mod holds;
 mod pauses;
 mod recovery;
 mod storm;
@@ -33,12 +34,16 @@ const MAX_EVENTS: usize = 1_000_000;
 
 /// Runs one scene of one seed from beginning to end.
 pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violation> {
+    if scene == Scene::Holds && !seed.is_multiple_of(3) {
+        return Ok(Tally::default());
+    }
     if scene != Scene::Storm {
         // These are longer, so a seed gets one regime. Half of all seeds get the one that users do.
         let mut dice = Dice::new(seed ^ (scene as u64) << 56);
         let regime =
             if dice.chance(1.0 / 3.0) { Regime::Adaptive } else { dice.pick(Regime::VARIANTS) };
         let plan = Plan::draw(scene, regime, &mut dice);
+        let plan = if scene == Scene::Holds { plan.with_holds() } else { plan };
         return World::<Bits>::new(&plan, dice, traced).run(&plan);
     }
     let mut tally = Tally::default();
@@ -191,9 +196,10 @@ impl<M: Model> World<M> {
 
     fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
         self.env.note(format_args!("{plan:?}"));
+        self.env.judge.holds.is_on = plan.scene == Scene::Holds;
         self.begin();
         match plan.scene {
-            Scene::Storm => self.storm(plan)?,
+            Scene::Storm | Scene::Holds => self.storm(plan)?,
             Scene::Pauses => self.pauses(plan)?,
             Scene::Foundings => self.foundings(plan)?,
         }
@@ -201,6 +207,9 @@ impl<M: Model> World<M> {
             self.env.tally.count(Count::StormsWithARandomPolicy);
         } else {
             self.recover(plan)?;
+            if plan.scene == Scene::Holds {
+                self.count_holds_exactly()?;
+            }
             plan.drill
                 .filter(|_| plan.scene == Scene::Storm)
                 .map_or(Ok(()), |drill| self.drill(drill))?;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::WriteRequest;
 use inforce_audit::{InForceStamp, Trail, TrailInput};
-use inforce_index::Delta;
-use inforce_ledger::{Baseline, Ledger, Op, Outcome};
+use inforce_index::{Delta, Parts};
+use inforce_ledger::{Baseline, Ledger, Outcome, Request};
 use inforce_log::{Body, Committed, Stamp};
-use inforce_protocol::Position;
+use inforce_protocol::{Head, Position};
 use inforce_rights::{Act, Actor, Administrators, Refusal};
 use inforce_scim::{Directory, Operation};
 use inforce_state::command::{self, Command, Write};
@@ -63,6 +63,8 @@ pub struct Applied {
     pub reply: Bytes,
     /// For the caches.
     pub delta: Delta,
+    /// What takes the place of that, while anybody has a scope.
+    pub parts: Parts,
     /// For the audit trail.
     pub news: Vec<TrailInput>,
     /// The fuel that it has spent.
@@ -99,18 +101,20 @@ impl Standalone {
         let entry = Committed { position: self.ledger().position().next(), term: 1, body };
         let mut consequences = Consequences::default();
         let reply = self.state.apply(&entry, &mut consequences).expect("the entry applies");
-        let Consequences { delta, news, work, .. } = consequences;
-        Applied { reply, delta, news, work }
+        let Consequences { delta, parts, news, work, .. } = consequences;
+        Applied { reply, delta, parts, news, work }
     }
 
     /// Does the work of `job` up to its next entry, if it has one. Apply that before the next call.
     pub fn next_of(&self, job: &mut Job) -> Option<Wanted> {
         loop {
-            match job.next(&self.state) {
-                Next::Stage | Next::Wait | Next::Drain => {}
+            match job.next(|| &self.state) {
+                Next::Stage | Next::Wait | Next::Yield => {}
                 Next::Plan(planner) => job.planned(planner.run()),
                 Next::Propose(entry) => return Some(Wanted { entry, is_last: false }),
-                Next::Finish(entry) => return Some(Wanted { entry, is_last: true }),
+                Next::Finish(entry) | Next::FinishWhole(entry) => {
+                    return Some(Wanted { entry, is_last: true });
+                }
                 Next::Done => return None,
             }
         }
@@ -131,9 +135,9 @@ impl Standalone {
         self.fork(actor, write).dry_run(self.now_ms, actor.credential, &Write::new(actor, write))
     }
 
-    /// What the receipt of `changes` needs of the state before them.
-    pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
-        self.state.baseline(changes)
+    /// What the receipt of `request` needs of the state before them.
+    pub fn baseline(&self, request: &Request<'_>) -> Baseline {
+        self.state.baseline(request)
     }
 
     /// Replaces the state and its `trail` by what a snapshot of them restores.
@@ -143,6 +147,11 @@ impl Standalone {
         self.state.snapshot(|| Ok(saved))(&mut snapshot)?;
         (self.state, *trail) = State::restore(&snapshot[..], None)?;
         Ok(())
+    }
+
+    /// The log so far, and the members at its end.
+    pub fn head(&self) -> &Head {
+        &self.state.head
     }
 
     /// The grants, groups and stores.

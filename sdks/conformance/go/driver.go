@@ -75,6 +75,13 @@ func run(words []string) string {
 		return plan(inforce.Token(words[1]), milliseconds(words[2]), words[3:6], words[6], words[7:])
 	case "store":
 		return choose(words[1], words[2], words[3:])
+	case "hold":
+		return hold(words[1], words[2], milliseconds(words[3]), triples(words[4:7])[0], words[7:])
+	case "session":
+		return session(words[1])
+	case "release":
+		holds[words[1]].Release()
+		return "done"
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])

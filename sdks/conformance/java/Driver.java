@@ -86,6 +86,9 @@ final class Driver {
         case "linked" -> Plans.linked(cache, words);
         case "plan" -> Plans.plan(cache, words);
         case "store" -> choose(words.get(1), words.get(2), from(words, 3));
+        case "hold" -> Sessions.hold(cache, words);
+        case "session" -> Sessions.state(words.get(1));
+        case "release" -> Sessions.release(words.get(1));
         case "write" -> write(words);
         case "burst" -> burst(words);
         case "receipt" -> receipt(words);

@@ -3,13 +3,18 @@
 import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
-import { Admin, BadArgument, Cache, Fake, NotCurrent, Unanswerable, WriteError, change } from "inforce";
+import { Admin, BadArgument, Cache, Denied, Fake, NotCurrent, Unanswerable, WriteError, change } from "inforce";
 
 const { GRACE_MS, FALLBACK, FALLBACK_TOKEN: token, FALLBACK_CA: caFile, DECISION_LOG: decisionLog } = process.env;
 const settings = { graceMs: Number(GRACE_MS) || undefined, fallback: FALLBACK?.split(","), token, caFile };
 const WARDS = { wards: ["4"] };
 const fake = new Fake();
+/** @type {Record<string, string>} */
+const sessions = {};
+/** @type {Record<string, import("inforce").Hold>} */
+const holds = {};
 let store = "";
 let cache = process.argv[2] === "fake" ? fake.cache : Cache.open(process.argv[2] || null, { ...settings, decisionLog });
 
@@ -48,6 +53,33 @@ const commands = {
     const condition = { name: "on_ward", context: WARDS };
     const given = ward ? { context: { ward }, contextualTuples: [{ user, relation, object, condition }] } : {};
     [cache, store] = [cache.store(name, { model: model || undefined, ...given }), name];
+    return "done";
+  },
+
+  async hold(name, manner, closeMs, s, a, r, relation, ...users) {
+    const close = async () => {
+      sessions[name] = "told";
+      if (manner === "fails") throw new Error("the session would not close");
+      await (manner === "sticks" ? new Promise(() => {}) : sleep(50));
+      sessions[name] = "closed";
+    };
+    const row = relation ? { links: { [relation]: users } } : users.length > 0 ? { parents: users } : {};
+    try {
+      holds[name] = await cache.hold(s, a, r, { ...row, closeWithinMs: Number(closeMs), onRevoke: manner === "leaves" ? undefined : close });
+    } catch (error) {
+      if (error instanceof Denied) return "denied";
+      throw error;
+    }
+    if (manner === "leaves") once(holds[name].signal, "abort").then(close).then(holds[name].release);
+    return "held";
+  },
+
+  session(name) {
+    return name in sessions ? `${sessions[name]} ${holds[name].signal.reason.reason}` : "open";
+  },
+
+  release(name) {
+    holds[name].release();
     return "done";
   },
 

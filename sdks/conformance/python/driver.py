@@ -2,12 +2,15 @@
 
 import asyncio
 import dataclasses
+import functools
 import json
 import os
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import datetime, timedelta, timezone
 
 import inforce
@@ -32,6 +35,8 @@ cache = inforce.Cache.open(
 if sys.argv[1] == "fake":
     cache = fake.cache
 store = ""
+sessions: dict[str, str] = {}
+holds: dict[str, tuple[inforce.Hold, ExitStack]] = {}
 
 
 def run(command: str, *words: str) -> str:
@@ -98,6 +103,70 @@ def plan(token: str, wait_ms: str, s: str, a: str, type: str, format: str, *word
             "sqlite" if format == "sqlite" else "postgresql", "?", **table
         )._asdict()
     return f"{planned.position} {json.dumps(rendered)}"
+
+
+def hold(name: str, manner: str, close_ms: str, s: str, a: str, r: str, *row: str) -> str:
+    """With the variable ASYNCIO, the session is on an event loop."""
+
+    def tell() -> float:
+        sessions[name] = "told"
+        if manner == "fails":
+            raise OSError("the session would not close")
+        return 3600 if manner == "sticks" else 0.05
+
+    def close() -> None:
+        time.sleep(tell())
+        sessions[name] = "closed"
+
+    async def close_async() -> None:
+        await asyncio.sleep(tell())
+        sessions[name] = "closed"
+
+    def leave() -> None:
+        with block:
+            held.wait()
+            close()
+
+    held = cache.hold(
+        *(s, a, r),
+        on_revoke=close_async if os.getenv("ASYNCIO") else None if manner == "leaves" else close,
+        close_within=int(close_ms) / 1000,
+        links={row[0]: row[1:]} if row and row[0] else None,
+        parents=row[1:] if row and not row[0] else None,
+    )
+    block = ExitStack()
+    try:
+        if os.getenv("ASYNCIO"):
+            on_loop(held.__aenter__())
+            block.callback(lambda: on_loop(held.__aexit__()))
+        else:
+            block.enter_context(held)
+            if manner == "leaves":
+                threading.Thread(target=leave, daemon=True).start()
+    except inforce.Denied:
+        return "denied"
+    holds[name] = held, block
+    return "held"
+
+
+@functools.cache
+def background_loop() -> asyncio.AbstractEventLoop:
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return loop
+
+
+def on_loop(call: Coroutine[None, None, object]) -> None:
+    asyncio.run_coroutine_threadsafe(call, background_loop()).result()
+
+
+def session(name: str) -> str:
+    return f"{sessions[name]} {holds[name][0].reason}" if name in sessions else "open"
+
+
+def release(name: str) -> str:
+    holds[name][1].close()
+    return "done"
 
 
 def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
@@ -236,6 +305,9 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "linked": linked,
     "plan": plan,
     "store": choose,
+    "hold": hold,
+    "session": session,
+    "release": release,
     "write": write,
     "burst": burst,
     "receipt": receipt,
@@ -243,6 +315,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "crowd": crowd,
     "fake": control,
     "fork": fork,
+    "pid": lambda: str(os.getpid()),
     "time": timed,
 }
 

@@ -2,7 +2,9 @@
 "use strict";
 
 const { setTimeout: sleep } = require("node:timers/promises");
+const { agentOf } = require("./agent.js");
 const errors = require("./errors.js");
+const { Claim } = require("./hold.js");
 const native = require("./inforce.node");
 const { Plan } = require("./plan.js");
 const { roundTrip } = require("./round-trip.js");
@@ -15,19 +17,23 @@ const [GRACE, NO_WAIT, NON_BLOCKING, POLLING] = [0, 2 ** 32 - 1, 2 ** 32 - 2, 2 
 
 class Cache {
   #handle;
+  #keeper;
+  #scope;
 
-  constructor(handle) {
+  constructor(handle, keeper, scope = { given: "{}" }) {
     this.#handle = handle;
+    this.#keeper = keeper;
+    this.#scope = scope;
   }
 
   static open(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = {}) {
     const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs, decisionLog };
-    return new Cache(orThrow(native.open(settings)));
+    return new Cache(orThrow(native.open(settings)), path ? agentOf(path) : undefined);
   }
 
   store(store, { model, context, contextualTuples } = {}) {
     const given = JSON.stringify({ context, contextual_tuples: contextualTuples });
-    return new Cache(orThrow(native.store(this.#handle, store, model, given)));
+    return new Cache(orThrow(native.store(this.#handle, store, model, given)), this.#keeper, { store, model, given });
   }
 
   check(subject, action, resource, options) {
@@ -65,6 +71,23 @@ class Cache {
   async planWaiting(subject, action, type, options) {
     const question = JSON.stringify({ subject, action, type, columns: options?.columns });
     return planOf(await waiting(native.plan, native.planAsync, [this.#handle, question], options));
+  }
+
+  async hold(subject, action, resource, options = {}) {
+    const { onRevoke, closeWithinMs = 250, atLeast, links, parents } = options;
+    const badSetting = (message) => new errors.BadArgument(message, "bad_setting");
+    if (!this.#keeper) throw badSetting("a hold needs the path of a local cache");
+    if (!(closeWithinMs >= 0 && closeWithinMs <= 1_000)) throw badSetting("closeWithinMs must be from 0 to 1,000");
+    if (typeof options !== "object" || !["function", "undefined"].includes(typeof onRevoke)) {
+      throw badSetting("give the function that ends the session as { onRevoke }");
+    }
+    const row = new Cache(this.#about(resource, options));
+    const { store, model, given } = this.#scope;
+    const question = { subject, action, resource, store, model, links: links ?? {}, parents: parents ?? [] };
+    const request = { ...JSON.parse(given), ...question, at_least: atLeast, close_within_ms: Math.ceil(closeWithinMs) };
+    // The local check comes first, so that a hold fails exactly as a check does.
+    if (!(await row.checkWaiting(subject, action, resource, { atLeast }))) throw new errors.Denied();
+    return new Claim(this.#keeper, request, () => row.check(subject, action, resource)).take(onRevoke);
   }
 
   // The handle that knows the options' links or parents.

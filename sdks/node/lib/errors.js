@@ -1,4 +1,4 @@
-// The SDK's errors. No error is a denial.
+// The SDK's errors. Only Denied is a denial.
 "use strict";
 
 class InforceError extends Error {
@@ -15,6 +15,14 @@ class BadArgument extends InforceError {}
 
 class Unanswerable extends InforceError {}
 
+class Denied extends InforceError {
+  constructor() {
+    super("there is no such permission to hold", "denied");
+  }
+}
+
+class Revoked extends InforceError {}
+
 class WriteError extends InforceError {
   constructor(message, reason, outcome, options) {
     super(message, reason, options);
@@ -22,4 +30,4 @@ class WriteError extends InforceError {
   }
 }
 
-module.exports = { BadArgument, InforceError, NotCurrent, Unanswerable, WriteError };
+module.exports = { BadArgument, Denied, InforceError, NotCurrent, Revoked, Unanswerable, WriteError };

@@ -4,12 +4,16 @@
 const { receipt, request } = require("./admin.js");
 const { Cache, orThrow } = require("./cache.js");
 const change = require("./change.js");
+const { FakeKeeper } = require("./fake-holds.js");
 const native = require("./inforce.node");
 
 class Fake {
   #handle = orThrow(native.fakeNew());
-  cache = new Cache(native.fakeCache(this.#handle));
-  admin = { write: async (changes, options) => this.#write(changes, options) };
+  #keeper = new FakeKeeper();
+  cache = new Cache(native.fakeCache(this.#handle), this.#keeper);
+  admin = {
+    write: async (changes, options) => conclude(this.#post(changes, options), await this.#keeper.endInTime(this.#keeper.sift())),
+  };
 
   grant(subject, action, resource) {
     return this.#write([change.grant(subject, action, resource)]);
@@ -21,6 +25,7 @@ class Fake {
 
   refuse(reason = "no_majority") {
     orThrow(native.fakeRefuse(this.#handle, reason));
+    this.#keeper.sift();
   }
 
   recover() {
@@ -29,16 +34,28 @@ class Fake {
 
   advance(ms) {
     orThrow(native.fakeAdvance(this.#handle, ms));
+    this.#keeper.sift();
   }
 
-  #write(changes, options) {
+  #write(changes) {
+    return conclude(this.#post(changes), this.#keeper.haveEnded(this.#keeper.sift()));
+  }
+
+  #post(changes, options) {
     const { id, body } = request(changes, options);
-    const reply = JSON.parse(orThrow(native.fakePost(this.#handle, body)));
-    try {
-      return receipt(reply.status ?? 200, reply);
-    } catch (error) {
-      throw Object.assign(error, { id });
-    }
+    return { id, reply: JSON.parse(orThrow(native.fakePost(this.#handle, body))) };
+  }
+}
+
+// `ended` says of each session that the write took away whether it has ended.
+function conclude({ id, reply }, ended) {
+  const closed = ended.filter(Boolean).length;
+  if (!reply.dry_run) reply.holds = { closed, unconfirmed: ended.length - closed, servers_unheard: 0 };
+  if (closed < ended.length && reply.verdict === "verified") reply.verdict = "unverified";
+  try {
+    return receipt(reply.status ?? 200, reply);
+  } catch (error) {
+    throw Object.assign(error, { id });
   }
 }
 

@@ -105,6 +105,23 @@ export interface StoreOptions {
   contextualTuples?: readonly Tuple[];
 }
 
+export interface HoldOptions {
+  /** Ends the session. The revoking write counts it as closed once this has returned, or resolved. */
+  onRevoke?: () => unknown;
+  /** How long that write waits: by default 250, and at most 1,000. */
+  closeWithinMs?: number;
+  /** Refuse unless the first answer reflects the write that returned this token. */
+  atLeast?: string;
+}
+
+/** A permission that is held for as long as a session lasts. */
+export interface Hold {
+  /** Aborts, with a {@link Revoked}, when the permission is taken away. */
+  readonly signal: AbortSignal;
+  /** Says that the session has ended, however that came. Without `onRevoke`, a write waits for this. */
+  readonly release: () => void;
+}
+
 /**
  * Answers checks, or throws {@link NotCurrent}. Each thread or process opens its own.
  *
@@ -144,9 +161,11 @@ export class Cache {
   plan(subject: string, action: string, type: string, options?: CheckOptions & PlanOptions): Plan;
   /** {@link plan}, which works on the event loop, but never waits there. */
   planWaiting(subject: string, action: string, type: string, options?: WaitOptions & PlanOptions): Promise<Plan>;
+  /** Holds a permission for a session. It rejects with {@link Denied}, or with what a check would throw. */
+  hold(subject: string, action: string, resource: string, options?: HoldOptions & Row): Promise<Hold>;
 }
 
-/** Any failure. None is a denial. */
+/** Any failure. No failure of a check is a denial. */
 export class InforceError extends Error {
   /** A stable error code, such as "no_majority". */
   readonly reason: string;
@@ -165,6 +184,16 @@ export class BadArgument extends InforceError {
 /** The store has no answer: it or its model is gone, say. Asking again will not help. */
 export class Unanswerable extends InforceError {
   readonly name: "Unanswerable";
+}
+
+/** The permission that was to be held is denied. No check throws this. */
+export class Denied extends InforceError {
+  readonly name: "Denied";
+}
+
+/** Why a hold's signal was aborted. Its `reason` is "denied" or "not_current", say. */
+export class Revoked extends InforceError {
+  readonly name: "Revoked";
 }
 
 /** A write is not known to be in force. If the outcome is unknown, send it again under `id`. */
@@ -242,7 +271,20 @@ export type Receipt = {
   readonly dryRun: boolean;
   /** The id of the store or the model that the write made. */
   readonly created?: string;
+  /** Absent from a dry run, and if the node cannot or may not tell. */
+  readonly holds?: Holds;
 } & (Findings | NoFindings);
+
+/** What became of the open sessions that a write took away. */
+export interface Holds {
+  readonly closed: number;
+  /** Those whose applications were told, and have not confirmed in time. */
+  readonly unconfirmed: number;
+  /** The servers with holds that have not said whether the write took any of theirs. */
+  readonly serversUnheard: number;
+  /** This long after the reply, those servers have revoked such holds too. */
+  readonly unheardEndWithinMs?: number;
+}
 
 /** The node cannot or may not tell what the write did. */
 export interface NoFindings {
@@ -353,7 +395,7 @@ export class Fake {
   readonly admin: Admin;
   /** Writes one grant. */
   grant(subject: string, action: string, resource: string): Receipt;
-  /** Writes one revocation. */
+  /** Writes one revocation. Unlike `admin.write`, it cannot wait for a session to close. */
   revoke(subject: string, action: string, resource: string): Receipt;
   /** Makes every check throw {@link NotCurrent}, by default for "no_majority". Writes go on. */
   refuse(reason?: string): void;

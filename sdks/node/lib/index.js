@@ -4,7 +4,7 @@
 const { Admin } = require("./admin.js");
 const { Cache } = require("./cache.js");
 const change = require("./change.js");
-const { BadArgument, InforceError, NotCurrent, Unanswerable, WriteError } = require("./errors.js");
+const { BadArgument, Denied, InforceError, NotCurrent, Revoked, Unanswerable, WriteError } = require("./errors.js");
 const { Fake } = require("./fake.js");
 
-module.exports = { Admin, BadArgument, Cache, Fake, InforceError, NotCurrent, Unanswerable, WriteError, change };
+module.exports = { Admin, BadArgument, Cache, Denied, Fake, InforceError, NotCurrent, Revoked, Unanswerable, WriteError, change };

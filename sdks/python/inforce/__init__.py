@@ -8,11 +8,12 @@ if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
 from inforce import change
 from inforce._admin import Admin
 from inforce._cache import Cache
-from inforce._errors import BadArgument, InforceError, NotCurrent, Unanswerable, WriteError
+from inforce._errors import BadArgument, Denied, InforceError, NotCurrent, Unanswerable, WriteError
 from inforce._fake import Fake
+from inforce._hold import Hold
 from inforce._native import Decision, flush
 from inforce._plan import Field, Link, Parent, Plan, Sql
-from inforce._receipt import Covered, Finding, Receipt
+from inforce._receipt import Covered, Finding, Holds, Receipt
 
 __all__ = [
     "Admin",
@@ -20,9 +21,12 @@ __all__ = [
     "Cache",
     "Covered",
     "Decision",
+    "Denied",
     "Fake",
     "Field",
     "Finding",
+    "Hold",
+    "Holds",
     "InforceError",
     "Link",
     "NotCurrent",

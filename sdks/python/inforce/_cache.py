@@ -1,13 +1,16 @@
 """A worker's handle on its server's cache."""
 
 import asyncio
+import json
 import math
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
-from inforce._errors import NotCurrent
+from inforce._agent import Agent
+from inforce._errors import BadArgument, NotCurrent
+from inforce._hold import Claim, Hold, Keeper
 from inforce._json import encode
 from inforce._native import Attempts, Decision, Handle
 from inforce._plan import Link, Parent, Plan
@@ -17,6 +20,9 @@ Question = tuple[str, str, str]
 Links = Mapping[str, str | Sequence[str] | None]
 Path = str | os.PathLike[str]
 T = TypeVar("T")
+
+# A store, its model, and the JSON of a context and contextual tuples.
+Scope = tuple[str | None, str | None, bytes]
 
 # A wait of the caller's choice polls from Python, so that a signal or a cancellation can end it.
 POLL_INTERVAL = 0.002
@@ -42,10 +48,14 @@ class Cache:
     Where no clock is trusted, every check makes a round trip, which does not count as waiting.
     """
 
-    __slots__ = ("_handle",)
+    __slots__ = ("_handle", "_keeper", "_scope")
 
-    def __init__(self, handle: Handle) -> None:
+    def __init__(
+        self, handle: Handle, keeper: Keeper | None = None, scope: Scope = (None, None, b"{}")
+    ) -> None:
         self._handle = handle
+        self._keeper = keeper
+        self._scope = scope
 
     @classmethod
     def open(
@@ -72,7 +82,8 @@ class Cache:
         files = (path, ca_file, decision_log)
         path, ca_file, decision_log = (None if it is None else os.fspath(it) for it in files)
         timeout_ms = _milliseconds(timeout or 0)
-        return cls(Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log))
+        handle = Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log)
+        return cls(handle, Agent(os.fsdecode(path)) if path and os.name == "posix" else None)
 
     def store(
         self,
@@ -91,8 +102,8 @@ class Cache:
         "user", a "relation", an "object" and maybe a "condition", and counts for this handle alone.
         """
         tuples = [dict(it) for it in contextual_tuples]
-        given = {"context": dict(context or {}), "contextual_tuples": tuples}
-        return Cache(self._handle.store(store, model, encode(given)))
+        given = encode({"context": dict(context or {}), "contextual_tuples": tuples})
+        return Cache(self._handle.store(store, model, given), self._keeper, (store, model, given))
 
     def check(
         self,
@@ -155,6 +166,43 @@ class Cache:
         if wait is None:
             return Plan(self._handle.plan(question, at_least, GRACE, None))
         return Plan(_waiting(wait, self._handle.plan, question, at_least))
+
+    def hold(
+        self,
+        subject: str,
+        action: str,
+        resource: str,
+        *,
+        on_revoke: Callable[[], object] | None = None,
+        close_within: float = 0.25,
+        links: Links | None = None,
+        parents: Sequence[str] | None = None,
+        at_least: str | None = None,
+    ) -> Hold:
+        """Holds a permission inside a `with` or `async with` block, which is a session.
+
+        Entering raises `Denied`, or what a check would. If the permission is taken away,
+        `on_revoke` must end the session before it returns. It runs in a thread of its own, or
+        under `async with` in a task, where its result is awaited. Without it, the block must
+        watch `Hold.wait` and leave. The revoking write waits up to `close_within` seconds.
+        """
+        if self._keeper is None:
+            raise BadArgument("a hold needs the path of a local cache", "bad_setting")
+        if not 0 <= close_within <= 1:
+            raise BadArgument("close_within must be from 0 to 1 s", "bad_setting")
+        if not (on_revoke is None or callable(on_revoke)):
+            raise BadArgument("on_revoke must be a function", "bad_setting")
+        ask = self._about(resource, links, parents).check
+        store, model, given = self._scope
+        request = json.loads(given)
+        request.update(subject=subject, action=action, resource=resource, store=store, model=model)
+        request.update(links=dict(links or {}), parents=list(parents or ()), at_least=at_least)
+        request.update(close_within_ms=_milliseconds(close_within))
+
+        def check() -> Decision:
+            return ask(subject, action, resource, at_least, GRACE, None)
+
+        return Hold(Claim(self._keeper, request, check), on_revoke)
 
     @must_await
     async def check_async(

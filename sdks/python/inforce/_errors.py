@@ -1,4 +1,4 @@
-"""The SDK's errors. No error is a denial."""
+"""The SDK's errors. Only `Denied` is a denial."""
 
 from typing import Literal
 
@@ -23,6 +23,13 @@ class BadArgument(InforceError, ValueError):
 
 class Unanswerable(InforceError):
     """The store has no answer: it or its model is gone, say. Asking again will not help."""
+
+
+class Denied(InforceError):
+    """The permission that was to be held is denied. No check raises this."""
+
+    def __init__(self, message: str = "there is no such permission to hold") -> None:
+        super().__init__(message, "denied")
 
 
 class WriteError(InforceError):

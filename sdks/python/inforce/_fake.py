@@ -1,5 +1,6 @@
 """A cluster in memory, for an application's unit tests."""
 
+import asyncio
 import json
 from datetime import timedelta
 
@@ -8,6 +9,7 @@ from inforce._admin import Admin, _Request
 from inforce._cache import Cache
 from inforce._delivery import Result
 from inforce._errors import WriteError
+from inforce._fake_holds import FakeKeeper
 from inforce._native import FakeHandle
 from inforce._receipt import Receipt, read_receipt
 
@@ -20,8 +22,9 @@ class Fake:
 
     def __init__(self) -> None:
         self._handle = FakeHandle()
-        self.cache = Cache(self._handle.cache())
-        self.admin: Admin = _FakeAdmin(self._handle)
+        self._keeper = FakeKeeper()
+        self.cache = Cache(self._handle.cache(), self._keeper)
+        self.admin: Admin = _FakeAdmin(self._handle, self._keeper)
 
     def grant(self, subject: str, action: str, resource: str) -> Receipt:
         """Writes one grant."""
@@ -32,8 +35,8 @@ class Fake:
         return self.admin.write([change.revoke(subject, action, resource)])
 
     def refuse(self, reason: str = "no_majority") -> None:
-        """Makes every check raise `NotCurrent` with this reason. Writes go on."""
-        self._handle.refuse(reason)
+        """Makes every check raise `NotCurrent` with this reason, and ends holds. Writes go on."""
+        self._keeper.apply(lambda: self._handle.refuse(reason))
 
     def recover(self) -> None:
         """Lets checks answer again."""
@@ -41,18 +44,26 @@ class Fake:
 
     def advance(self, by: timedelta) -> None:
         """Puts the fake's clock ahead, so that grants expire."""
-        self._handle.advance(by // timedelta(milliseconds=1))
+        self._keeper.apply(lambda: self._handle.advance(by // timedelta(milliseconds=1)))
 
 
 class _FakeAdmin(Admin):
-    def __init__(self, handle: FakeHandle) -> None:
+    def __init__(self, handle: FakeHandle, keeper: FakeKeeper) -> None:
         self._handle = handle
+        self._keeper = keeper
 
     def _deliver(self, request: _Request) -> Result:
-        reply = json.loads(self._handle.post(request.body))
+        reply, holds = self._keeper.apply(lambda: json.loads(self._handle.post(request.body)))
         if "outcome" in reply:
             return WriteError(reply["detail"], reply["type"], reply["outcome"])
+        if not reply.get("dry_run"):
+            reply["holds"] = vars(holds)
+        if holds.unconfirmed and reply.get("verdict") == "verified":
+            reply["verdict"] = "unverified"
         return read_receipt(reply)
 
     async def _deliver_async(self, request: _Request) -> Result:
-        return self._deliver(request)
+        if not self._keeper.has_holds():
+            return self._deliver(request)
+        # Their sessions may need the event loop in order to close.
+        return await asyncio.to_thread(self._deliver, request)

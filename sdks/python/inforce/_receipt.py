@@ -27,6 +27,19 @@ class Covered:
 
 
 @dataclass(frozen=True)
+class Holds:
+    """What became of the open sessions that a write took away."""
+
+    closed: int = 0
+    unconfirmed: int = 0
+    """Those whose applications were told, and have not confirmed in time."""
+    servers_unheard: int = 0
+    """The servers with holds that have not said whether the write took any of theirs."""
+    unheard_end_within_ms: int = 0
+    """This long after the reply, those servers have revoked such holds too."""
+
+
+@dataclass(frozen=True)
 class Receipt:
     """A write is in force: every check that starts from now on reflects it, or is refused."""
 
@@ -62,6 +75,8 @@ class Receipt:
     """The receipt is unavailable because the caller lacks the right `read`."""
     created: str | None = None
     """The id of the store or the model that the write made."""
+    holds: Holds | None = None
+    """None in a dry run, and if the node cannot or may not tell."""
 
     @property
     def verified(self) -> bool:
@@ -76,6 +91,8 @@ def read_receipt(reply: dict[str, Any]) -> Receipt:
         known[name] = [Finding(**_known(Finding, it)) for it in reply.get(name, ())]
     covered = reply.get("also_covered", ())
     known["also_covered"] = [Covered(**_known(Covered, it)) for it in covered]
+    if reply.get("holds"):
+        known["holds"] = Holds(**_known(Holds, reply["holds"]))
     return Receipt(**known)
 
 

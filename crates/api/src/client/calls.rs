@@ -81,6 +81,8 @@ calls! {
     enrolment_tokens(request: EnrolmentRequest) = post "/v1/servers/tokens" -> EnrolmentTokens;
     /// Revokes every certificate and enrolment token of a server.
     revoke_server(request: RevokeServerRequest) = post "/v1/servers/revocations" -> WriteReply;
+    /// Says which stores some servers and relays hold.
+    set_scope(request: ScopeRequest) = post "/v1/servers/scopes" -> WriteReply;
 }
 
 // Operating the cluster.
@@ -100,6 +102,11 @@ calls! {
 }
 
 impl Client {
+    /// Makes an enrolment token for a pod. This client's own token must be its service account's.
+    pub async fn account_token(&self, number: u8) -> Result<EnrolmentTokens, Error> {
+        self.post(&format!("/v1/servers/account-tokens/{number}"), &()).await
+    }
+
     /// Makes the cluster refuse every further change, for good.
     pub async fn seal(&self) -> Result<WriteReply, Error> {
         self.post("/v1/seal", &SealRequest { confirm: SealRequest::CONFIRMATION.into() }).await

@@ -50,6 +50,12 @@ impl Client {
         self.download("/v1/export", &query).await
     }
 
+    /// Starts to download a report of a store, which lacks the lock-outs.
+    pub async fn export_report(&self, store: StoreName) -> Result<Export, Error> {
+        let query = ExportQuery { store: Some(store), for_import: false, for_spreadsheet: false };
+        self.download("/v1/export", &query).await
+    }
+
     /// Starts to download a report of every grant, in which no name is a formula.
     pub async fn export_for_spreadsheet(&self) -> Result<Export, Error> {
         let query = ExportQuery { store: None, for_import: false, for_spreadsheet: true };

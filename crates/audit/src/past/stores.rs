@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use inforce_api::{Explanation, FactKind, Timestamp, unix_ms};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::{Fact, Ledger, Op, Pin, TupleKey};
-use inforce_model::{Label, Plan, Tuple};
+use inforce_model::{DIRECTORY, Label, Plan, Tuple};
 use inforce_protocol::Position;
 
 use super::{MAX_STARTS, apply, ledger_of, lock_out_starts};
@@ -25,16 +25,22 @@ struct PastModel {
     conditional: BTreeSet<String>,
     /// The relations whose tuples came with each check, and so are in no record.
     supplied: Vec<String>,
+    /// The relation that read the tuples which bound stores share.
+    bound: Option<String>,
 }
 
 impl PastModel {
     /// The label of a tuple, if that is of this store and the model reads it.
     fn label(&self, tuple: &Fact<&str>) -> Option<&Label> {
-        let name = tuple.action.strip_prefix(&self.store)?.strip_prefix(':')?;
-        self.plan
-            .label(name)
-            .filter(|_| TUPLES.contains(&tuple.kind))
-            .map(|it| &self.plan.labels[it])
+        let (store, name) =
+            tuple.action.split_once(':').filter(|_| TUPLES.contains(&tuple.kind))?;
+        let place = match &self.bound {
+            Some(relation) if store == DIRECTORY => {
+                self.plan.label(&name.replace("member", relation))
+            }
+            _ => self.plan.label(name).filter(|_| store == self.store),
+        };
+        place.map(|it| &self.plan.labels[it])
     }
 }
 
@@ -47,6 +53,13 @@ impl Reader {
         at: Timestamp,
         present: &Pin,
     ) -> Result<Explanation, ReadError> {
+        // At that time, an owner's name for their store may have been another's.
+        let owned = present.is_confined().then(|| present.store(scope.store)).transpose()?;
+        owned.map_or(Ok(()), |it| {
+            it.may_name(question.user.object).and(it.may_name(question.object))
+        })?;
+        let id = owned.map(|it| it.info().id);
+        let scope = Scope { store: id.as_deref().unwrap_or(scope.store), ..scope };
         let position = self.position_at(unix_ms(at), present.position())?;
         let model = self.model_at(position, scope, present)?;
         let [user, object] =
@@ -74,7 +87,11 @@ impl Reader {
             apply(&mut ledger, vec![Op::Supply { store, relation, is_supplied: true }])?;
         }
         write_tuples(&mut ledger, &model, &tuples)?;
-        let explanation = ledger.pin().explain_in(Scope::new(store), question)?;
+        let mut explanation = ledger.pin().explain_in(Scope::new(store), question)?;
+        if let Some(store) = owned {
+            explanation.because =
+                present.shown(store, &question.user.object.subject(), explanation.because);
+        }
         Ok(Explanation { position, ..explanation })
     }
 
@@ -106,7 +123,8 @@ impl Reader {
         let conditional =
             facts(FactKind::Conditional, &store)?.into_iter().map(|it| it.to).collect();
         let supplied = facts(FactKind::Supplied, &store)?.into_iter().map(|it| it.to).collect();
-        Ok(PastModel { store, id: model.to, json, plan, conditional, supplied })
+        let bound = facts(FactKind::Binding, &store)?.pop_first().map(|it| it.action);
+        Ok(PastModel { store, id: model.to, json, plan, conditional, supplied, bound })
     }
 
     /// The JSON of a retired model, from the record that wrote it.

@@ -14,7 +14,7 @@ use super::conveyor::Loader;
 use crate::state::State;
 
 /// The last byte is the format's version.
-pub(super) const MAGIC: [u8; 8] = *b"infckpt5";
+pub(super) const MAGIC: [u8; 8] = *b"infckpt6";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 

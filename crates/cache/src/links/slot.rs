@@ -35,6 +35,7 @@ pub(crate) enum Event {
     /// Some of a long message has come. On a slow line that is the only sign that the link works.
     Progress,
     Compacted,
+    Rescoped,
     Records(Vec<SignedRecord>),
     Revoked(Vec<CertificateId>),
     Closed,
@@ -222,6 +223,7 @@ impl Open {
                 Event::Range(Range { delta: std::mem::take(&mut self.parts).freeze(), ..range })
             }
             FromRelay::Part(part) => self.append(&part).map(|()| Event::Progress)?,
+            FromRelay::Rescoped => Event::Rescoped,
             FromRelay::Compacted => Event::Compacted,
             FromRelay::Records(records) => Event::Records(records),
             FromRelay::Revoked(certificates) => Event::Revoked(certificates),

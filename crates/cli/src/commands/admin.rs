@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use inforce_api::{
     Administrator, Administrators, ApiToken, InDirectory, Name, Reason, Rights, RightsChange,
-    Timestamp, TokenReply, TokenRequest,
+    StoreName, Timestamp, TokenReply, TokenRequest,
 };
 use inforce_protocol::Position;
 use serde_json::json;
@@ -31,6 +31,7 @@ pub(crate) enum Command {
     #[command(after_help = "Examples:
   inforce admin appoint security-desk --read --change --cluster demo
   inforce admin appoint maria --read --change-under ward/4 --cluster demo
+  inforce admin appoint cafe-team --own-store cafe --cluster demo
   inforce admin appoint okta --provision --outside-directory --cluster demo")]
     Appoint {
         /// Their name in the audit trail, and at the identity provider if they sign in there.
@@ -112,6 +113,9 @@ pub(crate) struct RightsFlags {
     /// For tuples, give tuples:STORE:TYPE#RELATION, or tuples:STORE:* for a whole store.
     #[arg(long, value_name = "RESOURCE")]
     change_under: Vec<Name>,
+    /// Read and change this store's tuples and models, and see no other. It can be given several times.
+    #[arg(long = "own-store", value_name = "STORE")]
+    own_stores: Vec<StoreName>,
     /// Change the roster, take backups, trim the audit trail, and appoint anyone to anything.
     #[arg(long)]
     operate: bool,
@@ -141,8 +145,8 @@ pub(crate) struct Issue {
 pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Appoint { name, rights, user, outside_directory, write } => {
-            let RightsFlags { read, change, change_under, operate, provision } = rights;
-            let rights = Rights { read, change, change_under, operate, provision };
+            let RightsFlags { read, change, change_under, operate, provision, own_stores } = rights;
+            let rights = Rights { read, change, change_under, operate, provision, own_stores };
             let outside = outside_directory.then_some(InDirectory::Outside);
             let directory = user.map(InDirectory::User).or(outside);
             appoint(name, rights, directory, write, output).await

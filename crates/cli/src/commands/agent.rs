@@ -13,6 +13,7 @@ use super::cert::enrolment::Nodes;
 use crate::https::Https;
 use crate::member::Member;
 use crate::output::Output;
+use crate::service_account::ServiceAccount;
 use crate::site::SiteFlags;
 use crate::startup::{become_member, told_to_stop, wait_for_port};
 use crate::times::lease_length;
@@ -35,6 +36,8 @@ pub(crate) struct Args {
     cache: PathBuf,
     #[command(flatten)]
     nodes: Nodes,
+    #[command(flatten)]
+    account: ServiceAccount,
     #[command(flatten)]
     site: SiteFlags,
     /// Fix the length of leases [default: it adapts, from 25ms up]
@@ -69,14 +72,20 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let (server, enrolment) = nodes.server(&member.tls)?;
     if let Some(token) = enrolment {
         server.enrol(&token).await?;
+    } else if args.account.is_given() && !server.has_certificate() {
+        args.account.certify(&server).await?;
     }
     let nodes = server.nodes.clone();
     let routes = server.routes.clone();
-    tokio::spawn(async move { inforce_enrol::keep_renewed(&server).await });
+    let account = args.account;
+    tokio::spawn(
+        async move { inforce_enrol::keep_renewed(&server, || account.certify(&server)).await },
+    );
     let stop = told_to_stop()?;
     let dialer = Dialer::new(member.credentials()?, routes);
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
-    if let Some(endpoint) = &http {
+    // A socket that was handed down keeps its port taken.
+    if let Some(endpoint) = http.as_ref().filter(|_| std::env::var_os("LISTEN_FDS").is_none()) {
         wait_for_port(endpoint).await;
     }
     let http = http.map(|endpoint| Http {

@@ -2,6 +2,7 @@
 
 pub(super) mod enrolment;
 mod revocation;
+mod scope;
 
 use std::fmt;
 use std::net::IpAddr;
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_link::{Authority, CERT_FILE, Credentials, Identity};
+use inforce_link::{Authority, CERT_FILE, Credentials, Identity, MAY_HOLD, SCOPED_NAME};
 use inforce_protocol::SiteName;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -27,6 +28,7 @@ use crate::runtime::block_on;
 /// key.pem, and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
 /// NAME.SITE.relay.inforce, NAME.cache.inforce or NAME.operator.inforce, and must allow client
 /// authentication; a node's, a relay's and that of an agent that shares, server authentication too.
+/// The further name holds.permitted.cache.inforce lets a server have holds.
 /// Running members notice changed files within 2 s.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -56,6 +58,12 @@ pub(crate) enum Command {
         /// A host name or IP address of the member, so that the certificate serves for https too.
         #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
         hosts: Vec<String>,
+        /// For a cache or a relay: have it sent nothing until `inforce cert scope` says what it holds.
+        #[arg(long)]
+        scoped: bool,
+        /// Let a cache have holds, for whose sessions a revocation waits.
+        #[arg(long)]
+        holds: bool,
         #[command(flatten)]
         issuer: Issuer,
     },
@@ -90,6 +98,13 @@ pub(crate) enum Command {
     },
     #[command(flatten)]
     Enrolment(Box<enrolment::Command>),
+    /// Say which stores some servers hold. They are sent no others, and answer for no others
+    ///
+    /// A running server loads its state afresh. Lock-outs reach it whatever its scope.
+    #[command(after_help = "Examples:
+  inforce cert scope cafe-1 cafe-2 --stores cafe,menu --cluster demo
+  inforce cert scope cafe-1 --everything --cluster demo")]
+    Scope(Box<scope::Args>),
     /// Say whose credentials a directory holds, and until when
     #[command(after_help = "Example:\n  inforce cert show tls/node-1")]
     Show {
@@ -135,17 +150,25 @@ pub(crate) fn run(command: Command, output: Output) -> Result<()> {
             Authority::create(&ca)?;
             output.show(&json!({"ca": ca}), format!("made an authority in {}", ca.display()))
         }
-        Command::Issue { role, name, site, out, hosts, issuer } => {
+        Command::Issue { role, name, site, out, mut hosts, scoped, holds, issuer } => {
+            if holds && !matches!(role, Role::Cache) {
+                return Err(anyhow!("only a cache can have holds").context(BadInput));
+            }
+            hosts.extend(scoped.then(|| SCOPED_NAME.to_owned()));
+            hosts.extend(holds.then(|| MAY_HOLD.to_owned()));
             issuer.issue(&identity(role, &name, site).context(BadInput)?, &hosts, &out, output)
         }
         Command::Renew { members, issuer } => members.iter().try_for_each(|tls| {
             let old = Credentials::load(tls)?;
-            issuer.issue(old.identity(), &hosts_of(&old.certificate())?, tls, output)
+            let mut hosts = hosts_of(&old.certificate())?;
+            hosts.extend(old.may_hold().then(|| MAY_HOLD.to_owned()));
+            issuer.issue(old.identity(), &hosts, tls, output)
         }),
         Command::Revoke(args) => revocation::revoke(*args, output),
         Command::RevokeRelay(args) => revocation::revoke_relay(*args, output),
         Command::List { ca } => revocation::list(&ca, output),
         Command::Enrolment(command) => block_on(enrolment::run(*command, output)),
+        Command::Scope(args) => block_on(scope::run(*args, output)),
         Command::Show { tls } => show(&tls, output),
     }
 }
@@ -191,12 +214,14 @@ pub(super) fn ensure_one_site(authority: &Authority, identity: &Identity) -> Res
     Ok(())
 }
 
-/// The names in a certificate that are not inforce's own.
+/// The names in a certificate that a renewal keeps, besides its identity.
 pub(super) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
     let names = certificate.subject_alternative_name()?.into_iter();
     let hosts = names.flat_map(|it| &it.value.general_names).filter_map(|name| match *name {
-        GeneralName::DNSName(host) if !host.ends_with(".inforce") => Some(host.to_owned()),
+        GeneralName::DNSName(host) if host == SCOPED_NAME || !host.ends_with(".inforce") => {
+            Some(host.to_owned())
+        }
         GeneralName::IPAddress(bytes) => {
             let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
             Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())

@@ -281,6 +281,7 @@ impl Previewable {
             }
         }
         let is_meant = request.waive.contains(&Safeguard::LiftsLockout)
+            && reply.holds.is_none_or(|holds| holds.unconfirmed == 0)
             && reply.receipt.is_some_and(|it| it.only_lets_in(&request.changes));
         Ok(match reply.verdict {
             WriteVerdict::Verified => ExitCode::SUCCESS,

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::operator::Operator;
 use crate::output::Output;
 
-/// Let starting nodes go on without a member that is gone for good, or whose disk is
+/// Let starting nodes go on without a member that is gone for good, or whose disk is bad
 ///
 /// A node that has rebooted, or lost its disk, cannot tell what it has forgotten. If too few other
 /// nodes can tell it, the node waits, and `inforce status` says for whom. Excuse that member only if

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use inforce_api::StoreName;
+use inforce_api::client::Error;
+use inforce_api::{ProblemKind, StoreName};
 use serde_json::json;
 
 use crate::connection::Connection;
@@ -23,6 +24,7 @@ use crate::output::{self, Output};
   inforce export --store hospital --out hospital.jsonl --cluster demo")]
 pub(crate) struct Args {
     /// Write this store with its models and tuples instead, one change to a line.
+    /// Its owner gets a report, without the lock-outs.
     #[arg(long)]
     store: Option<StoreName>,
     /// Always write CSV, for a report. It lacks expiries and lock-outs, so its first column is
@@ -41,7 +43,18 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut export = if args.csv {
         client.export_for_spreadsheet().await?
     } else {
-        client.export_for_import(args.store).await?
+        match (client.export_for_import(args.store.clone()).await, args.store) {
+            (Err(refused), Some(store)) if is_forbidden(&refused) => {
+                let report = client.export_report(store).await?;
+                let text = "without the right `read` this is a report: it lacks the lock-outs, so no import takes it";
+                match output {
+                    Output::Text => output::warn(text),
+                    Output::Json => output::warn(json!({"warning": text})),
+                }
+                report
+            }
+            (export, _) => export?,
+        }
     };
     let Some(path) = args.out else { return copy(&mut export, &mut output::data()).await };
     let position = export.position;
@@ -50,4 +63,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let text = format!("wrote {} as of position {position} of origin {origin}", path.display());
     output.confirm(&json!({"file": path, "position": position, "origin": origin}), text);
     Ok(())
+}
+
+fn is_forbidden(error: &Error) -> bool {
+    error.kind() == Some(ProblemKind::Forbidden)
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use inforce_console::{OidcClient, Settings};
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::NodeAddress;
-use inforce_node::http::{self, Access, Provider, ProviderConfig};
+use inforce_node::http::{self, Access, Provider, ProviderConfig, ServiceAccounts};
 use inforce_node::{Config, Node};
 use rustix::fs::Mode;
 use tokio::time::timeout;
@@ -94,6 +94,10 @@ struct Admission {
     /// `audience`, as the provider wants.
     #[arg(long = "oidc-parameter", value_name = "NAME=VALUE", value_parser = parameter)]
     oidc_parameters: Vec<(String, String)>,
+    /// Let the pods of the Kubernetes service accounts in this JSON file enrol. It is read again
+    /// whenever it changes.
+    #[arg(long, value_name = "FILE")]
+    service_accounts: Option<PathBuf>,
     /// Sign out of the console whoever does nothing there for this long.
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = humantime::parse_duration)]
     console_idle_timeout: Duration,
@@ -130,7 +134,9 @@ impl Admission {
             Provider::new(ProviderConfig { issuer, audience, name_claim })
         });
         let root = Secret::load(&self.token_file)?;
-        Ok(Access { root, provider: provider.transpose()?, requests_per_second, decision_log })
+        let provider = provider.transpose()?;
+        let service_accounts = self.service_accounts.map(ServiceAccounts::open).transpose()?;
+        Ok(Access { root, provider, service_accounts, requests_per_second, decision_log })
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_agent::ProbeReport;
 use inforce_api::client::{self, Client};
 use inforce_api::{Change, Grant, Reason, Timestamp, WriteReply, WriteRequest};
-use inforce_worker::{Cache, Decision, Position};
+use inforce_worker::{Cache, CheckError, Decision, Demand, Position, Unanswerable};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -141,10 +141,15 @@ impl Probe {
         let WriteReply { position, waited_ms, .. } = write;
         let mut step = Step { op, position, waited_ms, answered: 0, refused: Vec::new() };
         for (path, cache) in &self.caches {
-            match cache.check(&canary.subject, &canary.action, &canary.resource) {
-                Ok(Decision { allowed, position: at, .. })
-                    if allowed != expected || at < position =>
-                {
+            let answer = match cache.check(&canary.subject, &canary.action, &canary.resource) {
+                // A server without plain grants is not sent the canary, but must have its position.
+                Err(CheckError::Unanswerable(Unanswerable::OutOfScope)) => cache
+                    .check_many(&[], &mut [], Demand::default())
+                    .map(|answered| (expected, answered.token.position)),
+                answer => answer.map(|Decision { allowed, position, .. }| (allowed, position)),
+            };
+            match answer {
+                Ok((allowed, at)) if allowed != expected || at < position => {
                     self.report(ProbeReport::Stale);
                     bail!(
                         "STALE ANSWER: {} answered from position {at}, after the {op} at position \

@@ -32,7 +32,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let status = args.connection.client()?.status().await?;
     let parts =
         [summary(&status), nodes(&status)].into_iter().chain(fleet::relays(&status, args.all));
-    let parts = parts.chain([fleet::caches(&status, args.all), fleet::delays(&status)]);
+    let parts = parts.chain([fleet::caches(&status, args.all)]);
+    let parts = parts.chain(fleet::scopes(&status, args.all)).chain([fleet::delays(&status)]);
     if let Some(Outage { summary, .. }) = status.outage.as_ref().filter(|_| output == Output::Text)
     {
         alarm(format_args!("OUTAGE: {summary}"))?;

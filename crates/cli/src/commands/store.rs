@@ -40,19 +40,21 @@ pub(crate) enum StoreCommand {
     /// Keep a tuple for each membership of a group/NAME, such as those that come through SCIM
     ///
     /// The relation must have no tuples, and only the directory changes it from then on.
-    /// The memberships so far are copied in the background. `inforce store list` shows when that is over.
+    /// All bound stores share one copy of the memberships, which the first binding makes in the background.
+    /// `inforce store list` shows when that is over.
     #[command(after_help = "Example:\n  inforce store bind hospital member --cluster demo")]
     Bind {
         /// Its id or name.
         store: StoreName,
         /// A relation of the model's type `group`.
         relation: Name,
+        /// Let the store name only the groups that start with this, such as group/cafe-.
+        #[arg(long, value_name = "PREFIX")]
+        groups: Option<Name>,
         #[command(flatten)]
         write: Previewable,
     },
-    /// Stop following the memberships, and remove their tuples
-    ///
-    /// They are removed in the background. `inforce store list` shows when that is over.
+    /// Stop following the memberships, so that the store loses their tuples
     #[command(after_help = "Example:\n  inforce store unbind hospital --cluster demo")]
     Unbind {
         /// Its id or name.
@@ -156,11 +158,12 @@ pub(crate) async fn store(command: StoreCommand, output: Output) -> Result<ExitC
         StoreCommand::Delete { store, write } => {
             send(Change::DeleteStore { store }, write, output).await
         }
-        StoreCommand::Bind { store, relation, write } => {
-            send(Change::BindGroups { store, relation: Some(relation) }, write, output).await
+        StoreCommand::Bind { store, relation, groups, write } => {
+            send(Change::BindGroups { store, relation: Some(relation), groups }, write, output)
+                .await
         }
         StoreCommand::Unbind { store, write } => {
-            let change = Change::BindGroups { store, relation: None };
+            let change = Change::BindGroups { store, relation: None, groups: None };
             write.send(WriteRequest::new(vec![change]), output).await
         }
         StoreCommand::Supply { store, relation, write } => {
@@ -234,7 +237,9 @@ fn describe(StoreInfo { id, name, models, groups, supplied, .. }: &StoreInfo) ->
             BoundGroups { is_ending: true, .. } => "is still removing",
             _ => "follows",
         };
-        format!("\n  group#{} {verb} the memberships", harmless(&it.relation))
+        let prefix = it.prefix.as_ref().filter(|it| *it != inforce_model::ALL_GROUPS);
+        let prefix = prefix.map(|it| format!(" of {}…", harmless(it))).unwrap_or_default();
+        format!("\n  group#{} {verb} the memberships{prefix}", harmless(&it.relation))
     });
     let supplied = supplied.iter().map(|it| format!("\n  {} is supplied", harmless(it)));
     format!("{id} {}{}", harmless(name), String::from_iter(models.chain(groups).chain(supplied)))

@@ -354,6 +354,23 @@ async fn undoing_a_mistake_as_the_runbook_says_leaves_an_administrator_dismissed
 }
 
 #[tokio::test]
+async fn the_archive_of_an_idle_cluster_goes_on_without_a_gap_or_another_backup() {
+    let cluster = Cluster::start(0).await;
+    let _archiver = cluster.archiver().await;
+    for _ in 0..2 {
+        let idle_since = tokio::time::Instant::now();
+        let has_a_later_entry = async || {
+            // An entry that was on its way when the writes ended must not count.
+            let idle = idle_since.elapsed().as_secs_f64() - 1.0;
+            assert_eq!(cluster.backups().len(), 1);
+            cluster.metric("inforce_archive_lag_seconds").await.iter().any(|lag| *lag < idle)
+        };
+        eventually("the archive has a later entry", has_a_later_entry).await;
+    }
+    assert_eq!(cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>(), 0.0);
+}
+
+#[tokio::test]
 async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap_or_damage() {
     let cluster =
         Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=100".into()]).await;

@@ -1,6 +1,7 @@
 //! Each kind of caller attacks every route that the routers have. Memory stays within the bounds of
-//! SECURITY.md, and others still get through.
+//! docs/quotas.md, and others still get through.
 
+mod owners;
 mod stateful;
 
 use std::collections::BTreeSet;
@@ -246,6 +247,7 @@ async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route()
     let dean = cluster.appoint("dean", "--change").await;
     let suspended = cluster.appoint("fred", "--read --change --operate").await;
     cluster.write([Change::Suspend { subject: "fred".parse().unwrap() }]).await;
+    cluster.run_all(&["store create Users"]).await;
     let callers = [
         ("wrong".to_owned(), STRANGERS_BYTES),
         (suspended, STRANGERS_BYTES),
@@ -253,6 +255,7 @@ async fn no_kind_of_caller_fills_a_node_or_keeps_a_suspension_out_by_any_route()
         (cluster.appoint("auditor", "--read").await, ADMINISTRATOR_BYTES),
         (cluster.appoint("okta", "--provision").await, ADMINISTRATOR_BYTES),
         (cluster.appoint("ward", "--change-under ward").await, ADMINISTRATOR_BYTES),
+        (cluster.appoint("team", "--own-store Users").await, ADMINISTRATOR_BYTES),
         (cluster.token().to_owned(), ADMINISTRATOR_BYTES),
     ];
     let settings = inforce_console::Settings { idle_timeout_ms: 0, provider: None };

@@ -261,7 +261,7 @@ async fn an_excuse_that_would_lose_what_a_cache_has_seen_must_be_forced() {
     eventually("the status gives the command, its risk and the caches' word", async || {
         let status = cluster.client.only(1).status().await.unwrap();
         let advice = status.outage.map(|it| it.advice).unwrap_or_default();
-        ["`inforce excuse node-3`", "are lost", "heard from: 2"]
+        ["`inforce doctor`", "`inforce excuse node-3`", "are lost", "heard from: 2"]
             .iter()
             .all(|it| advice.contains(it))
     })
@@ -372,7 +372,9 @@ async fn a_full_disk_stops_its_node_acknowledges_nothing_and_recovers_once_there
     const ROOM: u64 = 100_000;
     for full_node_leads in [true, false] {
         let cluster = Cluster::start(1).await;
-        cluster.write((0..20_000).map(|subject| reader(subject).grant())).await;
+        // The log must outgrow the room even when it is compressed.
+        let others = (2..20_000_u32).map(|it| reader(blake3::hash(&it.to_le_bytes())));
+        cluster.write(others.chain([0, 1].map(reader)).map(|it| it.grant())).await;
         let leader = cluster.leader().await.unwrap();
         let mut followers = cluster.nodes().iter().filter(|node| node.name != leader.name);
         let down = followers.next().unwrap();

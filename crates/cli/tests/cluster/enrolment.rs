@@ -158,6 +158,7 @@ async fn a_nodes_issuer_can_make_no_node_or_operator_and_its_revocation_ends_wha
         let chain = Issuer::open(home).unwrap().sign(
             &holder,
             Generation::default(),
+            false,
             &key,
             Duration::from_hours(1),
         );
@@ -386,7 +387,7 @@ async fn a_slow_clock_prolongs_no_token_while_a_node_is_down() {
     let expires_at = now - Duration::from_secs(1);
     let root = cluster.client.only(0);
     let servers = vec!["web-1".parse().unwrap()];
-    let request = EnrolmentRequest { servers, expires_at, reason: None };
+    let request = EnrolmentRequest { servers, expires_at, holds: false, reason: None };
     let tokens = root.enrolment_tokens(&request).await.unwrap().tokens;
     fs::create_dir(cluster.dir().join("tokens")).unwrap();
     fs::write(cluster.dir().join("tokens/web-1.token"), tokens.values().next().unwrap()).unwrap();

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use inforce_api::{AuditQuery, Change, Grant, Timestamp, TrimRequest, WriteRequest};
 use inforce_faults::Flow;
-use inforce_link::Purpose;
 use inforce_local::Node;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -156,8 +155,8 @@ async fn without_a_leader_only_checks_that_an_overdue_expiry_would_change_are_re
     cluster.write([until(end, locum.clone()), hired.clone().grant(), block]).await;
     assert_eq!(overdue_seconds(&cluster, 0).await, 0.0);
 
-    // The nodes can elect no leader, but each still grants leases.
-    cluster.network.block(&[Purpose::Raft, Purpose::Vouch]);
+    // The nodes cannot hear each other, but each still grants leases.
+    cluster.network.set_where(|_, _| true, Flow::Cut);
     let anywhere = async |seconds| {
         let overdue = (0..3).map(|node| overdue_seconds(&cluster, node));
         futures_util::future::join_all(overdue).await.iter().any(|&it| it > seconds)
@@ -178,7 +177,7 @@ async fn without_a_leader_only_checks_that_an_overdue_expiry_would_change_are_re
         assert_eq!(worker.check_waiting(&hired).await, Allow);
     }
 
-    cluster.network.block(&[]);
+    cluster.network.heal();
     eventually("it expires", async || worker.check(&locum).await == Deny).await;
     assert!(cluster.reads("ana", 1).await);
     eventually("nothing is overdue", async || !anywhere(0.0).await).await;

@@ -156,6 +156,19 @@ async fn a_provider_that_comes_up_late_or_changes_its_key_needs_no_restart() {
 }
 
 #[tokio::test]
+async fn an_owner_who_signs_in_sees_only_their_store() {
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    cluster
+        .run_all(&["store create cafe", "store create ehr", "admin appoint maria --own-store cafe"])
+        .await;
+    let token = key.sign(Algorithm::ES256, &provider.claims(json!({})));
+    let listed = cluster.inforce("store list").env("INFORCE_TOKEN", token).run().await.succeeded();
+    assert!(listed.contains("cafe") && !listed.contains("ehr"), "{listed}");
+}
+
+#[tokio::test]
 async fn an_email_names_an_administrator_only_if_it_is_said_to_be_verified() {
     let (provider, cluster) = Provider::naming_by("email").await;
     let key = Key::new("one");

@@ -48,7 +48,8 @@ async fn schemathesis_finds_no_server_error() {
         run.args(["run", &format!("{url}/v1/openapi.json"), "--header"]);
         run.arg(format!("Authorization: Bearer {}", cluster.token()));
         run.args(["--seed", &seed]);
-        // A watch never ends. Every other endpoint is tried, and with every right.
+        // A watch and a stream of holds never end. Every other endpoint is tried, with every right.
+        run.args(["--exclude-path", "/v1/holds/streams"]);
         run.args("--exclude-path /v1/watch --max-examples 25 --checks".split(' '));
         run.arg("not_a_server_error,content_type_conformance,response_schema_conformance");
         passes(&cluster, &mut run).await;

@@ -89,10 +89,13 @@ async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
     for node in 0..3 {
         assert_eq!(cluster.receipt(node, &dry(&request)).await, (200, expected.clone()));
     }
-    assert_eq!(cluster.receipt(1, &request).await, (200, expected.clone()));
+    let mut applied = expected.clone();
+    applied["holds"] = json!({"closed": 0, "unconfirmed": 0, "servers_unheard": 0});
+    assert_eq!(cluster.receipt(1, &request).await, (200, applied.clone()));
     cluster.run_all(&["leave ana nurses"]).await;
-    for (node, retry) in (0..3).flat_map(|node| [(node, request.clone()), (node, dry(&request))]) {
-        assert_eq!(cluster.receipt(node, &retry).await, (200, expected.clone()));
+    for node in 0..3 {
+        assert_eq!(cluster.receipt(node, &request).await, (200, applied.clone()));
+        assert_eq!(cluster.receipt(node, &dry(&request)).await, (200, expected.clone()));
     }
 
     // A node that starts from a later snapshot must not make a receipt up from today's state.
@@ -105,8 +108,8 @@ async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
         cluster.client.only(2).write(&WriteRequest::new(Vec::new())).await.unwrap();
         let (status, receipt) = cluster.receipt(2, &request).await;
         let forgotten = json!({"verdict": "unverified", "receipt_unavailable": true});
-        assert!(status == 200 && [&expected, &forgotten].contains(&&receipt));
-        receipt != expected
+        assert!(status == 200 && [&applied, &forgotten].contains(&&receipt));
+        receipt != applied
     })
     .await;
 }

@@ -38,7 +38,7 @@ fn cut_from_nodes(cluster: &Cluster, kind: &str) {
     cluster.network.set_where(|from, to| leads(from, to) || leads(to, from), Flow::Cut);
 }
 
-async fn metric(relay: &Relay, name: &str) -> u64 {
+pub(crate) async fn metric(relay: &Relay, name: &str) -> u64 {
     let scrape = http(Method::GET, format!("{}/metrics", relay.url)).send().await.unwrap();
     let text = scrape.text().await.unwrap();
     let value = text.lines().find_map(|it| it.strip_prefix(&format!("inforce_relay_{name} ")));

@@ -2,6 +2,7 @@
 
 import { get } from "../api.js";
 import { go } from "../route.js";
+import { isConfined, me } from "../session.js";
 import { fill, h, joined } from "../ui/dom.js";
 import { button, field, form, nameField } from "../ui/form.js";
 import { count, number, time } from "../ui/format.js";
@@ -18,6 +19,7 @@ const KINDS = ["subject", "action", "resource"];
 const GRANTS_ONLY = ["Only the grants were asked", "A store may allow it. Choose one to ask it."];
 
 export function check({ store, subject, action, resource, context }) {
+  if (isConfined()) store ||= me.rights.own_stores[0];
   const asked = { store, subject, action, resource, context };
   const inputs = KINDS.map((kind) => ({ name: kind, value: asked[kind], required: true }));
   const fields = store
@@ -49,7 +51,7 @@ function storePicker(chosen) {
     fill(place, field("Ask", { tag: "select", onchange }));
     fill(
       place.querySelector("select"),
-      h("option", { value: "" }, "The grants"),
+      !isConfined() && h("option", { value: "" }, "The grants"),
       [...keys].map(option),
     );
   };

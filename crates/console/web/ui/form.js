@@ -2,6 +2,7 @@
 
 import { get } from "../api.js";
 import { peopleCalled } from "../people.js";
+import { isConfined } from "../session.js";
 import { fill, h, newId } from "./dom.js";
 import { ZONE } from "./format.js";
 import { icon } from "./icon.js";
@@ -44,6 +45,7 @@ export function field(label, { hint, tag = "input", ...attributes }, ...more) {
 export function nameField(label, kind, attributes) {
   const list = h("datalist", { id: newId() });
   const suggest = afterTyping(async (contains) => {
+    if (isConfined()) return;
     const { names } = await get("names", { kind, contains, limit: SUGGESTIONS });
     const options = new Map(names.map((value) => [value, h("option", { value })]));
     fill(list, [...options.values()]);

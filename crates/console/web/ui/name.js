@@ -3,6 +3,7 @@
 
 import { displayName } from "../people.js";
 import { link } from "../route.js";
+import { isConfined } from "../session.js";
 import { fill, h } from "./dom.js";
 
 /** Controls, ignorable characters, and all white space but a single space between two words. */
@@ -21,7 +22,7 @@ export function person(subject) {
 }
 
 export const subjectLink = (text) =>
-  h("a", { href: link("subject", { name: text }) }, person(text));
+  isConfined() ? name(text) : h("a", { href: link("subject", { name: text }) }, person(text));
 
 export const resourceLink = (text) =>
   h("a", { href: link("resource", { name: text }) }, name(text));

@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { refresh } from "../route.js";
-import { me } from "../session.js";
+import { me, ownsStores } from "../session.js";
 import { dryRun } from "../write.js";
 import { ask } from "./dialog.js";
 import { fill, h } from "./dom.js";
@@ -67,7 +67,8 @@ async function isInUse(kind, value) {
 
 /** A change of rights has no dry run. */
 async function tried(request) {
-  if (request.changes && !me.rights.read) return h("p.muted", "A preview needs the right to read.");
+  if (request.changes && !me.rights.read && !ownsStores())
+    return h("p.muted", "A preview needs the right to read.");
   return request.changes && receipt(await dryRun(request), request.changes);
 }
 

@@ -2,6 +2,7 @@
 
 import { h, joined } from "./dom.js";
 import { count, duration, number } from "./format.js";
+import { mayBeOpen, sessions } from "./holds.js";
 import { icon } from "./icon.js";
 import { figures, notice } from "./layout.js";
 import { name } from "./name.js";
@@ -27,10 +28,16 @@ const INCOMPLETE = [
   "It may not have done what you meant.",
 ];
 
+const STILL_OPEN = [
+  "warn",
+  "In force, but sessions may still be open",
+  "No server can answer a new check from before this change.",
+];
+
 export function headline(stage) {
-  return notice(
-    ...(stage.stage === "in_force" && fellShort(stage) ? INCOMPLETE : HEADLINES[stage.stage]),
-  );
+  if (stage.stage !== "in_force") return notice(...HEADLINES[stage.stage]);
+  if (fellShort(stage)) return notice(...INCOMPLETE);
+  return notice(...(mayBeOpen(stage) ? STILL_OPEN : HEADLINES.in_force));
 }
 
 /** `lastWait` is the last news of this write that named a server to wait for, if there was any. */
@@ -42,7 +49,7 @@ export function details(stage, write, lastWait) {
     case "committed":
       return [steps(committed(stage), confirming(stage), IN_FORCE_LATER), id];
     case "in_force":
-      return [receipt(stage, write.request.changes), inForce(stage, lastWait), id];
+      return [receipt(stage, write.request.changes), sessions(stage), inForce(stage, lastWait), id];
     default:
       return [stage.error && h("p", `${stage.error.title}: ${stage.error.message}`), id];
   }

@@ -1,6 +1,7 @@
 // Tuples as they were written, with each end leading to where its other tuples are.
 
 import { link } from "../route.js";
+import { isConfined } from "../session.js";
 import { h } from "./dom.js";
 import { time } from "./format.js";
 import { action, name } from "./name.js";
@@ -18,7 +19,7 @@ export function endLink(store, end) {
   const [, type, id, userset] = end.match(/^([^:]*):([^#]*)(#.*)?$/s) ?? [];
   const href =
     type === "user" && !userset
-      ? link("subject", { name: subjectOf(end) })
+      ? !isConfined() && link("subject", { name: subjectOf(end) })
       : store && link("store", { store, object: `${type}:${id}` });
   return id && id !== "*" && href ? h("a", { href }, name(end)) : name(end);
 }

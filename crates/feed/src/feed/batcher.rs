@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use std::time::Instant;
 
-use inforce_index::Delta;
+use inforce_index::Parts;
 use inforce_protocol::{Head, LogPrefix, Position, Range, SMALL_RANGE_BYTES};
 use parking_lot::Mutex;
 
@@ -27,8 +27,8 @@ const QUICK_ASSIGNMENTS: usize = 64;
 const QUEUE: usize = 1024;
 
 enum Step {
-    /// The state has advanced to this head, by this delta.
-    Applied(Head, Delta),
+    /// The state has advanced to this head, by these deltas.
+    Applied(Head, Parts),
     /// The state has jumped to this head, by a snapshot, and these ranges lead up to it.
     Restored(Head, Window),
     /// A snapshot is taken here, and is to be saved with the last ranges.
@@ -64,8 +64,8 @@ impl Batcher {
     }
 
     /// The log has been applied up to `head`, which took this `delta`.
-    pub fn add(&self, head: Head, delta: Delta) {
-        if delta.len() <= QUICK_ASSIGNMENTS
+    pub fn add(&self, head: Head, delta: Parts) {
+        if delta.assignments() <= QUICK_ASSIGNMENTS
             && self.shared.queued.load(SeqCst) == 0
             && let Some(mut cutter) = self.shared.cutter.try_lock()
             && cutter.next_cut <= Instant::now()
@@ -132,10 +132,10 @@ impl Cutter {
             Step::Applied(head, _) if head.history.position() <= self.head.history.position() => {}
             // Freeing a large delta takes longer than encoding it, so it lives until it is sent.
             Step::Applied(head, delta) => {
-                let range = head.range_since(&self.head, delta.encode().into());
-                let is_large = range.delta.len() > SMALL_RANGE_BYTES;
+                let range = delta.encode(&self.head, &head);
+                let is_large = range.bytes() > SMALL_RANGE_BYTES;
                 let join = |uncut: &mut Range| {
-                    uncut.delta.len() + range.delta.len() <= SMALL_RANGE_BYTES && uncut.join(&range)
+                    uncut.bytes() + range.bytes() <= SMALL_RANGE_BYTES && uncut.join(&range)
                 };
                 if !self.uncut.as_mut().is_some_and(join) {
                     self.cut();

@@ -5,9 +5,12 @@ use std::future::pending;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Frame, Identity, Link, LinkError};
-use inforce_protocol::{FromFeeder, Origin, Position, SMALL_RANGE_BYTES, ToFeeder, Version};
+use inforce_protocol::{
+    Allotment, FromFeeder, Head, Origin, Position, SMALL_RANGE_BYTES, ToFeeder, Version,
+};
 use tokio::time::{sleep, timeout};
 
+use super::Recent;
 use crate::server::IDLE_TIMEOUT;
 use crate::{Download, Gone, PART_BYTES, Piece, RelayServer, Shares, Stretch};
 
@@ -94,6 +97,7 @@ impl<'a> Follower<'a> {
         match message {
             ToFeeder::Start => {
                 let head = self.server.feed.head();
+                let head = head.narrowed(&self.allotment(&head)?);
                 self.sent = None;
                 self.confirm().await?;
                 self.send(&FromFeeder::Start(head)).await
@@ -117,12 +121,15 @@ impl<'a> Follower<'a> {
     async fn send_next(&mut self) -> Result<bool, LinkError> {
         let Some(sent) = self.sent else { return Ok(false) };
         let max_bytes = if self.takes_all { PART_BYTES } else { SMALL_RANGE_BYTES };
-        let (next, end) = {
-            let window = &self.server.feed.recent.borrow().window;
-            (window.next_after(sent, window.end(), max_bytes), window.end())
+        let (next, end, allotment) = {
+            let Recent { window, head } = &*self.server.feed.recent.borrow();
+            (window.next_after(sent, window.end(), max_bytes), window.end(), self.allotment(head)?)
         };
+        // O2: for a relay whose scope has changed, the log begins with that change.
+        let narrow = |next: Stretch| next.narrowed(sent, &allotment).ok_or(Gone);
+        let next = next.and_then(|next| next.map(narrow).transpose());
         match next {
-            Ok(Some(next)) if self.takes_all || next.range.delta.len() <= SMALL_RANGE_BYTES => {
+            Ok(Some(next)) if self.takes_all || next.range.bytes() <= SMALL_RANGE_BYTES => {
                 self.sent = Some(next.upto);
                 self.confirm().await?;
                 self.send_range(next).await?;
@@ -138,6 +145,11 @@ impl<'a> Follower<'a> {
         let has_more = self.sent.is_some_and(|sent| sent < end);
         self.download.take_if(|_| !has_more);
         Ok(has_more)
+    }
+
+    fn allotment(&self, head: &Head) -> Result<Allotment, LinkError> {
+        let applicant = self.link.peer_certificate().applicant()?;
+        head.membership.scopes.admit(applicant).ok_or(LinkError::Uncovered)
     }
 
     async fn send_range(&mut self, stretch: Stretch) -> Result<(), LinkError> {

@@ -14,7 +14,7 @@ use crate::{WINDOW_BYTES, Window};
 
 const DIRECTORY: &str = "feed";
 const FILE: &str = "ranges";
-const MAGIC: &str = "inforce ranges 2\n";
+const MAGIC: &str = "inforce ranges 3\n";
 
 /// About twice what a cache lets its checkpoint fall behind, as the window weighs ranges.
 pub(super) const SAVED_BYTES: usize = 32 << 20;

@@ -1,19 +1,20 @@
 //! One snapshot, and how a cache gets it: from this process, or from another cache under its digests.
 
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inforce_link::{Frame, Link, LinkError, Spool, Spooler};
-use inforce_protocol::CacheName;
 use inforce_protocol::sharing::{
     Digests, Fallback, MOST_SAMPLES, Offer, PASSED_ON_WITHIN, SAMPLE_FRAMES, SHARED_FOR, Tree,
 };
+use inforce_protocol::{Allotment, CacheName};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::PinnedScopes;
 use crate::{Download, Shares};
 
 /// A cache that loads from another can fall back on this node for so long.
@@ -29,6 +30,7 @@ const DIGESTS_A_FRAME: usize = 64;
 pub(crate) struct Snapshot {
     begun: Instant,
     frames: Spool,
+    scopes: PinnedScopes,
     /// Begun when the first cache is sent to another.
     digests: OnceLock<Spool>,
     sharers: Mutex<Tree>,
@@ -37,10 +39,11 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub(super) fn new(frames: Spool) -> Self {
+    pub(super) fn new(frames: Spool, scopes: PinnedScopes) -> Self {
         Self {
             begun: Instant::now(),
             frames,
+            scopes,
             digests: OnceLock::new(),
             sharers: Mutex::default(),
             withdrawn: CancellationToken::new(),
@@ -50,6 +53,17 @@ impl Snapshot {
 
     pub(super) fn is_recent(&self) -> bool {
         self.begun.elapsed() < SHARED_FOR
+    }
+
+    /// O2: whether its state has this `allotment`, or has yet to be pinned.
+    pub(super) fn may_suit(&self, allotment: &Allotment) -> bool {
+        let is_being_pinned = Arc::strong_count(&self.scopes) > 1;
+        self.scopes.get().map_or(is_being_pinned, |scopes| scopes.confirm(allotment))
+    }
+
+    /// The same, once that is known.
+    pub(crate) async fn turns_out_to_suit(&self, allotment: &Allotment) -> bool {
+        self.frames.frame(0).await.is_some() && self.may_suit(allotment)
     }
 
     /// Returns once it is no longer given to newcomers. Only the first caller waits for that.

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use inforce_link::{Acceptor, Authority, Credentials, Dialer, Identity, Link, Purpose};
-use inforce_protocol::NodeAddress;
 use inforce_protocol::sharing::{
     Digests, Fallback, MOST_SAMPLES, Offer, SAMPLE_FRAMES, SHARED_FOR, Source, Ticket,
 };
+use inforce_protocol::{Member, NodeAddress, Position};
 use tokio::net::TcpListener;
 use tokio::time::advance;
 
 use super::snapshot::STANDING_BY;
 use super::*;
+
+const WHOLE: Allotment = Allotment { member: Member::Node, scope: None, since: Position::ZERO };
 
 /// A paused clock leaps ahead whenever a socket is waited for, unless a blocking task runs.
 fn hold_the_clock() -> impl Sized {
@@ -56,7 +58,7 @@ async fn join(snapshot: &Arc<Snapshot>, cache: &str) -> (Link, Option<Source>) {
 
 /// The link of a cache that was sent to another, and whether the snapshot is still in memory.
 async fn sent_to_another(frames: usize) -> (Link, Weak<Snapshot>) {
-    let snapshot = Kept::default().recent_or(|mut spooler| {
+    let snapshot = Kept::default().recent_or(&WHOLE, |mut spooler, _| {
         (0..frames).for_each(|number| spooler.push(&Frame::encode(&number)));
     });
     join(&snapshot, "a").await;
@@ -72,7 +74,7 @@ async fn readers_that_never_finish_keep_only_a_few_snapshots_in_memory() {
     let mut links = Vec::new();
     let mut spoolers = Vec::new();
     for _ in 0..MOST_KEPT + 3 {
-        links.push(join(&kept.recent_or(|spooler| spoolers.push(spooler)), "a").await);
+        links.push(join(&kept.recent_or(&WHOLE, |spooler, _| spoolers.push(spooler)), "a").await);
         advance(SHARED_FOR).await;
     }
     settle().await;

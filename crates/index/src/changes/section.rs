@@ -2,7 +2,8 @@
 
 use super::{Assignment, Change, Part};
 use crate::delta::{
-    ABSENT, END_SET, FIRST_RELATION_TAG, FIRST_STAGED_TAG, KIND_BITS, LASTING, UNTIL,
+    ABSENT, END_SET, FIRST_EMPTIED_TAG, FIRST_RELATION_TAG, FIRST_STAGED_TAG, KIND_BITS, LASTING,
+    UNTIL,
 };
 use crate::edge::Key;
 use crate::{Edge, Expiry, Id, Lifetime, MAX_NAME_BYTES, Relation, Space};
@@ -14,6 +15,8 @@ pub(super) struct Section<'a> {
     pub(super) part: Part,
     /// Whether its edges have two deadlines.
     is_staged: bool,
+    /// Whether its entries are sets that are emptied, and no edges.
+    is_emptying: bool,
     unread: u32,
     input: Input<'a>,
     /// The entry before, from which the next is written as a difference.
@@ -28,14 +31,27 @@ impl<'a> Section<'a> {
     pub(super) fn open(encoded: &'a [u8]) -> Option<Self> {
         let mut input = Input(encoded);
         let tag = input.number()?;
-        let is_staged = u64::from(tag) >= FIRST_STAGED_TAG;
-        let first_tag = if is_staged { FIRST_STAGED_TAG } else { FIRST_RELATION_TAG };
+        let first_tag = match u64::from(tag) {
+            FIRST_EMPTIED_TAG.. => FIRST_EMPTIED_TAG,
+            FIRST_STAGED_TAG.. => FIRST_STAGED_TAG,
+            _ => FIRST_RELATION_TAG,
+        };
         let (space, part) = match u64::from(tag).checked_sub(first_tag) {
             None => (Space::ALL[tag as usize], Part::Name),
             Some(nth) => Relation::ALL.get(nth as usize).map(|&it| (it.space(), Part::Set(it)))?,
         };
         let unread = input.number()?;
-        Some(Self { space, part, is_staged, unread, input, owner: Id(0), to: Id(0), least: 0 })
+        Some(Self {
+            space,
+            part,
+            is_staged: first_tag == FIRST_STAGED_TAG,
+            is_emptying: first_tag == FIRST_EMPTIED_TAG,
+            unread,
+            input,
+            owner: Id(0),
+            to: Id(0),
+            least: 0,
+        })
     }
 
     /// Whose record the next entry changes, if there is one.
@@ -68,6 +84,9 @@ impl<'a> Section<'a> {
             section.unread -= 1;
             let (key, assignment) = match section.part {
                 Part::Name => section.read_name()?,
+                Part::Set(_) if section.is_emptying => {
+                    section.take_owner().then_some((Key::FIRST, Assignment::EmptySet))?
+                }
                 Part::Set(relation) => section.read_edge(relation)?,
             };
             take(Change { owner, part: section.part, key, assignment });
@@ -76,14 +95,19 @@ impl<'a> Section<'a> {
         Some(())
     }
 
+    /// Whether this is its owner's first entry, where each may have only one.
+    #[inline(always)]
+    fn take_owner(&mut self) -> bool {
+        std::mem::replace(&mut self.least, 1) == 0
+    }
+
     #[inline(always)]
     fn read_name(&mut self) -> Option<(Key, Assignment)> {
         let length = self.input.number()?;
         let whereabouts = Key((self.input.0.len() as u64) << u16::BITS | u64::from(length));
         self.input.0.split_off(..length as usize)?;
-        let is_first = std::mem::replace(&mut self.least, 1) == 0;
         let named = Assignment::Set(Lifetime::LASTING);
-        (is_first && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, named))
+        (self.take_owner() && length as usize <= MAX_NAME_BYTES).then_some((whereabouts, named))
     }
 
     #[inline(always)]

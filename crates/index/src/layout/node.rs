@@ -7,6 +7,8 @@
 //! If any entry has an [`Expiry`] or is staged, a word follows with a bit for each such, and then a
 //! word for the first deadline of each. If any is staged, another such list has the second deadlines.
 
+use std::ops::Range;
+
 use crate::edge::Key;
 use crate::error::Damaged;
 use crate::region::Address;
@@ -124,6 +126,18 @@ impl Shape {
         self.get(Field::ToBits) + self.get(Field::ActionBits)
     }
 
+    #[inline]
+    fn with_count(self, count: usize) -> Self {
+        let shift = 8 * Field::Count as u32;
+        Self(self.0 & !(0xff << shift) | (count as u64) << shift)
+    }
+
+    /// It can be unpacked only if the key is no wider than the leaf's.
+    #[inline]
+    fn pack(self, key: Key) -> u64 {
+        u64::from(key.to().0) << self.get(Field::ActionBits) | u64::from(key.action().0)
+    }
+
     /// The key in the lowest bits of `bits`.
     #[inline]
     fn unpack(self, bits: u64) -> Key {
@@ -187,8 +201,8 @@ impl<'a> Node<'a> {
         lifetime(nth, |place| words.get(place).map(Word::get))
     }
 
-    /// Appends every entry, ending no later than `limit`. Applying a burst spends its time here, so
-    /// a leaf's keys come first, and then only the expiries that it has.
+    /// Appends every entry, ending no later than `limit`. A leaf's keys come first, and then only the
+    /// expiries that it has.
     pub(crate) fn append_entries(self, limit: Expiry, out: &mut Vec<Entry>) {
         if self.shape.height() > 0 {
             return out.extend((0..self.len()).map(|nth| self.entry(nth).until(limit)));
@@ -216,6 +230,47 @@ impl<'a> Node<'a> {
             size -= size / 2;
         }
         base + usize::from(is_before(self.key(base)))
+    }
+
+    /// Appends the leaf with each of these ascending keys present or absent, unless that leaves none. The
+    /// keys between them are copied as bits, and never unpacked.
+    ///
+    /// It gives up on a node with children or deadlines, at an edit that is none, and if the result does
+    /// not fit the leaf's shape. What it has appended is then of no use.
+    #[inline]
+    pub(crate) fn splice_to(
+        self,
+        edits: impl Iterator<Item = Option<(Key, bool)>>,
+        out: &mut Vec<u64>,
+    ) -> Option<()> {
+        let Self { shape, payload } = self;
+        (shape.height() == 0 && shape.get(Field::Deadlines) == 0).then_some(())?;
+        let start = out.len();
+        out.push(0);
+        let bits = shape.key_bits();
+        let mut packer = Packer::new(out);
+        let mut count = self.len();
+        let mut copied = 0;
+        for edit in edits {
+            let (key, is_present) = edit?;
+            let place = self.partition_point(|it| it < key);
+            let was_present = place < self.len() && self.key(place) == key;
+            (place >= copied && shape.unpack(shape.pack(key)) == key).then_some(())?;
+            packer.copy(payload, copied * bits..place * bits);
+            if is_present {
+                packer.push(shape.pack(key), bits);
+            }
+            copied = place + usize::from(was_present);
+            count = count + usize::from(is_present) - usize::from(was_present);
+        }
+        packer.copy(payload, copied * bits..self.len() * bits);
+        packer.finish();
+        match count {
+            0 => out.truncate(start),
+            1..=MAX_KEYS => out[start] = shape.with_count(count).to_word(),
+            _ => return None,
+        }
+        Some(())
     }
 
     /// Appends the node as it is.
@@ -263,7 +318,9 @@ pub(crate) fn encode(relation: Relation, height: u8, entries: &[Entry], out: &mu
     if height > 0 {
         out.extend(entries.iter().flat_map(|entry| [entry.key.0, u64::from(entry.child)]));
     } else {
-        pack_keys(shape, entries, out);
+        let mut packer = Packer::new(out);
+        entries.iter().for_each(|entry| packer.push(shape.pack(entry.key), shape.key_bits()));
+        packer.finish();
     }
     if ending > 0 {
         list_deadlines(entries, |it| (it != Lifetime::LASTING).then_some(it.before), out);
@@ -288,21 +345,45 @@ fn list_deadlines(
     }
 }
 
-fn pack_keys(shape: Shape, entries: &[Entry], out: &mut Vec<u64>) {
-    let mut word = 0;
-    let mut filled = 0;
-    for Entry { key, .. } in entries {
-        let packed =
-            u64::from(key.to().0) << shape.get(Field::ActionBits) | u64::from(key.action().0);
-        word |= packed << filled;
-        filled += shape.key_bits();
-        if filled >= 64 {
-            out.push(word);
-            filled -= 64;
-            word = packed >> (shape.key_bits() - filled);
+/// Appends runs of bits to words, from the lowest bit on.
+struct Packer<'a> {
+    out: &'a mut Vec<u64>,
+    word: u64,
+    filled: usize,
+}
+
+impl<'a> Packer<'a> {
+    #[inline]
+    fn new(out: &'a mut Vec<u64>) -> Self {
+        Self { out, word: 0, filled: 0 }
+    }
+
+    /// `bits` must fit into `count` bits.
+    #[inline(always)]
+    fn push(&mut self, bits: u64, count: usize) {
+        let shifted = u128::from(bits) << self.filled;
+        self.word |= shifted as u64;
+        self.filled += count;
+        if self.filled >= 64 {
+            self.out.push(self.word);
+            self.filled -= 64;
+            self.word = (shifted >> 64) as u64;
         }
     }
-    if filled > 0 {
-        out.push(word);
+
+    #[inline(always)]
+    fn copy(&mut self, from: &[Word], Range { mut start, end }: Range<usize>) {
+        while start < end {
+            let count = (end - start).min(64 - start % 64);
+            self.push(from[start / 64].get() >> (start % 64) & u64::MAX >> (64 - count), count);
+            start += count;
+        }
+    }
+
+    #[inline]
+    fn finish(self) {
+        if self.filled > 0 {
+            self.out.push(self.word);
+        }
     }
 }

@@ -28,6 +28,16 @@ pub(crate) struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
+    /// One that has no name and no set.
+    pub(crate) const EMPTY: Self = Self {
+        at: 0,
+        position: Position::ZERO,
+        previous: 0,
+        name: StoredName { length: 0, words: &[] },
+        size: 0,
+        sets: &[],
+    };
+
     #[inline(always)]
     pub(crate) fn read(
         region: &'a Region,

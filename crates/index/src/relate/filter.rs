@@ -22,6 +22,7 @@ use inforce_model::{ColumnFault, Object, Parameter, User, WILDCARD};
 
 use self::columns::Places;
 use self::network::Network;
+use super::hidden::HiddenGroups;
 use super::{Overlay, Scope, Source, Stop, Unanswerable, plan, suspension};
 use crate::edge::IdLimits;
 use crate::layout::state::State;
@@ -48,12 +49,20 @@ pub struct FilterQuestion<'a> {
 impl FilterQuestion<'_> {
     /// The filter, or why this state has none.
     pub(crate) fn answer(&self, state: State<'_>) -> Result<Result<Filter, Unanswerable>, Damaged> {
+        if self.scope.is_none() && state.withholds(Edge::GRANTS_WITHHELD)? {
+            return Ok(Err(Unanswerable::OutOfScope));
+        }
+        let user = User::parse(self.subject).ok().filter(|_| self.scope.is_some());
+        let may_be_hidden = user.map_or(Ok(false), |user| state.may_hide(user.object))?;
         let planned = if state.has_departures() {
             self.plan(&View::new(state, IdLimits::default(), true))
         } else {
             self.plan(&state)
         };
         match planned {
+            Ok(filter) if may_be_hidden && filter != Filter::Nothing => {
+                Ok(Err(Unanswerable::OutOfScope))
+            }
             Ok(filter) => Ok(Ok(filter)),
             Err(Stop::Unanswerable(why)) => Ok(Err(why)),
             Err(Stop::Damaged) => Err(Damaged),
@@ -82,6 +91,8 @@ impl FilterQuestion<'_> {
         let root = root.ok_or(Unanswerable::UnknownRelation)?.0;
         let kind = plan::definition(source, model.number, user.object.kind, user.relation)?;
         let kind = kind.ok_or(Unanswerable::UnknownUser)?.0;
+        let hidden = HiddenGroups::of(source, model)?;
+        hidden.are_not_among(&[user.object])?;
 
         let places = Places::of(source, model, self)?;
         let mut budget = Budget::new();
@@ -99,7 +110,10 @@ impl FilterQuestion<'_> {
             wildcard: find(Object { id: WILDCARD, ..user.object })?.map(|it| it.0),
         };
         let sets = fill::sets(&network, scope, asker, &mut budget)?;
-        let tree = shape.filled(&sets, &mut budget)?;
+        let mut tree = shape.filled(&sets, &mut budget)?;
+        if model.uses.hidden_groups {
+            tree = tree.revised(&|list| places[list.place].leave_out(source, &hidden, list))?;
+        }
         tree.spelled(&|place, ids| {
             let place = &places[place];
             let mut names = Vec::with_capacity(ids.len());

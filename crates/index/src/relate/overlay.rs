@@ -7,6 +7,7 @@ use inforce_model::{
 };
 
 use super::conditions::{Terms, admits};
+use super::hidden::HiddenGroups;
 use super::plan::{self, Chosen};
 use super::{Scope, Source, Stop, Unanswerable};
 use crate::{Damaged, Edge, Id, Relation, Space};
@@ -20,19 +21,21 @@ pub struct Overlay<'a, S> {
     edges: BTreeSet<Edge>,
     /// The labels and objects whose stored tuples give way to links.
     linked: BTreeSet<(Id, Id)>,
+    hidden: HiddenGroups,
 }
 
 impl<'a, S: Source> Overlay<'a, S> {
     /// Fails unless the model would admit every contextual tuple and link of `scope` in a write.
     pub fn new(below: &'a S, scope: Scope<'_>) -> Result<Self, Stop> {
+        let model = plan::choose(below, scope)?;
         let mut overlay = Self {
             below,
             strangers: Default::default(),
             added: Default::default(),
             edges: Default::default(),
             linked: Default::default(),
+            hidden: HiddenGroups::of(below, model)?,
         };
-        let model = plan::choose(below, scope)?;
         let Some(given) = scope.given else { return Ok(overlay) };
         if given.contextual_tuples.len() > MAX_CONTEXTUAL_TUPLES {
             return Err(Unanswerable::InvalidTuple.into());
@@ -54,7 +57,7 @@ impl<'a, S: Source> Overlay<'a, S> {
         store: &str,
         model: Chosen,
         ContextualTuple { user, relation, object, condition }: &ContextualTuple,
-    ) -> Result<Option<()>, Damaged> {
+    ) -> Result<Option<()>, Stop> {
         let Ok(tuple) = Tuple::parse(user, relation, object) else { return Ok(None) };
         let labels = self.labels(model, tuple.object, relation)?;
         let Some(label) = self.label(store, tuple, &labels)? else { return Ok(None) };
@@ -78,12 +81,13 @@ impl<'a, S: Source> Overlay<'a, S> {
         model: Chosen,
         spelled: &str,
         users: &[String],
-    ) -> Result<Option<()>, Damaged> {
+    ) -> Result<Option<()>, Stop> {
         let Some((name, relation)) = spelled.rsplit_once('#') else { return Ok(None) };
         let Some(object) = Object::parse(name).filter(|it| it.id != WILDCARD) else {
             return Ok(None);
         };
         let labels = self.labels(model, object, relation)?;
+        self.hidden.are_not_among(&[object])?;
         let id = self.id(&object.subject())?;
         self.linked.extend(labels.iter().map(|&label| (label, id)));
         for user in users {
@@ -103,10 +107,11 @@ impl<'a, S: Source> Overlay<'a, S> {
         tuple: Tuple<'_>,
         label: Id,
         terms: Option<Terms>,
-    ) -> Result<Option<()>, Damaged> {
+    ) -> Result<Option<()>, Stop> {
         if !admits(self.below, model, label, terms.as_ref())? {
             return Ok(None);
         }
+        self.hidden.are_not_among(&[tuple.user.object, tuple.object])?;
         let (relation, [from, to]) = Relation::home_of(tuple);
         let edge = Edge::tuple(relation, self.id(&from.subject())?, label, self.id(&to.subject())?);
         self.edges.extend([Some(edge), edge.mirrored(), edge.reversed()].into_iter().flatten());
@@ -129,7 +134,8 @@ impl<'a, S: Source> Overlay<'a, S> {
     /// The tuple's label, if it is one of those that are `admitted`.
     fn label(&self, store: &str, tuple: Tuple<'_>, admitted: &[Id]) -> Result<Option<Id>, Damaged> {
         let label = self.below.find(Space::Action, &plan::label_name(store, &tuple.label()))?;
-        Ok(label.map(|it| it.0).filter(|label| admitted.contains(label)))
+        let label = label.map(|it| plan::stored_label(self.below, it.0)).transpose()?;
+        Ok(label.filter(|label| admitted.contains(label)))
     }
 
     fn id(&mut self, name: &str) -> Result<Id, Damaged> {

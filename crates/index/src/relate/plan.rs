@@ -9,7 +9,8 @@
 //! | store | its id; another by its name | the id of the first record, and the newest model's number |
 //! | model | its store's record, and its id | its number |
 //! | definition | its model's number, and `type` or `type#relation` | its [`Step`]s |
-//! | label | its store's id, and [`Tuple::label`](inforce_model::Tuple::label) | one, which keeps the record in being |
+//! | label | its store's id, and [`Tuple::label`](inforce_model::Tuple::label) | one, which keeps the record in being, and for a bound relation names the label that has its tuples |
+//! | prefix | its store's id | none, but a [`text`]: how the groups that a bound store may name start |
 //! | condition | its model's number, a label that it may be on, and its name | none, but a [`text`] |
 //! | demand | its model's number, and a label that needs a condition | one, as for a label |
 //! | terms | the ids of a tuple | none, but a [`text`] |
@@ -18,7 +19,9 @@
 //! and they are erased at leisure.
 
 use arrayvec::ArrayString;
+pub use inforce_model::DIRECTORY;
 use inforce_model::{Parameter, Step};
+use inforce_protocol::StoreId;
 
 use super::{Scope, Source, Stop, Unanswerable, text};
 use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
@@ -26,7 +29,11 @@ use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 /// Starts the name of every record here.
 pub const RESERVED: char = '\0';
 const STORE: &str = "\0store ";
+const MODEL: &str = "\0model ";
 const DEFINITION: &str = "\0def ";
+const CONDITION: &str = "\0if ";
+const DEMAND: &str = "\0only ";
+const TERMS: &str = "\0with ";
 
 /// An entry is two edges, one for each operand. Their targets hold its number and its code.
 pub const EDGES_PER_ENTRY: u32 = 2;
@@ -68,6 +75,41 @@ pub struct Uses {
     pub conditions: bool,
     /// Some label is [supplied](Edge::supplied).
     pub supplied_links: bool,
+    /// No question may name a group outside its [prefix](prefix_name).
+    pub hidden_groups: bool,
+}
+
+/// What the name of a record says of whose it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Belonging {
+    /// It is a store's id or name, and its entry says which store's.
+    Store,
+    /// It is a model of the store that has this record.
+    ModelOf(Id),
+    /// It is a definition, a condition or a demand of the model that has this number.
+    InModel(u32),
+    /// It is a label of this store, or else one that stores share.
+    Label(Option<StoreId>),
+    /// It has the terms of a tuple of this label.
+    Terms(Id),
+}
+
+impl Belonging {
+    pub(crate) fn of(name: &str) -> Option<Self> {
+        let number = |kind| name.strip_prefix(kind).and_then(number_in);
+        let label = || {
+            let (owner, _) = name.strip_prefix(RESERVED)?.split_once(':')?;
+            let is_word = owner.bytes().all(|byte| byte.is_ascii_alphanumeric());
+            is_word.then(|| Self::Label(StoreId::new(owner)))
+        };
+        (name.starts_with(STORE).then_some(Self::Store))
+            .or_else(|| number(MODEL).map(|store| Self::ModelOf(Id(store))))
+            .or_else(|| number(TERMS).map(|label| Self::Terms(Id(label))))
+            .or_else(|| {
+                [DEFINITION, CONDITION, DEMAND].into_iter().find_map(number).map(Self::InModel)
+            })
+            .or_else(label)
+    }
 }
 
 /// The entry of a label.
@@ -77,6 +119,17 @@ pub const ANCHOR: Entry = (0, [0, 0]);
 pub const AMBIGUOUS_STORE: Entry = (0, [NO_STORE, NO_MODEL]);
 const NO_STORE: u32 = NO_MODEL;
 
+/// The entry of a label that has no tuples, and stands for those of the directory's `shared` one.
+pub fn stand_in_entry(shared: Id) -> Entry {
+    (1, [shared.0, 0])
+}
+
+/// The label under which the tuples of `label` are stored.
+pub fn stored_label(source: &impl Source, label: Id) -> Result<Id, Damaged> {
+    let found = entry(source, (label, source.record(Space::Action, label)?), 0)?;
+    Ok(if found == ANCHOR { label } else { Id(found.1[0]) })
+}
+
 /// The entry of a model.
 pub fn model_entry(model: ModelNumber) -> Entry {
     (0, [model.0, 0])
@@ -84,7 +137,9 @@ pub fn model_entry(model: ModelNumber) -> Entry {
 
 /// The entry of a store, whose record by id is `store`.
 pub fn store_entry(store: Id, newest_model: Option<ModelNumber>, uses: Uses) -> Entry {
-    let flags = u32::from(uses.conditions) | u32::from(uses.supplied_links) << 1;
+    let flags = u32::from(uses.conditions)
+        | u32::from(uses.supplied_links) << 1
+        | u32::from(uses.hidden_groups) << 2;
     (flags, [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
 }
 
@@ -103,9 +158,14 @@ pub fn store_name(store: &str) -> RecordName {
     name(&[STORE, store])
 }
 
+/// The id or the name that [`store_name`] was given.
+pub(crate) fn store_in(record_name: &str) -> Option<&str> {
+    record_name.strip_prefix(STORE)
+}
+
 /// The name of a model's record.
 pub fn model_name(store: Id, model: &str) -> RecordName {
-    name(&["\0model ", &digits(store.0), model])
+    name(&[MODEL, &digits(store.0), model])
 }
 
 /// The name of the record of `type` or `type#relation`.
@@ -123,19 +183,24 @@ pub fn label_name(store_id: &str, label: &str) -> RecordName {
     name(&["\0", store_id, ":", label])
 }
 
+/// The name of the record of a bound store's prefix.
+pub fn prefix_name(store_id: &str) -> RecordName {
+    label_name(store_id, "groups")
+}
+
 /// The name of the record of a condition that a model admits on `label`.
 pub fn condition_name(model: ModelNumber, label: Id, condition: &str) -> RecordName {
-    name(&["\0if ", &digits(model.0), &digits(label.0), condition])
+    name(&[CONDITION, &digits(model.0), &digits(label.0), condition])
 }
 
 /// The name of the record which says that a model admits `label` only with a condition.
 pub fn demand_name(model: ModelNumber, label: Id) -> RecordName {
-    name(&["\0only ", &digits(model.0), &digits(label.0)])
+    name(&[DEMAND, &digits(model.0), &digits(label.0)])
 }
 
 /// The name of the record of a tuple's [`Terms`](super::Terms). The tuple is given at its home.
 pub fn terms_name(Edge { from, to, action, .. }: Edge) -> RecordName {
-    name(&["\0with ", &digits(to.0), &digits(from.0), &digits(action.0)])
+    name(&[TERMS, &digits(to.0), &digits(from.0), &digits(action.0)])
 }
 
 /// The text of a [`Condition`](inforce_model::Condition), if `model` admits it on `label`.
@@ -152,6 +217,11 @@ pub fn condition(
 pub(super) fn is_supplied(source: &impl Source, label: Id) -> Result<bool, Damaged> {
     let mark = Edge::supplied(label);
     Ok(source.seek(source.record(Space::Action, label)?, mark)? == Some(mark))
+}
+
+/// Whether `label` is one of the two that all bound stores read.
+pub(super) fn is_shared(source: &impl Source, label: Id) -> Result<bool, Damaged> {
+    Ok(name_of(source, label)?.starts_with(&*label_name(DIRECTORY, "")))
 }
 
 /// The error of a question that needs the tuples of `label`, and has not brought them.
@@ -194,7 +264,13 @@ fn name_of(source: &impl Source, record: Id) -> Result<String, Damaged> {
 }
 
 pub(super) fn store_id(source: &impl Source, model: Chosen) -> Result<String, Damaged> {
-    name_of(source, model.store)?.strip_prefix(STORE).map(str::to_owned).ok_or(Damaged)
+    store_in(&name_of(source, model.store)?).map(str::to_owned).ok_or(Damaged)
+}
+
+/// A scoped copy cannot tell whether a store that it lacks exists.
+#[cold]
+fn no_store(source: &impl Source) -> Result<Unanswerable, Damaged> {
+    Ok(if source.is_scoped()? { Unanswerable::OutOfScope } else { Unanswerable::NoStore })
 }
 
 #[inline]
@@ -202,7 +278,7 @@ pub(super) fn choose(
     source: &impl Source,
     Scope { store, model, .. }: Scope<'_>,
 ) -> Result<Chosen, Stop> {
-    let record = find(source, &[STORE, store])?.ok_or(Unanswerable::NoStore)?;
+    let Some(record) = find(source, &[STORE, store])? else { return Err(no_store(source)?.into()) };
     let (flags, [store, newest]) = entry(source, record, 0)?;
     if store == NO_STORE {
         return Err(Unanswerable::AmbiguousStore.into());
@@ -214,7 +290,11 @@ pub(super) fn choose(
         },
         None => newest,
     };
-    let uses = Uses { conditions: flags & 1 != 0, supplied_links: flags & 2 != 0 };
+    let uses = Uses {
+        conditions: flags & 1 != 0,
+        supplied_links: flags & 2 != 0,
+        hidden_groups: flags & 4 != 0,
+    };
     let chosen = Chosen { number: ModelNumber(number), store: Id(store), uses };
     if number == NO_MODEL { Err(Unanswerable::NoModel.into()) } else { Ok(chosen) }
 }
@@ -294,4 +374,10 @@ fn digits(number: u32) -> ArrayString<7> {
         digits.push(char::from(b'a' + (number >> (4 * nth) & 0xf) as u8));
     }
     digits
+}
+
+/// The number whose [`digits`] `text` begins with.
+fn number_in(text: &str) -> Option<u32> {
+    let digits = text.as_bytes().first_chunk::<7>()?.iter().rev();
+    digits.copied().try_fold(0, |number, it| Some(number << 4 | u32::from(it.checked_sub(b'a')?)))
 }

@@ -23,6 +23,11 @@ pub trait Source {
     /// Puts the name of a record into `to`, in place of what was there.
     fn copy_name(&self, record: Self::Record, to: &mut Vec<u8>);
 
+    /// Whether it is a scoped copy, which lacks some stores.
+    fn is_scoped(&self) -> Result<bool, Damaged> {
+        Ok(false)
+    }
+
     /// The condition of a tuple that is given at its home, and its context.
     fn terms(&self, tuple: Edge) -> Result<Option<Terms>, Damaged>
     where
@@ -115,6 +120,10 @@ impl<'a> Source for State<'a> {
         record.name.copy_to(to);
     }
 
+    fn is_scoped(&self) -> Result<bool, Damaged> {
+        self.withholds(Edge::STORES_WITHHELD)
+    }
+
     /// A plan's keys are numbered from zero, so those of a short one need no search.
     #[inline(always)]
     fn plan_keys(&self, (id, record): (Id, Stored<'a>), nth: u32) -> Result<[Edge; 2], Damaged> {
@@ -172,7 +181,7 @@ impl<'a> Source for crate::View<'a> {
     }
 
     fn record(&self, space: Space, id: Id) -> Result<Stored<'a>, Damaged> {
-        self.try_stored(space, id)?.map(Stored).ok_or(Damaged)
+        self.try_stored(space, id)?.map_or_else(|| self.state.unrecorded(space), Ok).map(Stored)
     }
 
     fn seek(&self, Stored(record): Stored<'a>, mut first: Edge) -> Result<Option<Edge>, Damaged> {
@@ -187,5 +196,9 @@ impl<'a> Source for crate::View<'a> {
 
     fn copy_name(&self, record: Stored<'a>, to: &mut Vec<u8>) {
         self.state.copy_name(record, to);
+    }
+
+    fn is_scoped(&self) -> Result<bool, Damaged> {
+        self.state.is_scoped()
     }
 }

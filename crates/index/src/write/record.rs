@@ -23,18 +23,17 @@ pub(super) struct Rewriter<'a, 'b, 'c> {
 }
 
 impl<'b> Rewriter<'_, 'b, '_> {
-    pub(super) fn rewrite_space(mut self) -> Result<(), WriteError> {
+    pub(super) fn rewrite_space(mut self, window: &mut Vec<Change>) -> Result<(), WriteError> {
         let space = self.catalog.space;
         let id_limit @ 1.. = self.changes.id_limit(space) else { return Ok(()) };
         let heads = self.catalog.heads(self.batch, id_limit)?;
-        let mut window = Vec::new();
         let mut hints = Vec::new();
         loop {
-            self.changes.take_window(space, &mut window);
+            self.changes.take_window(space, window);
             if window.is_empty() {
                 return self.catalog.add_hints(self.batch, &hints);
             }
-            self.rewrite_window(heads, &window, &mut hints)?;
+            self.rewrite_window(heads, window, &mut hints)?;
         }
     }
 
@@ -83,7 +82,12 @@ impl<'b> Rewriter<'_, 'b, '_> {
             changes = rest;
         }
         let hint = self.write_name(id, previous, old_name, new_name);
+        let without_sets = self.body.len();
         self.write_sets(old_sets, changes)?;
+        // A scoped copy is told of every id that is freed, and has never had most of them.
+        if previous == 0 && hint.is_none() && self.body.len() == without_sets {
+            return Ok(None);
+        }
         let at = self.batch.heap.put(region, Kind::Record(space, id), self.body)?;
         self.catalog.publish(region, heads, id, at)?;
         Ok(hint)

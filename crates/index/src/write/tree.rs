@@ -44,12 +44,17 @@ impl<'b> Tree<'_, 'b> {
     /// Applies `changes` to the set under `root`, and appends the new root unless the set is empty.
     pub(super) fn rewrite(
         mut self,
-        root: Option<Node<'b>>,
+        mut root: Option<Node<'b>>,
         changes: &[Change],
         out: &mut Vec<u64>,
     ) -> Result<(), WriteError> {
         let (limit, changes) = match changes {
             [Change { assignment: Assignment::EndSet, .. }, later @ ..] => (Expiry::ENDED, later),
+            [Change { assignment: Assignment::EmptySet, .. }, later @ ..] => {
+                root.take().map(|root| self.retire_all_under(root)).transpose()?;
+                (Expiry::NEVER, later)
+            }
+            _ if root.is_some_and(|root| splice(root, changes, out)) => return Ok(()),
             _ => (Expiry::NEVER, changes),
         };
         match root {
@@ -146,6 +151,14 @@ impl<'b> Tree<'_, 'b> {
         Ok(())
     }
 
+    fn retire_all_under(&mut self, node: Node<'b>) -> Result<(), WriteError> {
+        let height @ 1.. = node.shape.height() else { return Ok(()) };
+        (0..node.len()).try_for_each(|nth| {
+            let child = self.retire(node.entry(nth), height)?;
+            self.retire_all_under(child)
+        })
+    }
+
     /// Reads the child of an entry at `height` for the last time.
     fn retire(&mut self, entry: Entry, height: u8) -> Result<Node<'b>, WriteError> {
         let child = set::child(self.batch.region, entry.child, height)?;
@@ -155,6 +168,23 @@ impl<'b> Tree<'_, 'b> {
     }
 }
 
+/// Appends the new root of a set that is and stays one leaf without deadlines, as nearly every set does.
+/// Returns whether this is such a set.
+#[inline]
+fn splice(root: Node<'_>, changes: &[Change], out: &mut Vec<u64>) -> bool {
+    let edits = changes.iter().map(|change| match change.assignment {
+        Assignment::Set(Lifetime::ABSENT) => Some((change.key, false)),
+        Assignment::Set(Lifetime::LASTING) => Some((change.key, true)),
+        _ => None,
+    });
+    let length = out.len();
+    let is_spliced = root.splice_to(edits, out).is_some();
+    if !is_spliced {
+        out.truncate(length);
+    }
+    is_spliced
+}
+
 /// Makes `changes` to the keys of one leaf, which `entries` has from `place` on.
 fn edit(entries: &mut Vec<Entry>, mut place: usize, changes: &[Change]) {
     for &Change { key, assignment, .. } in changes {
@@ -162,7 +192,7 @@ fn edit(entries: &mut Vec<Entry>, mut place: usize, changes: &[Change]) {
         let is_there = entries.get(place).is_some_and(|entry| entry.key == key);
         match assignment {
             Assignment::Set(Lifetime::ABSENT) if is_there => _ = entries.remove(place),
-            Assignment::Set(Lifetime::ABSENT) | Assignment::EndSet => {}
+            Assignment::Set(Lifetime::ABSENT) | Assignment::EndSet | Assignment::EmptySet => {}
             Assignment::Set(lifetime) if is_there => entries[place].lifetime = lifetime,
             Assignment::Set(lifetime) => entries.insert(place, Entry { key, child: 0, lifetime }),
         }

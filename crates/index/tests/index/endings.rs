@@ -33,7 +33,7 @@ impl History {
         let deadline = if self.random.random_ratio(1, 3) { Expiry::NEVER } else { soon };
         let start = self.any_grant();
         let run = Vec::from_iter(self.stored.range(start..).take(size).map(|(&edge, _)| edge));
-        match self.random.random_range(0..10) {
+        match self.random.random_range(0..11) {
             0 => {
                 delta.end_set(Relation::Grants, start.from);
                 let of_set = self.stored.iter_mut().filter(|(edge, _)| edge.from == start.from);
@@ -46,6 +46,11 @@ impl History {
             }
             3 | 4 => run.into_iter().for_each(|edge| delta.assign(edge, None)),
             5 | 6 => run.into_iter().for_each(|edge| delta.assign(edge, Some(deadline))),
+            10 => {
+                let of_set = self.stored.keys().filter(|edge| edge.from == start.from);
+                of_set.for_each(|&edge| delta.assign(edge, None));
+                (0..size % 3).for_each(|_| delta.assign(self.any_grant(), Some(deadline)));
+            }
             _ => (0..size).for_each(|_| delta.assign(self.any_grant(), Some(deadline))),
         }
         for (edge, deadline) in delta.assignments().filter(|(edge, _)| *edge != Edge::CLOCK) {
@@ -92,7 +97,8 @@ fn every_copy_agrees_on_what_has_ended() {
             let mut snapshots = Vec::new();
             for _ in 0..5 {
                 snapshots.push(snapshot(&source.pin()));
-                let delta = history.step();
+                let mut delta = history.step();
+                delta.find_emptied_sets(source.view());
                 apply(&mut source, &delta);
                 joined.extend(delta.encode());
                 merged.merge(delta);
@@ -141,6 +147,24 @@ fn a_million_grants_end_without_being_written_or_read() {
         assert_eq!(writer.view().edges(Relation::Grants, Id(0)).count(), 1);
         assert_eq!(writer.view().id(Space::Subject, "ana"), Some(Id(0)));
     }
+}
+
+#[test]
+fn removing_a_whole_set_takes_a_few_bytes_and_frees_its_memory() {
+    let all = |deadline: Option<Expiry>| {
+        Delta::from_iter((0..100_000).map(|n| (Edge::grant(Id(0), Id(0), Id(n)), deadline)))
+    };
+    let mut writer = open_writer(None);
+    let sizes = [(); 12].map(|()| {
+        apply(&mut writer, &all(Some(Expiry::NEVER)));
+        let mut removal = all(None);
+        removal.find_emptied_sets(writer.view());
+        assert_eq!(removal.encode().len(), 3);
+        apply(&mut writer, &removal);
+        assert_eq!(writer.view().edges(Relation::Grants, Id(0)).count(), 0);
+        writer.bytes()
+    });
+    assert!(sizes[11] < 3 * sizes[0], "{sizes:?}");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod lifecycle;
 mod memory;
 mod model;
 mod reference;
+mod scopes;
 mod walks;
 
 use std::fs::Permissions;

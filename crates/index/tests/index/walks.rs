@@ -1,6 +1,7 @@
 //! Checks through very deep and very wide hierarchies.
 
-use inforce_index::{Delta, Edge, Expiry, Id, Relation, Space};
+use inforce_index::relate::Unanswerable;
+use inforce_index::{Asks, Delta, Edge, Expiry, Id, Question, Relation, Space, Watchlist};
 
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer};
 
@@ -32,6 +33,26 @@ fn a_cycle_of_any_length_is_walked_to_its_end() {
             let last = Edge::link(relation, Id(length - 2), Id(length - 1));
             apply(&mut writer, &Delta::from_iter([(last, None)]));
             assert_eq!(check(&writer.reader(), ANA_READS_CHART), Ok(false));
+        }
+    }
+}
+
+#[test]
+fn a_check_that_walks_too_far_is_not_held() {
+    struct Held;
+    impl Asks for Held {
+        fn question(&self) -> Question<'_> {
+            let [subject, action, resource] = ANA_READS_CHART;
+            Question::new(subject, action, resource)
+        }
+    }
+    for relation in [Relation::Groups, Relation::Roles, Relation::Parents] {
+        for (length, outcome) in
+            [(10_001, Ok(true)), (10_002, Err(Unanswerable::TooComplex.into()))]
+        {
+            let mut writer = open_writer(None);
+            apply(&mut writer, &cycle(relation, length));
+            assert_eq!(Watchlist::default().add(&writer, 0, Box::new(Held)), outcome);
         }
     }
 }

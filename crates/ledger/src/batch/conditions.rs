@@ -26,14 +26,19 @@ impl Batch<'_> {
                 records.push(self.write_text(&record, &plan.conditions[name]).0);
             }
             if !label.is_unconditional {
-                let record = self.built_id(Space::Action, &plan::demand_name(model, Id(id)));
-                self.fill(record, [plan::ANCHOR]);
-                records.push(record.0);
+                records.push(self.demand_condition(model, Id(id)).0);
             }
         }
         records.sort_unstable();
         records.dedup();
         records
+    }
+
+    /// Returns the record which says that `model` admits `label` only with a condition.
+    pub(super) fn demand_condition(&mut self, model: ModelNumber, label: Id) -> Id {
+        let record = self.built_id(Space::Action, &plan::demand_name(model, label));
+        self.fill(record, [plan::ANCHOR]);
+        record
     }
 
     /// What follows for the terms of tuples from the `last` step on each. So whatever removes a
@@ -77,7 +82,7 @@ impl Batch<'_> {
         }
     }
 
-    fn write_text(&mut self, record: &str, text: &str) -> Id {
+    pub(super) fn write_text(&mut self, record: &str, text: &str) -> Id {
         let owner = self.built_id(Space::Action, record);
         for (nth, piece) in (0..).zip(text::pieces(text)) {
             let piece = self.built_id(Space::Action, &piece);

@@ -14,7 +14,7 @@ use super::Batch;
 use crate::Op;
 use crate::limits::groups::collected_labels;
 use crate::limits::usersets::followed_labels;
-use crate::stores::{Binding, Label, MAX_MODELS, Mirror, Model, Store};
+use crate::stores::{Label, MAX_MODELS, Mirror, Model, Store};
 
 impl Batch<'_> {
     /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
@@ -40,7 +40,14 @@ impl Batch<'_> {
                 store.models.len() - 1
             }),
             Op::BindGroups { store, relation } => self.revise(store, |batch, store| {
-                batch.bind(store, relation);
+                match relation {
+                    Some(relation) => batch.bind_to_own_copy(store, relation),
+                    None => batch.unbind(store),
+                }
+                store.models.len()
+            }),
+            Op::Bind { store, relation, prefix } => self.revise(store, |batch, store| {
+                batch.bind(store, relation, prefix);
                 store.models.len()
             }),
             Op::Supply { store, relation, is_supplied } => self.revise(store, |batch, store| {
@@ -58,6 +65,8 @@ impl Batch<'_> {
 
     pub(crate) fn drop_label(&mut self, label: u32) {
         self.erase(Id(label));
+        // A stand-in has just got this entry back.
+        plan::edges(Id(label), [plan::ANCHOR]).for_each(|edge| self.remove(edge));
         self.remove(Edge::denial(Id(label)));
         self.remove(Edge::wildcard(Id(label)));
         self.remove(Edge::supplied(Id(label)));
@@ -73,24 +82,13 @@ impl Batch<'_> {
             created_ms,
             models: Vec::new(),
             labels: OrdSet::new(),
+            binding: None,
         };
         // An id must never be mistaken for a name.
         if name.parse::<Ulid>().is_err() {
             self.stores.by_name.entry(name.into()).or_default().insert(id.into());
         }
         self.save(store);
-    }
-
-    fn bind(&mut self, store: &mut Store, relation: Option<&str>) {
-        match (self.stores.bindings.get_mut(&store.id), relation) {
-            (Some(binding), Some(relation)) if binding.follows(relation) => {}
-            (_, Some(relation)) => {
-                let labels = Binding::label_names(relation).map(|name| self.label_id(store, &name));
-                self.stores.bindings.insert(store.id.clone(), Binding::new(relation, labels));
-            }
-            (Some(binding), None) => binding.end(),
-            (None, None) => {}
-        }
     }
 
     fn supply(&mut self, store: &Store, relation: &str, is_supplied: bool) {
@@ -116,7 +114,8 @@ impl Batch<'_> {
             }
         }
         self.stores.by_id.remove(&store.id);
-        self.stores.bindings.remove(&store.id);
+        self.stores.copies.remove(&store.id);
+        self.stop_sharing(&store);
         if let Some(namesakes) = self.stores.by_name.get_mut(&store.name) {
             namesakes.remove(&store.id);
             if namesakes.is_empty() {
@@ -131,7 +130,8 @@ impl Batch<'_> {
         let mut store = self.judged(store);
         let kept = change(self, &mut store);
         store.models.drain(kept..).for_each(|model| self.erase_model(&model));
-        let used: HashSet<_> = store.models.iter().flat_map(|it| it.labels.clone()).collect();
+        let mut used: HashSet<_> = store.models.iter().flat_map(|it| it.labels.clone()).collect();
+        used.extend(store.binding.iter().flat_map(|it| it.stand_ins));
         for id in store.labels.clone() {
             if !used.contains(&id) && !self.stores.is_bound(Id(id)) && self.is_idle(id) {
                 store.labels.remove(&id);
@@ -161,6 +161,7 @@ impl Batch<'_> {
             label.is_collected = true;
             label.nesting = nesting.map(|it| labels[it]).or(label.nesting);
         }
+        let labels = Vec::from_iter(labels.into_iter().map(|it| store.stored_label(it)));
         let definitions: Vec<_> = (plan.definitions.iter())
             .map(|it| self.built_id(Space::Action, &plan::definition_name(number, &it.name)).0)
             .collect();
@@ -195,18 +196,19 @@ impl Batch<'_> {
         id
     }
 
-    fn label_id(&mut self, store: &mut Store, name: &str) -> u32 {
+    pub(super) fn label_id(&mut self, store: &mut Store, name: &str) -> u32 {
         let id = self.built_id(Space::Action, &plan::label_name(&store.id, name));
-        if store.labels.insert(id.0).is_none() {
-            self.fill(id, [plan::ANCHOR]);
-            if name.ends_with(":*") {
-                self.add(Edge::wildcard(id));
-            }
-            self.stores.labels.insert(
-                id.0,
-                Label { store: store.id.clone(), name: name.to_owned(), ..Label::default() },
-            );
+        if store.labels.insert(id.0).is_none() { self.new_label(&store.id, name) } else { id.0 }
+    }
+
+    pub(super) fn new_label(&mut self, store_id: &str, name: &str) -> u32 {
+        let id = self.built_id(Space::Action, &plan::label_name(store_id, name));
+        self.fill(id, [plan::ANCHOR]);
+        if name.ends_with(":*") {
+            self.add(Edge::wildcard(id));
         }
+        let label = Label { store: store_id.to_owned(), name: name.to_owned(), ..Label::default() };
+        self.stores.labels.insert(id.0, label);
         id.0
     }
 
@@ -214,10 +216,10 @@ impl Batch<'_> {
         self.stores.note_blocks_of_rows(&store);
         let entry = self.entry_of(&store);
         self.point(&store.id, Some(entry));
-        let name = store.name.clone();
-        self.stores.by_id.insert(store.id.clone(), store);
-        if self.stores.by_name.contains_key(&name) {
-            self.point_name(&name);
+        self.stores.by_id.insert(store.id.clone(), store.clone());
+        self.share_marks(&store);
+        if self.stores.by_name.contains_key(&store.name) {
+            self.point_name(&store.name);
         }
     }
 
@@ -244,6 +246,7 @@ impl Batch<'_> {
         let uses = plan::Uses {
             conditions: labels().any(|it| it.has_conditions),
             supplied_links: labels().any(|it| it.is_supplied),
+            hidden_groups: store.narrow_prefix().is_some(),
         };
         plan::store_entry(self.store_record(&store.id), newest, uses)
     }

@@ -146,7 +146,11 @@ impl<'a> Graph<'a> {
     }
 
     fn check_person(&mut self, store: &str, person: Id) -> Result<(), LineageError> {
-        let is_wanted = |label: &Label| label.is_collected && label.store == store;
+        let stores = self.stores;
+        let is_wanted = |label: &Label| {
+            let label = stores.marks(store, label);
+            label.is_collected && label.store == store
+        };
         let mut tuples = self.old(self.before, Relation::Objects, person, is_wanted)?;
         let new = self.new_from(Relation::Objects, person);
         tuples.extend(new.filter(|it| is_wanted(self.label(it.to))));

@@ -68,7 +68,8 @@ impl Pin {
         let page = self.access(window, is_late);
         let ids = page.covers.iter().filter_map(|name| self.view().id(Space::Subject, name));
         let suspended = ids.filter_map(|id| self.suspension(id)).next();
-        AccessPage { suspended: suspended.map(|id| self.suspended_as(id)), ..page }
+        let name = |id| if self.is_confined() { subject.clone() } else { self.suspended_as(id) };
+        AccessPage { suspended: suspended.map(name), ..page }
     }
 
     /// Who may do what to a resource. Groups are listed beside their members.
@@ -110,7 +111,8 @@ impl Pager<'_> {
     /// Returns the next page's cursor if this page ends among the grants. The next 2 do likewise.
     fn add_grants(&mut self) -> Option<Cursor> {
         let Window { about, after, limit, only_stores, .. } = self.window;
-        if only_stores || after.is_some_and(|after| after.store.is_some()) {
+        if only_stores || self.pin.is_confined() || after.is_some_and(|after| after.store.is_some())
+        {
             return None;
         }
         let of_spelling =

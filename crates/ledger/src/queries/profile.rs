@@ -11,9 +11,9 @@ use inforce_index::Relation::{
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
-use crate::Pin;
 use crate::reads::held_grant;
 use crate::suspensions::covered;
+use crate::{Pin, Store};
 
 impl Pin {
     /// The facts around one subject, resource or action.
@@ -58,9 +58,10 @@ impl Pin {
     fn sample_tuples(&self, user: Id) -> Sample<ListedTuple> {
         let those = |can_deny| {
             let tuples = self.live_tuples(user, [Objects, Shares]);
-            tuples.filter(move |tuple| self.stores.labels[&tuple.to.0].can_deny == can_deny)
+            tuples
+                .filter(move |(store, it)| self.stores.label_in(store, it.to).can_deny == can_deny)
         };
-        let spell = |edge| self.listed(self.tuple(edge).expect("its store is not deleted"));
+        let spell = |(store, edge)| self.listed(self.stored_in(store, edge));
         sample(those(true).chain(those(false)), spell)
     }
 
@@ -80,7 +81,7 @@ impl Pin {
         let grants = || holders.iter().flat_map(|&id| self.edges(Grants, id));
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
         let tuples = || holders.iter().flat_map(|&id| self.live_tuples(id, [Objects, Shares]));
-        let objects: HashSet<Id> = tuples().map(|tuple| tuple.action).collect();
+        let objects: HashSet<Id> = tuples().map(|(_, tuple)| tuple.action).collect();
         Impact {
             position: self.position,
             already_suspended: people.iter().filter(is_suspended).count(),
@@ -102,15 +103,20 @@ impl Pin {
             TypedId::of_subject(&name).is_some_and(|it| it.kind == "user")
         };
         let mut tuples = self.live_tuples(id, [Usersets, Users]);
-        tuples.any(|tuple| !self.stores.is_bound(tuple.to)) && !is_person()
+        tuples.any(|(_, tuple)| !self.stores.is_bound(tuple.to)) && !is_person()
     }
 
-    /// The edges that leave `id` in these relations, but for tombstones and deleted stores' tuples.
-    fn live_tuples(&self, id: Id, relations: [Relation; 2]) -> impl Iterator<Item = Edge> {
-        relations
-            .into_iter()
-            .flat_map(move |it| self.edges(it, id))
-            .filter(|&edge| !self.stores.labels[&edge.to.0].is_dead && !self.is_tombstone(edge))
+    /// The edges that leave `id` in these relations, but for tombstones, with each store that shows them.
+    fn live_tuples(
+        &self,
+        id: Id,
+        relations: [Relation; 2],
+    ) -> impl Iterator<Item = (&Store, Edge)> {
+        let edges = relations.into_iter().flat_map(move |it| self.edges(it, id));
+        edges.filter(|&edge| !self.is_tombstone(edge)).flat_map(move |edge| {
+            let stores = self.stores.readers(edge.to);
+            stores.filter(move |it| !it.hides_tuple(self.view(), edge)).map(move |it| (it, edge))
+        })
     }
 
     pub(super) fn sample_names(&self, space: Space, ids: Vec<Id>) -> Sample<Name> {

@@ -86,7 +86,7 @@ impl Search<'_> {
         // The action and the resource may be swapped.
         if upper.is_empty()
             && let Some(named) = verb.map(|it| self.called(it)).filter(|it| !it.is_empty())
-            && self.state.before.id(Space::Action, above).is_some()
+            && self.in_use(Space::Action, above).is_some()
         {
             verb = Some(above);
             upper = named;
@@ -116,10 +116,19 @@ impl Search<'_> {
         let userset = User::parse(name).ok().filter(|it| it.relation.is_some());
         let object = userset.map(|it| it.object.subject().to_owned().into());
         let in_each_space = |name: &str| {
-            [Space::Subject, Space::Resource].map(|it| Some((it, self.state.before.id(it, name)?)))
+            [Space::Subject, Space::Resource].map(|it| Some((it, self.in_use(it, name)?)))
         };
         let names = names.flat_map(spellings).chain(object);
         names.flat_map(|it| in_each_space(&it)).flatten().collect()
+    }
+
+    /// The id that `name` had before the request. To an owner, only their own stores have names.
+    fn in_use(&self, space: Space, name: &str) -> Option<Id> {
+        let state = self.state;
+        state.before.id(space, name).filter(|&id| match space {
+            Space::Subject => state.stores.shows_subject(name, |it| state.labels(it, id)),
+            _ => !state.stores.is_confined,
+        })
     }
 
     /// The neighbours of `ends` whose names are nearly `name`.
@@ -184,6 +193,7 @@ impl Search<'_> {
         let name = |space, id| Name::new(state.name(space, id)).ok();
         let is_meant = |own: &Name| verb.is_none_or(|it| are_alike(it, own));
         Some(match fact.relation {
+            relation if state.stores.is_confined && !relation.holds_tuples() => return None,
             Relation::Grants => Change::Revoke {
                 action: name(Space::Action, fact.action).filter(is_meant)?,
                 subject: name(Space::Subject, fact.from)?,

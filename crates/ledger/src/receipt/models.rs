@@ -2,7 +2,8 @@
 
 use foldhash::HashSet;
 use inforce_api::{Because, Finding, Receipt};
-use inforce_model::{Plan, Populated};
+use inforce_index::Id;
+use inforce_model::{ALL_GROUPS, Plan, Populated};
 
 use super::Baseline;
 use crate::Op;
@@ -24,9 +25,7 @@ impl Baseline {
     /// No search could list the checks that a model or a binding changes, so they are `unchecked`.
     /// They spoil the verdict only if they may let in somebody who was kept out.
     pub(super) fn of_restructuring(&self, op: &Op<'_>) -> Receipt {
-        if let Op::BindGroups { store, relation } = *op
-            && self.stores.bound_relation(store) == relation
-        {
+        if self.is_bound_as(op) {
             return Receipt { unchanged: vec![0], ..Receipt::default() };
         }
         if let Op::Supply { store, relation, is_supplied } = *op
@@ -50,6 +49,18 @@ impl Baseline {
         }
     }
 
+    /// Whether `op` asks for the binding that its store has already, or lacks already.
+    fn is_bound_as(&self, op: &Op<'_>) -> bool {
+        let (store, wanted) = match *op {
+            Op::Bind { store, relation, prefix } => (store, Some((relation, prefix))),
+            Op::BindGroups { store, relation } => (store, relation.map(|it| (it, ALL_GROUPS))),
+            _ => return false,
+        };
+        let bound = self.stores.find(store).and_then(|it| self.stores.bound_groups(it));
+        let bound = bound.as_ref().filter(|it| !it.is_ending);
+        bound.map(|it| (&*it.relation, it.prefix.as_deref().unwrap_or(ALL_GROUPS))) == wanted
+    }
+
     /// A relation that may lose a restriction.
     fn lifted_by(&self, op: &Op<'_>) -> Option<Finding> {
         let store = remodelled(&self.stores, std::slice::from_ref(op))?;
@@ -64,8 +75,8 @@ impl Baseline {
         } else if let Op::RollBackModel { .. } = op {
             store.models().nth(1)?.plan()
         } else {
-            for id in self.stores.bindings.get(&store.id)?.labels {
-                in_use.remove(self.stores.labels[&id].name.as_str());
+            for id in self.stores.copy_of(store)?.labels {
+                in_use.remove(self.stores.label_in(store, Id(id)).name.as_str());
             }
             model.plan()
         };

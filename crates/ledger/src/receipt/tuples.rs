@@ -23,7 +23,7 @@ use super::overlay::Overlay;
 use super::paths::Paths;
 use crate::reads::from_user;
 use crate::stores::proof::{Prover, spelling};
-use crate::stores::{Binding, Model};
+use crate::stores::{MembershipCopy, Model};
 use crate::{Op, TupleKey};
 
 /// The seeks for the checks of a request's removals and blocks: about 12,000 checks that meet a
@@ -40,6 +40,8 @@ const MODEL_BYTES: usize = 2 << 20;
 
 /// A check that has been made.
 struct Checked<'q> {
+    /// The id of its store.
+    store: &'q str,
     question: Tuple<'q>,
     allowed: bool,
     prover: Prover,
@@ -50,8 +52,8 @@ struct Judge<'a> {
     /// The state without the request, under a budget of its own.
     before: &'a Overlay<'a>,
     paths: Paths<'a>,
-    /// By label, and by the definition that its tuples are followed to.
-    readers: HashMap<(Id, Option<usize>), Option<Rc<Readers>>>,
+    /// By model, by label, and by the definition that its tuples are followed to.
+    readers: HashMap<(u64, Id, Option<usize>), Option<Rc<Readers>>>,
     model_bytes_left: usize,
     receipt: &'a mut Receipt,
 }
@@ -76,13 +78,18 @@ pub(super) fn follow_tuples(
 
 fn settle<'c>(judge: &mut Judge<'_>, ops: &[Op<'_>], claims: impl Iterator<Item = &'c mut Claim>) {
     let Judge { state, before, .. } = *judge;
+    // Finding out walks all of a subject's removed tuples, so it must not be repeated for each.
+    let mut holds_anything = HashMap::default();
     for claim in claims {
         let op = &ops[claim.change as usize];
         let judged = match (claim.intent, op.tuple()) {
             (Intent::Tuple { tuple, is_written }, _) => {
+                let subject = from_user(tuple).from;
                 // Whoever is left with nothing has only what the search for wildcards finds.
                 let is_stripped = matches!(op, Op::RevokeAll { .. })
-                    && !state.holds_anything(from_user(tuple).from);
+                    && !*holds_anything
+                        .entry(subject)
+                        .or_insert_with(|| state.holds_anything(subject));
                 judge.tuple(claim.change, tuple, is_written, claim.restricts && !is_stripped)
             }
             (Intent::NoSuchTuple, Some(key)) => judge.no_such_tuple(claim.change, key),
@@ -99,11 +106,12 @@ fn settle<'c>(judge: &mut Judge<'_>, ops: &[Op<'_>], claims: impl Iterator<Item 
 /// Whether a claim is about a store that is still copying the directory's memberships. Its groups
 /// lack members, whom a block would miss, or who are about to get access through them.
 fn awaits_copy(state: &Overlay<'_>, intent: Intent, op: &Op<'_>) -> bool {
+    let stores = state.stores;
     let store = match (intent, op.tuple()) {
-        (Intent::Tuple { tuple, .. }, _) => Some(&state.stores.labels[&tuple.to.0].store),
-        (_, key) => key.and_then(|key| Some(&state.stores.find(key.store)?.id)),
+        (Intent::Tuple { tuple, .. }, _) => stores.readers(tuple.to).next(),
+        (_, key) => key.and_then(|key| stores.find(key.store)),
     };
-    store.and_then(|it| state.stores.bindings.get(it)).is_some_and(Binding::is_copying)
+    store.and_then(|it| stores.copy_of(it)).is_some_and(MembershipCopy::is_copying)
 }
 
 impl<'a> Judge<'a> {
@@ -182,16 +190,17 @@ impl<'a> Judge<'a> {
         label: Id,
         via: Option<usize>,
     ) -> Result<Option<Rc<Readers>>, Unchecked> {
-        if !self.readers.contains_key(&(label, via)) {
+        let key = (model.nth, label, via);
+        if !self.readers.contains_key(&key) {
             self.state.glance(model.labels.len());
             unchecked_if(self.state.is_exhausted())?;
             let place = model.labels.iter().position(|&it| it == label.0);
             let bytes = place.map_or(0, |_| model.json().len());
             self.model_bytes_left = self.model_bytes_left.checked_sub(bytes).ok_or(Unchecked)?;
             let readers = place.map(|place| model.plan().readers(place, via).into());
-            self.readers.insert((label, via), readers);
+            self.readers.insert(key, readers);
         }
-        let readers = self.readers[&(label, via)].clone();
+        let readers = self.readers[&key].clone();
         self.state.glance(readers.as_ref().map_or(0, |it| it.relations.len()));
         Ok(readers)
     }
@@ -212,30 +221,37 @@ impl<'a> Judge<'a> {
     }
 
     fn finding(&mut self, change: u32, model: &Model, checked: Checked<'_>) -> Finding {
-        let Checked { question: question @ Tuple { user, relation, object }, allowed, prover } =
-            checked;
+        let Checked {
+            store,
+            question: question @ Tuple { user, relation, object },
+            allowed,
+            prover,
+        } = checked;
         let state = self.state;
+        let store = &state.stores.by_id[store];
+        let shown = |because| state.stores.shown(store, &user.object.subject(), because);
         if prover.suspended.is_some() {
             let subject = state.known(Space::Subject, &user.object.subject());
             let path = subject.and_then(|subject| self.paths.locking_out(subject));
-            return path
-                .and_then(|path| self.paths.spell_out(change, path))
-                .unwrap_or(Finding::bare(change));
+            let finding = path.and_then(|path| self.paths.spell_out(change, path));
+            let finding = finding.unwrap_or(Finding::bare(change));
+            return Finding { because: finding.because.map(shown), ..finding };
         }
         let check = Grant::new(&user.to_string(), relation, &object.to_string()).ok();
-        let because = self.paths.if_room(|| prover.because(state, model.id(), question, allowed));
+        let model = (store, model.id());
+        let because = self.paths.if_room(|| shown(prover.because(state, model, question, allowed)));
         Finding { check: check.filter(|_| because.is_some()), because, ..Finding::bare(change) }
     }
 }
 
 fn check<'q>(
     source: &impl Source,
-    scope: Scope<'_>,
+    scope: Scope<'q>,
     question: Tuple<'q>,
 ) -> Result<Checked<'q>, Unchecked> {
     let mut prover = Prover::default();
     let allowed = relate::check(source, scope, question, &mut prover).map_err(|_| Unchecked)?;
-    Ok(Checked { question, allowed, prover })
+    Ok(Checked { store: scope.store, question, allowed, prover })
 }
 
 fn relation_of(model: &Model, definition: usize) -> &str {

@@ -49,7 +49,8 @@ pub(crate) struct Kept<'a> {
 /// The names that the `revoke_all`s among `ops` suspend, in order.
 pub(crate) fn kept_locked_out<'a>(view: View<'a>, ops: &[Op<'a>]) -> Vec<Kept<'a>> {
     let offboards = ops.iter().any(|op| matches!(op, Op::RevokeAll { .. }));
-    if offboards { Draft::of(view, ops).kept } else { Vec::new() }
+    // No removal locks anybody out, so the search relies only on the sets that lead it to a lock-out.
+    if offboards { Draft::of(view.ignoring_removals(), ops).kept } else { Vec::new() }
 }
 
 /// Ids, 64 to a word. Millions of them then fit in the CPU's caches, which as a hash set they do not.
@@ -106,12 +107,16 @@ impl<'a> Draft<'a> {
     /// Whether `subject` has no suspension of its own, and `revoke_all` would now take it out of a
     /// group that is locked out.
     pub(super) fn would_be_freed(&mut self, subject: Id) -> bool {
-        self.suspended_since(subject).is_none()
+        let is_freed = self.suspended_since(subject).is_none()
             && self.groups_to_leave(subject).chunks(STRIDE).any(|groups| {
                 let unknown = groups.iter().filter(|&&it| !self.locks.open.contains(it));
                 self.view.prefetch_ids(unknown.map(|&group| (Space::Subject, group)));
                 groups.iter().any(|&group| self.is_locked_out(group))
-            })
+            });
+        if is_freed {
+            self.view.rely_on(Relation::Groups, subject);
+        }
+        is_freed
     }
 
     /// Reads no membership twice, however often the request empties `subject`. There is no bound
@@ -141,6 +146,7 @@ impl<'a> Draft<'a> {
         while let Some(next) = unvisited.pop() {
             if self.locks.closed.contains(&next) || self.suspended_since(next).is_some() {
                 self.locks.closed.insert(group);
+                seen.into_iter().for_each(|it| self.view.rely_on(Relation::Groups, it));
                 return true;
             }
             let above = Vec::from_iter(self.groups(next).take(self.locks.steps_left + 1));

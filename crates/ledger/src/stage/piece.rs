@@ -1,5 +1,7 @@
 //! What the log holds of a plan. These types are part of the disk format.
 
+use std::collections::BTreeSet;
+
 use inforce_index::{Edge, Expiry, Id, Relation};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,10 @@ pub struct Ending {
     pub(super) sets: Vec<StoredEdge>,
     /// What those sets have afterwards, and the marks that a reader takes to have no deadline.
     pub(super) steps: Vec<(StoredEdge, Staged)>,
+    /// The edges that the plan adds for the facts which expire first, each after that time.
+    pub(super) lapsing: Vec<(u64, StoredEdge)>,
+    /// When the first of the other facts expires.
+    pub(super) outdated_ms: Option<u64>,
 }
 
 /// A relation, and the ids `from`, `to` and `action`.
@@ -50,6 +56,9 @@ enum StagedOutcome {
 }
 
 impl Staged {
+    const LAPSED: Self =
+        Self { outcome: StagedOutcome::Absent, spelled_by: None, is_reconditioned: false };
+
     pub(super) fn of(step: &Step, is_reconditioned: bool) -> Self {
         let outcome = match step.outcome.map(Expiry::expiry) {
             None => StagedOutcome::Absent,
@@ -77,6 +86,23 @@ impl Ending {
     /// How many changes the request has.
     pub fn changes(&self) -> u32 {
         self.changes
+    }
+
+    /// Whether more has expired by `unix_ms` than a commit can take back, so that it needs a new plan.
+    pub fn is_outdated(&self, unix_ms: u64) -> bool {
+        self.outdated_ms.is_some_and(|it| it <= unix_ms)
+    }
+
+    /// Its own steps for a commit at `unix_ms`, and the staged ones that must be replaced then. A fact
+    /// that has expired by its request's position acts as a removal.
+    pub(super) fn steps_at(&self, unix_ms: u64) -> (Vec<Step>, Vec<(StoredEdge, Option<Staged>)>) {
+        let lapsed = self.lapsing.iter().take_while(|it| it.0 <= unix_ms);
+        let mut lapsed = BTreeSet::from_iter(lapsed.map(|it| Edge::from(it.1)));
+        let mut steps = self.steps();
+        for step in steps.iter_mut().filter(|step| lapsed.remove(&step.edge)) {
+            *step = Staged::LAPSED.step_on(step.edge);
+        }
+        (steps, lapsed.into_iter().map(|edge| (edge.into(), Some(Staged::LAPSED))).collect())
     }
 
     pub(crate) fn sets(&self) -> impl Iterator<Item = (Relation, Id)> {

@@ -3,12 +3,13 @@
 //! It runs the very [`Batch`] that applies a small request, on the whole request at once. So staging
 //! cannot change what a request means, and no piece ever reads another (G3).
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use inforce_index::relate::plan::terms_name;
 use inforce_index::{Edge, Id, Relation, Space};
 use serde::{Deserialize, Serialize};
 
 use super::piece::{Content, Ending, Piece, Staged};
-use super::{Stage, StoredEdge, Watch};
+use super::{Reading, Stage, StoredEdge};
 use crate::batch::{Batch, Draft, Mode, Step};
 use crate::names::{Names, mentioned_by};
 use crate::safeguards::{Kept, kept_locked_out};
@@ -22,6 +23,10 @@ const MAX_ENDED_SETS: usize = 1_000;
 
 /// The steps of a request that needs no stage once its search is done.
 const MAX_UNSTAGED_STEPS: usize = 5_000;
+
+/// A commit can take back so many edges, of the facts that expire within so long of its plan.
+const MAX_LAPSING: usize = 5_000;
+const LAPSING_MS: u64 = 60_000;
 
 /// What is to be logged next.
 pub enum Plan {
@@ -60,9 +65,9 @@ impl Ledger {
         (findings, is_short)
     }
 
-    /// Plans `changes` for the open stage of this fork, whose `watch` it is.
-    pub fn plan(&self, changes: &[Op<'_>], unix_ms: u64, watch: &Watch) -> Plan {
-        let plan = |ended_sets| self.plan_within(ended_sets, changes, unix_ms, watch);
+    /// Plans `changes` for the open stage of this fork, whose `reading` it is.
+    pub fn plan(&self, changes: &[Op<'_>], unix_ms: u64, reading: &Reading) -> Plan {
+        let plan = |ended_sets| self.plan_within(ended_sets, changes, unix_ms, reading);
         plan(MAX_ENDED_SETS).or_else(|| plan(0)).expect("a commit that ends no set has room")
     }
 
@@ -72,7 +77,7 @@ impl Ledger {
         ended_sets: usize,
         changes: &[Op<'_>],
         unix_ms: u64,
-        watch: &Watch,
+        reading: &Reading,
     ) -> Option<Plan> {
         let view = self.index.view();
         let mut names = Names::beyond(view);
@@ -86,7 +91,7 @@ impl Ledger {
         };
         // Those are removals of what is not there. If one of its names comes, the plan is spoilt.
         steps.retain(|it| mentioned_by(it.edge).all(|(space, id)| id.0 < view.id_limit(space)));
-        watch.note_plan(&steps, fresh.iter().map(|(space, _, name)| (space, name)));
+        reading.note_plan(&steps, fresh.iter().map(|(space, _, name)| (space, name)));
         steps.sort_unstable_by_key(|step| step.edge);
 
         let reconditioned = HashSet::from_iter(reconditioned);
@@ -99,6 +104,9 @@ impl Ledger {
         if steps.iter().filter(|step| is_in_ended_set(step)).nth(most).is_some() {
             return None;
         }
+        let mut lapsing = self.expiring(&steps);
+        let soon = lapsing.partition_point(|it| it.0 <= unix_ms + LAPSING_MS);
+        let outdated_ms = lapsing.drain(soon.min(MAX_LAPSING)..).next().map(|it| it.0);
         let is_mark =
             |step: &Step| matches!(step.edge.relation, Relation::Traits | Relation::Departing);
         let last = steps.extract_if(.., |step| is_in_ended_set(step) || is_mark(step));
@@ -109,12 +117,35 @@ impl Ledger {
                 .map(|&(it, owner)| Edge::link(it, owner, Id(0)).into())
                 .collect(),
             steps: last.map(|step| staged(&step)).map(|(edge, it)| (edge.into(), it)).collect(),
+            lapsing,
+            outdated_ms,
         };
         let stage = self.stage.as_ref().expect("a plan needs an open stage");
         let differing = self.differing(stage, steps.iter().map(staged));
         let pieces =
             differing.chunks(self.piece_len()).map(|it| Piece(Content::Steps(it.to_vec())));
         Some(Plan::Steps(pieces.collect(), ending))
+    }
+
+    /// The edges that the sorted `steps` add for facts which expire, in the order of those times.
+    fn expiring(&self, steps: &[Step]) -> Vec<(u64, StoredEdge)> {
+        let time_of = |step: &Step| step.outcome?.expiry();
+        let is_written = |tuple| steps.binary_search_by_key(&tuple, |step| step.edge).is_ok();
+        let terms = HashMap::from_iter(steps.iter().filter_map(|step| {
+            let time = time_of(step).filter(|_| self.stores.may_have_terms(step.edge))?;
+            Some((self.index.bare_view().id(Space::Action, &terms_name(step.edge))?, time))
+        }));
+        let mut expiring = Vec::from_iter(steps.iter().filter_map(|step| {
+            let time = match step.edge.relation {
+                Relation::Text => step.outcome.and(terms.get(&step.edge.from).copied()),
+                // An older tuple keeps its tombstone until an expiry takes both.
+                Relation::Tombstones if !is_written(self.stores.tuple_of(step.edge)) => None,
+                _ => time_of(step),
+            };
+            Some((time?, step.edge.into()))
+        }));
+        expiring.sort_by_key(|it| it.0);
+        expiring
     }
 
     /// G2: what must be staged, again or no longer, for `stage` to have just the `wanted` steps.

@@ -1,300 +1,204 @@
-//! A relation that is a view of the directory: it has a tuple for each membership of a `group/…`,
-//! and no other but tombstones.
+//! A store's relation that is a view of the directory's groups.
 //!
-//! The tuples are real, and change at the membership's own position. So checks, lists, receipts and
-//! the audit trail need know nothing of bindings. The view stays true because it starts empty, only
-//! the directory changes it, and it ends empty.
+//! All such stores read one [copy of the memberships](super::memberships), whose two labels belong to
+//! no store. The steps of their models name those labels, so neither a check nor a `join` does any
+//! more work for them. Each store keeps its own two labels, without tuples, as *stand-ins*: they have
+//! the store's name for the relation, and say what its models make of a membership. Whatever asks
+//! about a tuple in one store goes by the stand-in. The shared labels say what holds in any store.
 //!
-//! Filling and emptying it take many entries. Meanwhile a person has all their groups in the store
-//! or none, so nobody has one group's access without another group's block. Somebody whose groups
-//! are too many for one entry goes by way of tombstones, which block and give nothing: all of them
-//! are there before the first tuple comes, and until the last tuple has gone.
+//! A prefix hides the names of the groups outside it, and never their effect, since one of those may
+//! be inside a group that the store blocks.
 
-use foldhash::HashSet;
-use inforce_api::{BoundGroups, TypedId};
+use inforce_api::BoundGroups;
+use inforce_index::relate::plan::{self, DIRECTORY};
+use inforce_index::relate::{Unanswerable, text};
 use inforce_index::{Edge, Id, Relation, Space, View};
-use serde::{Deserialize, Serialize};
+use inforce_model::{ALL_GROUPS, Object, is_hidden_group};
 
-use super::Stores;
+use super::{Label, MembershipCopy, Store, Stores, home_of};
 use crate::reads::name_of;
-use crate::{Op, TupleKey};
+use crate::{Ledger, Op, TupleKey};
 
-/// The most stores that follow the directory. Each adds to the cost of every `join` and `leave`.
-pub const MAX_BOUND_STORES: usize = 2;
-
-/// The records and edges that one entry reads. It may take as many again to finish a subject.
-const READS: usize = 10_000;
-
-/// The memberships that the joins of one request may read in order to copy them ahead.
-pub const MAX_COPIED_AHEAD: usize = 50_000;
-
-#[derive(Clone, Serialize, Deserialize)]
+/// How a store reads the shared copy. A snapshot has this in its index.
+#[derive(Clone, PartialEq)]
 pub(crate) struct Binding {
-    pub(super) relation: String,
-    /// The labels for a member that is a user, and for one that is a group.
-    pub(crate) labels: [u32; 2],
-    phase: Phase,
-    /// Where the phase goes on.
-    cursor: Cursor,
+    pub(crate) relation: String,
+    /// How the names of the groups that the store may know start.
+    pub(crate) prefix: String,
+    /// Of each pair, the first is for a member that is a user, and the second for one that is a group.
+    pub(crate) stand_ins: [u32; 2],
+    pub(crate) shared: [u32; 2],
 }
 
-/// A binding goes through these in order. Groups within groups come first and go last, since they
-/// give nobody anything by themselves.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Phase {
-    CopyingGroups,
-    CopyingUsers,
-    Following,
-    RemovingUsers,
-    RemovingGroups,
-    Over,
-}
-
-/// An edge, by the subject whose record holds it and by its other end.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Cursor {
-    subject: u32,
-    /// Whether the first of the 2 passes over this subject, which makes its tombstones, is over.
-    is_buried: bool,
-    end: u32,
-}
-
-/// What one entry does to some of a binding's tuples.
-#[derive(Default)]
-pub(crate) struct Piece {
-    /// Those to copy or, if the binding is ending, to remove.
-    pub(crate) moved: Vec<Edge>,
-    /// Those that are tombstones meanwhile.
-    pub(crate) buried: Vec<Edge>,
-}
-
-impl Phase {
-    fn next(self) -> Self {
-        match self {
-            Self::CopyingGroups => Self::CopyingUsers,
-            Self::CopyingUsers => Self::Following,
-            Self::Following => Self::RemovingUsers,
-            Self::RemovingUsers => Self::RemovingGroups,
-            Self::RemovingGroups | Self::Over => Self::Over,
-        }
+impl Store {
+    /// The label under which the tuples of one of its own are stored.
+    pub(crate) fn stored_label(&self, own: u32) -> u32 {
+        self.binding.as_ref().map_or(own, |it| exchanged(own, it.stand_ins, it.shared))
     }
 
-    /// The home of the tuples that it copies or removes, if it does either.
-    fn home(self) -> Option<Relation> {
-        match self {
-            Self::CopyingUsers | Self::RemovingUsers => Some(Relation::Objects),
-            Self::CopyingGroups | Self::RemovingGroups => Some(Relation::Usersets),
-            Self::Following | Self::Over => None,
-        }
+    /// The reverse of that.
+    pub(crate) fn own_label(&self, stored: u32) -> u32 {
+        self.binding.as_ref().map_or(stored, |it| exchanged(stored, it.shared, it.stand_ins))
+    }
+
+    /// A stored tuple under the label by which this store spells it.
+    pub(crate) fn as_own(&self, tuple: Edge) -> Edge {
+        Edge { to: Id(self.own_label(tuple.to.0)), ..tuple }
+    }
+
+    /// Its binding's prefix, if that hides any group.
+    pub(crate) fn narrow_prefix(&self) -> Option<&str> {
+        self.binding.as_ref().map(|it| it.prefix.as_str()).filter(|&it| it != ALL_GROUPS)
+    }
+
+    /// Whether `subject` is a group outside its binding's prefix.
+    pub fn hides(&self, subject: &str) -> bool {
+        self.narrow_prefix().is_some_and(|prefix| is_hidden_group(prefix, subject))
+    }
+
+    /// Fails as a check does that names such a group.
+    pub fn may_name(&self, object: Object<'_>) -> Result<(), Unanswerable> {
+        if self.hides(&object.subject()) { Err(Unanswerable::HiddenGroup) } else { Ok(()) }
+    }
+
+    /// Whether a tuple is a membership that has such a group at either end.
+    pub(crate) fn hides_tuple(&self, view: View<'_>, tuple: Edge) -> bool {
+        let is_hidden = |id| self.hides(&name_of(view, Space::Subject, id));
+        self.narrow_prefix().is_some()
+            && self.as_own(tuple) != tuple
+            && (is_hidden(tuple.from) || is_hidden(tuple.action))
     }
 }
 
-impl Binding {
-    pub(crate) fn new(relation: &str, labels: [u32; 2]) -> Self {
-        let relation = relation.to_owned();
-        Self { relation, labels, phase: Phase::CopyingGroups, cursor: Cursor::default() }
-    }
-
-    /// The names of its labels.
-    pub(crate) fn label_names(relation: &str) -> [String; 2] {
-        [format!("group#{relation}@user"), format!("group#{relation}@group#{relation}")]
-    }
-
-    pub(crate) fn info(&self) -> BoundGroups {
-        BoundGroups {
-            relation: self.relation.clone(),
-            is_copying: self.is_copying(),
-            is_ending: self.is_ending(),
-        }
-    }
-
-    pub(crate) fn needs_sweep(&self) -> bool {
-        self.phase != Phase::Following
-    }
-
-    pub(crate) fn is_copying(&self) -> bool {
-        self.phase < Phase::Following
-    }
-
-    pub(crate) fn is_ending(&self) -> bool {
-        self.phase > Phase::Following
-    }
-
-    /// Whether it has got only a part of the way through one subject.
-    pub(super) fn is_within_subject(&self) -> bool {
-        self.cursor.is_buried || self.cursor.end > 0
-    }
-
-    pub(crate) fn is_over(&self) -> bool {
-        self.phase == Phase::Over
-    }
-
-    /// Whether it is bound to `relation`, and is to stay so.
-    pub(crate) fn follows(&self, relation: &str) -> bool {
-        self.relation == relation && !self.is_ending()
-    }
-
-    /// Starts to remove the tuples, unless that is under way.
-    pub(crate) fn end(&mut self) {
-        if !self.is_ending() {
-            self.enter(Phase::RemovingUsers);
-        }
-    }
-
-    fn enter(&mut self, phase: Phase) {
-        self.phase = phase;
-        self.cursor = Cursor::default();
-    }
-
-    /// The edge of a tuple that is at home in `home`.
-    fn edge(&self, home: Relation, from: Id, end: Id) -> Edge {
-        Edge::tuple(home, from, Id(self.labels[usize::from(home == Relation::Usersets)]), end)
-    }
-
-    /// The tuple for a `membership` whose member and group have these names.
-    fn tuple(&self, Edge { from: member, to: group, .. }: Edge, names: [&str; 2]) -> Option<Edge> {
-        let typed = |name| TypedId::of_subject(name).filter(|it| it.id != "*");
-        match names.map(|name| typed(name).map(|it| it.kind)) {
-            [Some("user"), Some("group")] => Some(self.edge(Relation::Objects, member, group)),
-            [Some("group"), Some("group")] if names[0] != names[1] => {
-                Some(self.edge(Relation::Usersets, group, member))
-            }
-            _ => None,
-        }
-    }
-
-    /// The same for a membership that `view` has.
-    fn tuple_in(&self, view: View<'_>, membership: Edge) -> Option<Edge> {
-        let names = [membership.from, membership.to].map(|id| name_of(view, Space::Subject, id));
-        self.tuple(membership, [&names[0], &names[1]])
-    }
-
-    /// Whether the removal has gone past `tuple`, which must then not come back.
-    fn has_removed(&self, tuple: Edge) -> bool {
-        let is_users = tuple.relation == Relation::Objects;
-        let phase = if is_users { Phase::RemovingUsers } else { Phase::RemovingGroups };
-        let place = Cursor { subject: tuple.from.0, is_buried: true, end: tuple.action.0 };
-        (phase, place) < (self.phase, self.cursor)
-    }
-
-    /// Takes the next piece of the copy or the removal. Unless a person's tuples `can_deny`, no
-    /// part of them gives more than the whole.
-    pub(crate) fn advance(&mut self, view: View<'_>, can_deny: bool) -> Piece {
-        let mut piece = Piece::default();
-        let mut reads = 0;
-        while let Some(home) = self.phase.home().filter(|_| reads < READS) {
-            let Cursor { subject, is_buried, end } = self.cursor;
-            if subject >= view.id_limit(Space::Subject) {
-                self.enter(self.phase.next());
-                continue;
-            }
-            let mut tuples = Vec::new();
-            let rest = if self.is_ending() {
-                let first = self.edge(home, Id(subject), Id(end));
-                let mut edges = view.edges_from(first).take_while(|it| it.to == first.to);
-                tuples.extend(edges.by_ref().take(READS).inspect(|_| reads += 1));
-                edges.next().map(|tuple| tuple.action)
-            } else {
-                let mut edges = view.edges_from(Edge::link(Relation::Groups, Id(subject), Id(end)));
-                let memberships = edges.by_ref().take(READS).inspect(|_| reads += 1);
-                let copies = memberships.filter_map(|it| self.tuple_in(view, it));
-                tuples.extend(copies.filter(|it| it.relation == home));
-                edges.next().map(|membership| membership.to)
-            };
-            let is_whole = end == 0 && rest.is_none();
-            let buries = can_deny && home == Relation::Objects && !is_whole && !is_buried;
-            self.cursor = match rest {
-                Some(Id(end)) => Cursor { subject, is_buried: !buries, end },
-                None if buries => Cursor { subject, is_buried: true, end: 0 },
-                None => Cursor { subject: subject + 1, ..Cursor::default() },
-            };
-            reads += 1;
-            if buries {
-                piece.buried = tuples;
-                break;
-            }
-            piece.moved.append(&mut tuples);
-        }
-        piece
-    }
-
-    /// The tuple of each membership above both ends of each `join`, or `None` if it has no tuple.
-    fn above_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> impl Iterator<Item = Option<Edge>> {
-        let ends = ops.iter().filter_map(bound_ends).flatten();
-        let mut unvisited = Vec::from_iter(ends.filter_map(|name| view.id(Space::Subject, name)));
-        let mut seen = HashSet::default();
-        let mut memberships = None;
-        std::iter::from_fn(move || {
-            loop {
-                if let Some(membership) = memberships.as_mut().and_then(Iterator::next) {
-                    let tuple = self.tuple_in(view, membership);
-                    unvisited.extend(tuple.map(|_| membership.to));
-                    return Some(tuple);
-                }
-                let member = unvisited.pop()?;
-                memberships = seen.insert(member).then(|| view.edges(Relation::Groups, member));
-            }
-        })
-    }
-}
-
-/// The member and the group of a `join` that a binding may follow.
-fn bound_ends<'a>(op: &Op<'a>) -> Option<[&'a str; 2]> {
-    match *op {
-        Op::Join { subject, group } if group.starts_with("group/") => Some([subject, group]),
-        _ => None,
+impl Label {
+    pub(crate) fn is_shared(&self) -> bool {
+        self.store == DIRECTORY
     }
 }
 
 impl Stores {
-    /// The first `join` of `changes`, if they would copy too much ahead, and so must wait until the
-    /// bindings have been filled.
-    pub(crate) fn first_to_await_copy(&self, view: View<'_>, changes: &[Op<'_>]) -> Option<usize> {
-        self.above_joins(view, changes).nth(MAX_COPIED_AHEAD)?;
-        changes.iter().position(|op| bound_ends(op).is_some())
+    /// The stores that have the tuples of `label`.
+    pub(crate) fn readers(&self, label: Id) -> impl Iterator<Item = &Store> {
+        let label = &self.labels[&label.0];
+        let sharers = label.is_shared().then_some(&self.sharers).into_iter().flatten();
+        sharers.chain([&label.store]).filter_map(|id| self.by_id.get(id))
     }
 
-    /// The tuples to copy ahead for those whom `ops` make members, since a `join` is in force at once.
-    pub(crate) fn owed_to_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> Vec<Edge> {
-        let is_owed = |tuple: &Edge| !view.contains(*tuple) || view.contains(tuple.tombstone());
-        self.above_joins(view, ops).flatten().filter(is_owed).collect()
+    /// Whether an owner may know of the subject `name`, whose tuples have these `labels`.
+    pub(crate) fn shows_subject<L: Iterator<Item = Id>>(
+        &self,
+        name: &str,
+        labels: impl FnMut(Relation) -> L,
+    ) -> bool {
+        use Relation::{Objects, Shares, Users, Usersets};
+        let is_shown = |label| {
+            let is_shared = self.is_bound(label);
+            self.readers(label).any(|store| !(is_shared && store.hides(name)))
+        };
+        !self.is_confined
+            || [Objects, Shares, Users, Usersets].into_iter().flat_map(labels).any(is_shown)
     }
 
-    /// Whether a binding has begun to remove the tuples of this one's user, who may so lack a block.
-    pub(crate) fn is_half_removed(&self, tuple: Edge) -> bool {
-        self.bindings.values().any(|it| {
-            it.phase == Phase::RemovingUsers
-                && it.is_within_subject()
-                && [tuple.from.0, tuple.to.0] == [it.cursor.subject, it.labels[0]]
+    /// What the store that has this id makes of a label.
+    pub(crate) fn marks<'a>(&'a self, store: &str, label: &'a Label) -> &'a Label {
+        let binding = || self.by_id.get(store)?.binding.as_ref();
+        label.is_shared().then(binding).flatten().map_or(label, |it| {
+            &self.labels[&it.stand_ins[usize::from(home_of(&label.name) == Relation::Usersets)]]
         })
     }
 
-    fn above_joins(&self, view: View<'_>, ops: &[Op<'_>]) -> impl Iterator<Item = Option<Edge>> {
-        let copying = self.bindings.values().filter(|it| it.is_copying());
-        copying.flat_map(move |it| it.above_joins(view, ops))
+    /// The same, by the label's id.
+    pub(crate) fn label_in(&self, store: &Store, label: Id) -> &Label {
+        &self.labels[&store.own_label(label.0)]
     }
 
-    /// The relation that follows the directory in the store of this id or name, if one does.
-    pub(crate) fn bound_relation(&self, store: &str) -> Option<&str> {
-        let binding = self.bindings.get(&self.find(store)?.id)?;
-        (!binding.is_ending()).then_some(&binding.relation)
+    /// The copy of the memberships that `store` reads.
+    pub(crate) fn copy_of(&self, store: &Store) -> Option<&MembershipCopy> {
+        self.copies.get(if store.binding.is_some() { DIRECTORY } else { &store.id })
     }
 
-    /// The tuples for a `membership` whose member and group have these names.
-    pub(crate) fn bound_tuples(&self, membership: Edge, names: [&str; 2]) -> Vec<Edge> {
-        let of = |it: &Binding| it.tuple(membership, names).filter(|&tuple| !it.has_removed(tuple));
-        self.bindings.values().filter_map(of).collect()
+    /// What the API says of the relation of `store` that follows the directory.
+    pub(crate) fn bound_groups(&self, store: &Store) -> Option<BoundGroups> {
+        let copy = self.copy_of(store)?;
+        Some(BoundGroups {
+            relation: self.bound_relation(store)?.to_owned(),
+            prefix: store.binding.as_ref().map(|it| it.prefix.clone()),
+            is_copying: copy.is_copying(),
+            is_ending: copy.is_ending(),
+        })
     }
 
-    /// Whether a binding has this label.
-    pub(crate) fn is_bound(&self, label: Id) -> bool {
-        self.bindings.values().any(|it| it.labels.contains(&label.0))
+    /// That relation, even if a copy of the store's own is still being emptied.
+    pub(crate) fn bound_relation<'a>(&'a self, store: &'a Store) -> Option<&'a str> {
+        let of_own_copy = || self.copies.get(&store.id).map(|it| it.relation.as_str());
+        store.binding.as_ref().map(|it| it.relation.as_str()).or_else(of_own_copy)
     }
 
     /// Whether a tuple is of a bound relation, whatever its kind of user.
     pub(super) fn is_in_view(&self, tuple: TupleKey<'_>) -> bool {
-        let binding = || self.bindings.get(&self.find(tuple.store)?.id);
-        tuple.object.starts_with("group:")
-            && binding().is_some_and(|it| it.relation == tuple.relation)
+        let relation = || self.bound_relation(self.find(tuple.store)?);
+        tuple.object.starts_with("group:") && relation() == Some(tuple.relation)
     }
+
+    /// Has the shared labels say whether a membership can be a block in any store.
+    pub(crate) fn merge_stand_ins(&mut self) {
+        let Some(shared) = self.copies.get(DIRECTORY).map(|it| it.labels) else { return };
+        for id in shared {
+            let stand_ins = || self.readers(Id(id)).map(|store| self.label_in(store, Id(id)));
+            let merged = Label {
+                denies_at_home: stand_ins().any(|it| it.denies_at_home),
+                may_block_rows: stand_ins().any(|it| it.may_block_rows),
+                can_grant: stand_ins().all(|it| it.can_grant || !it.can_deny),
+                ..self.labels[&id].clone()
+            };
+            self.labels.insert(id, merged);
+        }
+    }
+
+    /// Learns from a snapshot's index which stores read the shared copy.
+    pub(crate) fn recall_bindings(&mut self, view: View<'_>) {
+        let Some(shared) = self.copies.get(DIRECTORY).map(|it| it.labels) else { return };
+        for mut store in self.by_id.clone().values().cloned() {
+            let stands_for = |shared| {
+                let is_it = |own: &u32| plan::stored_label(&view, Id(*own)) == Ok(Id(shared));
+                store.labels.iter().copied().find(is_it)
+            };
+            let [Some(users), Some(groups)] = shared.map(stands_for) else { continue };
+            let relation = self.labels[&users].name.split(['#', '@']).nth(1);
+            let prefix = text::read(&view, &plan::prefix_name(&store.id));
+            store.binding = Some(Binding {
+                relation: relation.expect("it is a label").to_owned(),
+                prefix: prefix.ok().flatten().expect("a binding has a prefix"),
+                stand_ins: [users, groups],
+                shared,
+            });
+            self.sharers.insert(store.id.clone());
+            self.by_id.insert(store.id.clone(), store);
+        }
+        self.merge_stand_ins();
+    }
+}
+
+impl Ledger {
+    /// How the names of the groups that a store may know start, if it reads the shared copy.
+    pub fn bound_prefix(&self, store_id: &str) -> Option<&str> {
+        Some(&self.stores.by_id.get(store_id)?.binding.as_ref()?.prefix)
+    }
+
+    /// Whether a change to a tuple goes beyond its own store: it clears a tombstone that all bound
+    /// stores share, or brings a group from outside the binding's prefix into the store.
+    pub fn reaches_into_directory(&self, op: &Op<'_>) -> bool {
+        let is_of_group =
+            |it: &TupleKey<'_>| [it.user, it.object].iter().any(|it| it.starts_with("group:"));
+        let Some(tuple) = op.tuple().filter(is_of_group) else { return false };
+        self.stores.find(tuple.store).filter(|it| it.binding.is_some()).is_some_and(|store| {
+            let names_hidden = || op.ends().is_some_and(|it| it.iter().any(|end| store.hides(end)));
+            self.stores.is_in_view(tuple) || (matches!(op, Op::WriteTuple { .. }) && names_hidden())
+        })
+    }
+}
+
+/// `label`, or if it is one of `old`, the one of `new` that has the same place.
+pub(crate) fn exchanged(label: u32, old: [u32; 2], new: [u32; 2]) -> u32 {
+    old.iter().position(|&it| it == label).map_or(label, |place| new[place])
 }

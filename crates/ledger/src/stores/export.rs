@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use inforce_api::{Change, TypedId};
 use inforce_index::{Edge, Id, Relation, Space};
 
-use super::{Binding, HOMES, Model, Store, StoredTuple};
+use super::{HOMES, Model, Store, StoredTuple};
 use crate::Pin;
 use crate::reads::{name_of, prefetched};
 
@@ -17,10 +17,11 @@ impl Pin {
             let group = name_of(view, Space::Subject, membership.to);
             TypedId::of_subject(&group).is_some_and(|it| it.kind == "group")
         };
-        let can_deny = self.bound_labels(store).iter().any(|it| self.stores.labels[it].can_deny);
+        let can_deny =
+            self.bound_labels(store).iter().any(|&it| self.stores.label_in(store, Id(it)).can_deny);
         let memberships = can_deny.then(|| view.all_edges(Relation::Groups)).into_iter().flatten();
         let joins = memberships.filter(is_bound).map(|it| self.join(it));
-        let mut export = self.export(store);
+        let mut export = self.changes_of(store, false);
         // The store comes first, so that an import which finds it there already applies nothing.
         export.next().into_iter().chain(self.lockouts()).chain(joins).chain(export)
     }
@@ -31,7 +32,7 @@ impl Pin {
     pub fn can_copy(&self, store: &Store) -> bool {
         let bound = self.bound_labels(store);
         let is_blockable = store.models().flat_map(blockable_labels).any(|it| bound.contains(&it));
-        !is_blockable || !self.tuples_with(bound).any(|(_, tuple)| tuple.can_deny)
+        !is_blockable || !self.tuples_with(store, bound, false).any(|(_, tuple)| tuple.can_deny)
     }
 
     /// Creates `store`, writes the models that answer and any binding, and the tuples and
@@ -40,6 +41,19 @@ impl Pin {
     /// A tuple that can deny is there even if no model admits it: an import must stop at it, since
     /// an old model may come back.
     pub fn export<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
+        self.changes_of(store, false)
+    }
+
+    /// The same without the tombstones of the groups that the store hides, so it is no copy.
+    pub fn report<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
+        self.changes_of(store, true)
+    }
+
+    fn changes_of<'a>(
+        &'a self,
+        store: &'a Store,
+        hides: bool,
+    ) -> impl Iterator<Item = Change> + use<'a> {
         let info = store.info();
         let id = || info.id.parse().expect("an id is a name");
         let name = info.name.clone();
@@ -54,14 +68,16 @@ impl Pin {
             store: id(),
             relation: relation.parse().expect("it has been judged"),
         }));
-        let bind =
-            |it: &Binding| Change::BindGroups { store: id(), relation: it.relation.parse().ok() };
-        let binding = self.binding(store).map(bind);
+        let binding = self.lasting_relation(store).map(|relation| Change::BindGroups {
+            store: id(),
+            relation: relation.parse().ok(),
+            groups: store.narrow_prefix().and_then(|it| it.parse().ok()),
+        });
         let bound = self.bound_labels(store);
         let blockable = HashSet::from_iter(store.models().flat_map(blockable_labels));
         let subtracted = HashSet::from_iter(store.models().flat_map(denying_labels));
         let can_deny = |label: &u32| self.stores.labels[label].can_deny;
-        let labels = || store.labels.iter().copied();
+        let labels = || store.labels.iter().map(|&it| store.stored_label(it));
         // The tuples that can deny come first, so that half an import lifts no block. Those that can
         // also be blocked must not grant until all of them are there, so they come twice: first as
         // tombstones, and later as they are. A binding brings tuples too, but needs an empty relation.
@@ -69,7 +85,7 @@ impl Pin {
             let early = labels().filter(|it| can_deny(it) && bound.contains(it) == is_bound);
             let blockable = blockable.clone();
             let subtracted = subtracted.clone();
-            self.tuples_with(early.collect()).filter_map(move |(label, mut tuple)| {
+            self.tuples_with(store, early.collect(), hides).filter_map(move |(label, mut tuple)| {
                 if blockable.contains(&label.0) && !tuple.is_tombstone {
                     // Otherwise it blocks nothing in the copy, and a tombstone would say that it can.
                     subtracted.get(&label.0)?;
@@ -79,30 +95,37 @@ impl Pin {
             })
         };
         let late = labels().filter(|it| !can_deny(it) || blockable.contains(it)).collect();
-        let late = self.tuples_with(late).filter(|(_, tuple)| !tuple.is_tombstone);
+        let late = self.tuples_with(store, late, hides).filter(|(_, tuple)| !tuple.is_tombstone);
         let late = late.filter_map(|tuple| self.write(store, tuple));
         heading.into_iter().chain(early(false)).chain(binding).chain(early(true)).chain(late)
     }
 
-    fn binding(&self, store: &Store) -> Option<&Binding> {
-        self.stores.bindings.get(&store.id).filter(|it| !it.is_ending())
+    fn lasting_relation<'a>(&'a self, store: &'a Store) -> Option<&'a str> {
+        self.stores.copy_of(store).filter(|it| !it.is_ending())?;
+        self.stores.bound_relation(store)
     }
 
     /// The labels of the relation that is bound, if one is.
     fn bound_labels(&self, store: &Store) -> HashSet<u32> {
-        let Some(binding) = self.binding(store) else { return HashSet::default() };
-        let prefix = format!("group#{}@", binding.relation);
-        let labels = store.labels.iter().copied();
-        labels.filter(|it| self.stores.labels[it].name.starts_with(&prefix)).collect()
+        let Some(relation) = self.lasting_relation(store) else { return HashSet::default() };
+        let relation = format!("group#{relation}");
+        self.stores.labels_of(store, &relation).map(|it| store.stored_label(it)).collect()
     }
 
-    fn tuples_with(&self, labels: HashSet<u32>) -> impl Iterator<Item = (Id, StoredTuple)> {
+    fn tuples_with<'a>(
+        &'a self,
+        store: &'a Store,
+        labels: HashSet<u32>,
+        hides: bool,
+    ) -> impl Iterator<Item = (Id, StoredTuple)> + use<'a> {
         let view = self.index.view();
         let homes = HOMES.into_iter().take(HOMES.len() * labels.len());
         let edges = homes.flat_map(move |home| view.all_edges(home));
         let edges = edges.filter(move |edge| labels.contains(&edge.to.0));
         prefetched(view, edges, |edge| (Space::Subject, edge.action))
-            .filter_map(|edge| Some((edge.to, self.stored(edge).filter(|it| !it.is_bound)?)))
+            .filter(move |&edge| !(hides && store.hides_tuple(view, edge)))
+            .map(|edge| (edge.to, self.stored_in(store, edge)))
+            .filter(|(_, tuple)| !tuple.is_bound)
     }
 
     /// A tuple names its model only if the newest does not admit it.

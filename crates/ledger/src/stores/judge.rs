@@ -6,14 +6,15 @@
 use inforce_api::{Change, Problem, ProblemKind, Ulid};
 use inforce_condition::ContextError;
 use inforce_index::relate::Unanswerable;
-use inforce_index::relate::plan::{self, ModelNumber};
+use inforce_index::relate::plan::{self, DIRECTORY, ModelNumber};
 use inforce_index::{Edge, Expiry, Id, Relation, Space, View};
-use inforce_model::{Condition, Plan, Tuple};
+use inforce_model::{ALL_GROUPS, Condition, Plan, Tuple};
 
+use super::memberships::MAX_PRIVATE_COPIES;
 use super::rewrites::Rewrites;
 use super::{
-    Binding, KnownLabels, MAX_BOUND_STORES, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, Mirror,
-    Model, Store, condition_bytes,
+    KnownLabels, MAX_CONDITION_BYTES, MAX_LABELS, MAX_STORES, MembershipCopy, Mirror, Model, Store,
+    condition_bytes,
 };
 use crate::objection::unless;
 use crate::{Hazard, Ledger, Op, TupleKey};
@@ -85,7 +86,17 @@ impl Ledger {
             Op::WriteModel { store, definition, .. } => {
                 self.may_write(self.swept_store(store)?, definition)
             }
-            Op::BindGroups { store, relation } => self.may_bind(self.swept_store(store)?, relation),
+            Op::Bind { store, relation, prefix } => {
+                self.may_bind(self.swept_store(store)?, relation, prefix)
+            }
+            Op::BindGroups { store, relation: Some(relation) } => {
+                let is_full = self.stores.copies.len() >= MAX_PRIVATE_COPIES;
+                self.may_follow(self.swept_store(store)?, relation, is_full)
+            }
+            Op::BindGroups { store, relation: None } => {
+                let copy = self.stores.copy_of(self.swept_store(store)?);
+                unless(copy.is_some_and(MembershipCopy::is_copying), Hazard::Copying)
+            }
             Op::Supply { store, relation, is_supplied: true } => {
                 self.may_supply(self.swept_store(store)?, relation)
             }
@@ -109,8 +120,19 @@ impl Ledger {
     pub(crate) fn unmirrored(&self, store: &Store, plan: &Plan) -> Vec<Id> {
         let wanted = plan.labels.iter().filter(|label| label.is_mirrored);
         let known = wanted.filter_map(|label| store.label(self.index.view(), &label.name));
-        let is_lacking = |id: &Id| self.stores.labels[&id.0].mirror != Mirror::Complete;
-        known.filter(|id| is_lacking(id) && self.names.has_tuples(*id)).collect()
+        known.filter(|&id| self.lacks_mirrors(id)).collect()
+    }
+
+    /// The shared label whose tuples must be copied before `store` can bind `relation`.
+    pub(crate) fn unmirrored_members(&self, store: &Store, relation: &str) -> Option<Id> {
+        let own = store.label(self.index.view(), &MembershipCopy::label_names(relation)[0])?;
+        let shared = Id(self.stores.copies.get(DIRECTORY)?.labels[0]);
+        let is_wanted = self.stores.labels[&own.0].mirror == Mirror::Complete;
+        (is_wanted && self.lacks_mirrors(shared)).then_some(shared)
+    }
+
+    fn lacks_mirrors(&self, label: Id) -> bool {
+        self.stores.labels[&label.0].mirror != Mirror::Complete && self.names.has_tuples(label)
     }
 
     fn store(&self, store: &str) -> Result<&Store, Hazard> {
@@ -124,10 +146,15 @@ impl Ledger {
     /// have ended, and one that came to deny would make tombstones of those that had departed.
     fn swept_store(&self, store: &str) -> Result<&Store, Hazard> {
         let store = self.store(store)?;
+        let labels = store.labels.iter().map(|&id| store.stored_label(id));
+        self.are_swept(labels).map(|()| store)
+    }
+
+    fn are_swept(&self, labels: impl IntoIterator<Item = u32>) -> Result<(), Hazard> {
         let view = self.index.view();
         let have_ended = view.overrides(Relation::Objects) || view.clock() != Expiry::ENDED;
-        let has_tuples = || store.labels.iter().any(|&id| self.names.has_tuples(Id(id)));
-        unless(have_ended && has_tuples(), Hazard::Sweeping).map(|()| store)
+        let has_tuples = || labels.into_iter().any(|id| self.names.has_tuples(Id(id)));
+        unless(have_ended && has_tuples(), Hazard::Sweeping)
     }
 
     /// Whether a tombstone would be the first sign that its label can deny, during a departure.
@@ -202,21 +229,29 @@ impl Ledger {
         }
     }
 
+    fn may_bind(&self, store: &Store, relation: &str, prefix: &str) -> Result<(), Hazard> {
+        unless(!prefix.starts_with(ALL_GROUPS), Hazard::CannotBind)?;
+        self.may_follow(store, relation, false)?;
+        if self.stores.copies.contains_key(&store.id) {
+            return unless(prefix != ALL_GROUPS, Hazard::HasTuples);
+        }
+        let shared = self.stores.copies.get(DIRECTORY).filter(|_| store.binding.is_none());
+        let Some(shared) = shared else { return Ok(()) };
+        self.are_swept(shared.labels)?;
+        let lacks_mirrors = self.unmirrored_members(store, relation).is_some();
+        unless(shared.is_ending() || shared.is_within_subject() || lacks_mirrors, Hazard::Copying)
+    }
+
     /// A view starts empty, since no index could tell its strays from its members in one entry.
-    fn may_bind(&self, store: &Store, relation: Option<&str>) -> Result<(), Hazard> {
-        let binding = self.stores.bindings.get(&store.id);
-        let Some(relation) = relation else {
-            return unless(binding.is_some_and(Binding::is_copying), Hazard::Copying);
-        };
-        if let Some(binding) = binding {
-            unless(binding.is_ending(), Hazard::Copying)?;
-            return unless(!binding.follows(relation), Hazard::CannotBind);
+    fn may_follow(&self, store: &Store, relation: &str, is_full: bool) -> Result<(), Hazard> {
+        if let Some(copy) = self.stores.copy_of(store) {
+            unless(copy.is_ending(), Hazard::Copying)?;
+            return unless(self.stores.bound_relation(store) != Some(relation), Hazard::CannotBind);
         }
         let model = store.model(None).ok_or(Hazard::NoModel)?;
         Tuple::parse("user:any", relation, "group:any").map_err(|_| Hazard::CannotBind)?;
-        let label = store.label(self.index.view(), &Binding::label_names(relation)[0]);
+        let label = store.label(self.index.view(), &MembershipCopy::label_names(relation)[0]);
         let admits_users = label.is_some_and(|Id(id)| model.admitted.binary_search(&id).is_ok());
-        let is_full = self.stores.bindings.len() >= MAX_BOUND_STORES;
         let is_supplied = label.is_some_and(|Id(id)| self.stores.labels[&id].is_supplied);
         unless(!admits_users || is_full, Hazard::CannotBind)?;
         unless(is_supplied, Hazard::Supplied)?;
@@ -258,7 +293,7 @@ impl Ledger {
 
     /// Another model could make blocks of the groups that somebody who is half copied still lacks.
     fn is_half_copied(&self, store: &Store) -> bool {
-        self.stores.bindings.get(&store.id).is_some_and(Binding::is_within_subject)
+        self.stores.copy_of(store).is_some_and(MembershipCopy::is_within_subject)
     }
 }
 

@@ -80,9 +80,11 @@ impl Lister<'_> {
     /// Reads the object of a question.
     pub fn object<'t>(&self, text: &'t str) -> Result<Object<'t>, ListError> {
         let object = Object::parse_known(text, &|it| self.pin.knows_subject(it));
-        Ok(object
+        let object = object
             .filter(|it| it.id != WILDCARD)
-            .ok_or(Unanswerable::Malformed(Malformed::Object))?)
+            .ok_or(Unanswerable::Malformed(Malformed::Object))?;
+        self.graph.store.may_name(object)?;
+        Ok(object)
     }
 
     /// The objects of type `kind` on which `user` has `relation`, sorted.
@@ -98,9 +100,10 @@ impl Lister<'_> {
             .map_err(Unanswerable::from)?;
         let asker = self.definition(user.object.kind, user.relation);
         let asker = asker.map_err(|_| Unanswerable::UnknownUser)?;
+        self.graph.store.may_name(user.object)?;
         let mut objects = Vec::new();
         for candidate in walk::objects(&mut self.graph, user.object, asker, root)? {
-            let name = self.graph.name(candidate);
+            let Some(name) = self.graph.name(candidate) else { continue };
             let object = Object::of_subject(kind, &name);
             if self.allows(Tuple { user, relation, object })? {
                 push(&mut objects, object.to_string())?;
@@ -123,7 +126,7 @@ impl Lister<'_> {
         self.graph.is_whole_below(root)?;
         let mut ids = UserIds::default();
         for (candidate, sign) in walk::users(&mut self.graph, object, root, kind)? {
-            let name = self.graph.name(candidate);
+            let Some(name) = self.graph.name(candidate) else { continue };
             let who = Object::of_subject(wanted.kind, &name);
             let user = User { object: who, relation: wanted.relation };
             match self.allows(Tuple { user, relation, object })? {
@@ -152,7 +155,7 @@ impl Lister<'_> {
             self.graph.is_stored(place)?;
             let named = self.graph.users(place, id);
             for user in named.filter(|&user| !self.graph.is_tombstone(place, user, id)) {
-                let user = self.graph.name(user);
+                let Some(user) = self.graph.name(user) else { continue };
                 users.extend(
                     Tuple::of_label(&label.name, &user, &subject).map(|it| it.user.to_string()),
                 );

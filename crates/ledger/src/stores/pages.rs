@@ -56,16 +56,20 @@ impl Pin {
         start: TupleCursor,
         limit: usize,
     ) -> (Vec<StoredTuple>, Option<TupleCursor>) {
+        let is_wanted = |edge| is_wanted(edge) && !store.hides_tuple(self.index.view(), edge);
         let (mut edges, stopped) = if let Selection::All = selection {
-            let is_listed = |edge: Edge| store.labels.contains(&edge.to.0) && is_wanted(edge);
+            let is_listed =
+                |edge: Edge| store.labels.contains(&store.own_label(edge.to.0)) && is_wanted(edge);
             start.scan(self.index.view(), is_listed, limit + 1, READS)
         } else {
             let selected = self.select(store, selection, start).filter(|&edge| is_wanted(edge));
             (selected.take(limit + 1).collect(), None)
         };
-        let next = edges.get(limit).map(|&edge| TupleCursor::at(edge)).or(stopped);
+        // A selection goes through the store's own labels, and a scan through the stored ones.
+        let place = |edge| if let Selection::All = selection { edge } else { store.as_own(edge) };
+        let next = edges.get(limit).map(|&edge| TupleCursor::at(place(edge))).or(stopped);
         edges.truncate(limit);
-        (edges.into_iter().filter_map(|edge| self.stored(edge)).collect(), next)
+        (edges.into_iter().map(|edge| self.stored_in(store, edge)).collect(), next)
     }
 
     /// `first`, and the later tuples of its label in the same record.
@@ -81,7 +85,7 @@ impl Pin {
         TupleCursor([.., first_label, first_end]): TupleCursor,
     ) -> impl Iterator<Item = Edge> + 'a {
         store.labels.range(first_label..).flat_map(move |&label| {
-            let range = self.range(Id(label), selection).into_iter();
+            let range = self.range(store, Id(label), selection).into_iter();
             range.flat_map(move |(first, last_end)| {
                 let action = first.action.max(Id(if label == first_label { first_end } else { 0 }));
                 self.label_from(Edge { action, ..first })
@@ -91,10 +95,11 @@ impl Pin {
     }
 
     /// The first tuple of `label` that may be selected, and the highest other end that is.
-    fn range(&self, label: Id, selection: Selection<'_>) -> Option<(Edge, Id)> {
+    fn range(&self, store: &Store, label: Id, selection: Selection<'_>) -> Option<(Edge, Id)> {
         let view = self.index.view();
         let id = |object: Object<'_>| view.id(Space::Subject, &object.subject());
         let name = name_of(view, Space::Action, label);
+        let label = Id(store.stored_label(label.0));
         let name = name.split_once(':')?.1;
         let (definition, _) = name.split_once('@')?;
         let (its_kind, its_relation) = definition.split_once('#')?;

@@ -6,6 +6,7 @@ use inforce_index::relate::{GateId, Goal, Recorder, Scope, Truth, Unanswerable, 
 use inforce_index::{Edge, Id, Space};
 use inforce_model::{Object, Step, Tuple, TupleCondition};
 
+use super::Store;
 use crate::Pin;
 use crate::reads::{from_user, name_of};
 
@@ -78,6 +79,9 @@ pub(crate) trait Speller {
 }
 
 impl Recorder for Prover {
+    /// A receipt follows a membership through the groups that a store hides.
+    const NAMES_ANY_GROUP: bool = true;
+
     fn suspended(&mut self, subject: Id) {
         self.suspended = Some(subject);
     }
@@ -153,14 +157,14 @@ impl Prover {
     pub(crate) fn because(
         self,
         state: &impl Speller,
-        model: Ulid,
+        (store, model): (&Store, Ulid),
         question: Tuple<'_>,
         allowed: bool,
     ) -> Because {
         let Reason { proof, exclusion, lacks, .. } = self.reason().cloned().unwrap_or_default();
         let listed = |proof: &[Edge], is_listed: &dyn Fn(&Edge) -> bool| {
             let tuples = distinct(proof.to_vec()).filter(is_listed);
-            tuples.map(|tuple| held(state, tuple)).collect()
+            tuples.map(|tuple| held(state, store, tuple)).collect()
         };
         let is_live = |tuple: &Edge| !self.doubted.contains(tuple);
         let is_tombstone = |tuple: &Edge| !is_live(tuple) && state.has(tuple.tombstone());
@@ -285,8 +289,8 @@ fn distinct<T: Copy + Eq + std::hash::Hash>(items: Vec<T>) -> impl Iterator<Item
     items.into_iter().filter(move |&item| seen.insert(item))
 }
 
-fn held(state: &impl Speller, tuple: Edge) -> HeldTuple {
-    let spelling = spelling(state, tuple);
+fn held(state: &impl Speller, store: &Store, tuple: Edge) -> HeldTuple {
+    let spelling = spelling(state, store.as_own(tuple));
     let Tuple { user, relation, object } = spelling.tuple();
     let expires_at = state.expiry(tuple).map(time);
     HeldTuple {
@@ -343,24 +347,22 @@ impl Pin {
         scope: Scope<'_>,
         question: Tuple<'_>,
     ) -> Result<Explanation, Unanswerable> {
+        let store = self.store(scope.store)?;
+        store.may_name(question.user.object).and(store.may_name(question.object))?;
         let mut prover = Prover::default();
         let allowed = self.relates(scope, question, &mut prover)?;
-        let model = self
-            .stores
-            .find(scope.store)
-            .and_then(|it| it.model(scope.model))
-            .expect("it answered");
+        let model = store.model(scope.model).expect("it answered");
         let because = match self
             .lock_out(&question.user.object.subject())
             .filter(|_| prover.suspended.is_some())
         {
             Some(suspended) => suspended,
-            None => prover.because(self, model.id(), question, allowed),
+            None => prover.because(self, (store, model.id()), question, allowed),
         };
         Ok(Explanation {
             position: self.position,
             decision: Verdict::of(allowed),
-            because,
+            because: self.stores.shown(store, &question.user.object.subject(), because),
             stores_not_asked: false,
         })
     }

@@ -8,7 +8,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Tuple, TupleCondition};
 
 use super::proof::spelling;
-use super::{Binding, Store, StoredTuple};
+use super::{Store, StoredTuple};
 use crate::Pin;
 use crate::reads::{from_user, prefetched};
 
@@ -35,15 +35,19 @@ impl Pin {
         self.stores.by_id.range((after, Unbounded)).map(|(_, store)| store)
     }
 
-    /// One page of the stores.
-    pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
-        let groups = |store: &Store| self.stores.bindings.get(&store.id).map(Binding::info);
-        let info = |store: &Store| StoreInfo {
+    /// What the API says of one of its stores.
+    pub fn info(&self, store: &Store) -> StoreInfo {
+        StoreInfo {
             answers_to_name: self.stores.answers_to_name(store),
-            groups: groups(store),
+            groups: self.stores.bound_groups(store),
             supplied: self.stores.supplied(store).into_iter().collect(),
             ..store.info()
-        };
+        }
+    }
+
+    /// One page of the stores.
+    pub fn stores(&self, StoresQuery { store, after, limit }: &StoresQuery) -> StoresPage {
+        let info = |store| self.info(store);
         let mut stores: Vec<_> = match store {
             Some(store) => {
                 let is_next = |it: &&Store| after.as_ref().is_none_or(|after| *it.id > **after);
@@ -56,9 +60,17 @@ impl Pin {
         StoresPage { position: self.position, stores, next }
     }
 
-    /// Whether some fact mentions this subject.
+    /// Whether some fact mentions this subject. To an owner, only their own stores have facts.
     pub fn knows_subject(&self, name: &str) -> bool {
-        self.index.view().id(Space::Subject, name).is_some()
+        let view = self.index.view();
+        view.id(Space::Subject, name).is_some_and(|id| {
+            self.stores.shows_subject(name, |relation| {
+                let first = move |label| {
+                    Some(view.edges_from(Edge::link(relation, id, Id(label))).next()?.to)
+                };
+                std::iter::successors(first(0), move |label| first(label.0 + 1))
+            })
+        })
     }
 
     /// Reads the user, the relation and the object of a check.
@@ -73,6 +85,10 @@ impl Pin {
         question: Tuple<'_>,
         recorder: &mut impl Recorder,
     ) -> Result<bool, Unanswerable> {
+        // The evaluator finds its store in the index, which has them all.
+        if self.is_confined() {
+            self.store(scope.store)?;
+        }
         relate::check(&self.index.view(), scope, question, recorder).map_err(unanswerable)
     }
 
@@ -126,17 +142,23 @@ impl Pin {
         self.stores.can_deny(home) && self.index.view().contains(home.tombstone())
     }
 
-    /// Spells out a tuple or a tombstone, unless its store is deleted.
-    pub(super) fn stored(&self, edge: Edge) -> Option<StoredTuple> {
+    /// Spells out a tuple or a tombstone, unless its store is deleted. One that stores share is given
+    /// as the first of them has it, since a change in that store is one in all.
+    fn stored(&self, edge: Edge) -> Option<StoredTuple> {
+        Some(self.stored_in(self.stores.readers(edge.to).next()?, edge))
+    }
+
+    /// Spells out a tuple or a tombstone of `store`.
+    pub(crate) fn stored_in(&self, store: &Store, edge: Edge) -> StoredTuple {
         let home = edge.at_home();
-        let marks = self.stores.labels.get(&home.to.0).filter(|label| !label.is_dead)?;
+        let marks = self.stores.label_in(store, home.to);
         let Edge { from: user, to: label, action: object, .. } = from_user(home);
         let is_bound = self.stores.is_bound(label)
             && self.index.view().contains(Edge::link(Relation::Groups, user, object));
-        let spelling = spelling(self, home);
+        let spelling = spelling(self, store.as_own(home));
         let Tuple { user, relation, object } = spelling.tuple();
-        Some(StoredTuple {
-            store: marks.store.clone(),
+        StoredTuple {
+            store: store.id.clone(),
             user: user.to_string(),
             relation: relation.to_owned(),
             object: object.to_string(),
@@ -146,7 +168,7 @@ impl Pin {
             can_grant: marks.can_grant,
             is_bound,
             is_tombstone: self.is_tombstone(home),
-        })
+        }
     }
 
     /// A tuple of this state, as the API lists it.

@@ -62,7 +62,7 @@ impl Ledger {
     pub(super) fn may_supply(&self, store: &Store, relation: &str) -> Result<(), Hazard> {
         let model = store.model(None).ok_or(Hazard::NoModel)?;
         let labels = Vec::from_iter(self.stores.labels_of(store, relation).map(Id));
-        let is_bound = labels.iter().any(|&id| self.stores.is_bound(id));
+        let is_bound = labels.iter().any(|id| self.stores.is_bound(Id(store.stored_label(id.0))));
         let fits = !labels.is_empty() && fits_a_column(model.plan(), relation);
         unless(is_bound || !fits, Hazard::CannotSupply)?;
         unless(labels.iter().any(|&id| self.names.has_tuples(id)), Hazard::HasTuples)

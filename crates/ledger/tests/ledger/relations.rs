@@ -16,6 +16,7 @@ mod names;
 mod random;
 mod reasons;
 mod removals;
+mod sharing;
 mod tombstones;
 mod verdicts;
 mod wide;

@@ -5,13 +5,24 @@ use std::time::Duration;
 use inforce_api::{Given, Grant};
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{
-    Began, Delta, FilterQuestion, Id, Question, ReadError, Space, Verdict, Writer, boottime,
+    Asks, Began, Delta, FilterQuestion, Id, Question, ReadError, Space, Verdict, Watchlist, Writer,
+    boottime,
 };
 use inforce_ledger::Pin;
 use inforce_model::filter::Filter;
 use inforce_protocol::{Incarnation, Origin, Position, WallTime};
 
 pub(crate) struct Replica(Writer);
+
+/// A check under the model of the store `s`.
+struct Held([&'static str; 3]);
+
+impl Asks for Held {
+    fn question(&self) -> Question<'_> {
+        let [user, relation, object] = self.0;
+        Question { scope: Some(Scope::new("s")), ..Question::new(user, relation, object) }
+    }
+}
 
 impl Replica {
     pub(crate) fn of(pin: &Pin) -> Self {
@@ -24,6 +35,20 @@ impl Replica {
 
     pub(crate) fn apply(&mut self, delta: &Delta, position: Position) {
         self.0.apply(&delta.encode(), position).unwrap();
+    }
+
+    /// Applies `delta` under a hold of `tuple`, and says whether it has taken that away.
+    pub(crate) fn apply_under_hold(
+        &mut self,
+        tuple: [&'static str; 3],
+        delta: &Delta,
+        position: Position,
+    ) -> bool {
+        let mut holds = Watchlist::default();
+        assert_eq!(holds.add(&self.0, 0, Box::new(Held(tuple))), Ok(true));
+        let touched = holds.touched_by(&self.0, &delta.encode()).unwrap();
+        self.apply(delta, position);
+        touched.contains(&0) && holds.ask_again(&self.0, 0) == Ok(false)
     }
 
     pub(crate) fn allows(&self, check: &Grant) -> bool {

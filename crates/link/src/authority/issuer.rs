@@ -17,7 +17,7 @@ use super::{
     AUTHORITY_LIFETIME, Authority, AuthorityError, PUBLIC, REVOKED_FILE, SECRET, member_params,
     new_key, params, read, read_if_there, write,
 };
-use crate::certificate::ISSUED_AT_SUFFIX;
+use crate::certificate::{ISSUED_AT_SUFFIX, MAY_HOLD, SCOPED_NAME};
 use crate::{Certificate, Credentials, Generation, Identity};
 
 /// The issuer's certificate, followed by any intermediate ones above it.
@@ -61,6 +61,7 @@ impl Authority {
 pub struct Issuer {
     chain: String,
     signer: rcgen::Issuer<'static, KeyPair>,
+    marks_scope: bool,
 }
 
 impl Issuer {
@@ -80,7 +81,17 @@ impl Issuer {
             return Err(AuthorityError::Unconstrained(dir.join(ISSUER_FILE)));
         }
         let key = KeyPair::from_pem(&read(&dir.join(ISSUER_KEY_FILE))?)?;
-        Ok(Self { signer: rcgen::Issuer::from_ca_cert_pem(&chain, key)?, chain })
+        Ok(Self {
+            signer: rcgen::Issuer::from_ca_cert_pem(&chain, key)?,
+            chain,
+            marks_scope: false,
+        })
+    }
+
+    /// Has its certificates say that their holders have been [given a scope](SCOPED_NAME).
+    #[must_use]
+    pub fn of_scoped_servers(self) -> Self {
+        Self { marks_scope: true, ..self }
     }
 
     /// A certificate for the holder of `key`, and then the issuer's own, in PEM.
@@ -88,12 +99,14 @@ impl Issuer {
         &self,
         identity: &Identity,
         generation: Generation,
+        may_hold: bool,
         key: &impl PublicKeyData,
         lifetime: Duration,
     ) -> Result<String, AuthorityError> {
         // One name that all servers share, by which Prometheus can verify any of them.
-        let names = [generation.to_string(), PERMITTED.to_owned()];
-        self.sign_names(identity, &names, key, lifetime)
+        let mut names = vec![generation.to_string(), PERMITTED.to_owned()];
+        names.extend(self.marks_scope.then(|| SCOPED_NAME.to_owned()));
+        self.sign_names(identity, &names, may_hold, key, lifetime)
     }
 
     /// The same for an enrolment token, which names the position of the entry that issued it.
@@ -101,21 +114,24 @@ impl Issuer {
         &self,
         (server, generation): (CacheName, Generation),
         Position(issued_at): Position,
+        may_hold: bool,
         key: &impl PublicKeyData,
         lifetime: Duration,
     ) -> Result<String, AuthorityError> {
         let names = [generation.to_string(), format!("{issued_at}{ISSUED_AT_SUFFIX}")];
-        self.sign_names(&Identity::Enrolling(server), &names, key, lifetime)
+        self.sign_names(&Identity::Enrolling(server), &names, may_hold, key, lifetime)
     }
 
     fn sign_names(
         &self,
         identity: &Identity,
         names: &[String],
+        may_hold: bool,
         key: &impl PublicKeyData,
         lifetime: Duration,
     ) -> Result<String, AuthorityError> {
-        let mut params = member_params(identity, names, lifetime)?;
+        let names = Vec::from_iter(names.iter().cloned().chain(may_hold.then(|| MAY_HOLD.into())));
+        let mut params = member_params(identity, &names, lifetime)?;
         // The library would derive it from the key, which a renewal keeps.
         params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
         Ok(params.signed_by(key, &self.signer)?.pem() + &self.chain)

@@ -1,6 +1,6 @@
 //! D9: the end of the write-ahead log, which is all that a crash or a failed sync can harm.
 //!
-//! raft-log syncs a file before it writes to the next, so the end is the last file that has bytes.
+//! A file is synced before the next is written to, so the end is the last file that has bytes.
 
 use std::fs;
 use std::io;

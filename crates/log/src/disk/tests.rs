@@ -213,7 +213,9 @@ fn long_entry(index: u64) -> Entry {
 }
 
 fn entry_of(index: u64, bytes: usize) -> Entry {
-    let command = Some(vec![b'x'; bytes].into());
+    // Noise, which no compression shortens.
+    let noise = (8..bytes).map(|nth| xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes()) as u8);
+    let command = Some(b"xxxxxxxx".iter().copied().chain(noise).collect());
     let proposal =
         Proposal { stamp: Stamp { run_id: 1, unix_ms: 0, lead_ms: 0, steady_ms: 0 }, command };
     Entry { log_id: log_id(1, index), payload: EntryPayload::Normal(proposal) }

@@ -60,15 +60,13 @@ pub(super) async fn watch(run: &Run, raft: &Raft) -> Outcome<Infallible> {
     loop {
         let hung_up = timeout(TICK, run.running.leader_hung_up.notified()).await.is_ok();
         silence_timeout = (silence_timeout - silence_timeout / DECAY).max(MIN_TIMEOUT);
+        run.running.spares.close_old();
         if !hung_up && silence(raft) < LATE {
             continue;
         }
         let Some(suspect) = Suspect::new(run, raft) else { continue };
-        if hung_up {
-            if timeout(REFUSAL_TIMEOUT, suspect.is_gone()).await == Ok(true) {
-                suspect.replace().await?;
-            }
-        } else if let Some(stall) = suspect.wait_out(silence_timeout).await? {
+        suspect.peers.iter().for_each(|peer| run.dial_spares(peer));
+        if let Some(stall) = suspect.judge(hung_up, silence_timeout).await? {
             silence_timeout = (stall * BACKOFF_FACTOR).clamp(silence_timeout, MAX_TIMEOUT);
         }
     }
@@ -106,6 +104,22 @@ impl<'a> Suspect<'a> {
         let majority = members.voter_ids().count() / 2 + 1;
         let is_voter = members.voter_ids().any(|name| name == run.name);
         is_voter.then_some(Self { run, raft, leader, vote: metrics.vote, peers, majority })
+    }
+
+    /// Like [`wait_out`](Self::wait_out), but does not wait if a leader that has `hung_up` is gone. Behind
+    /// a proxy nothing shows that, so its silence counts meanwhile.
+    async fn judge(&self, hung_up: bool, limit: Duration) -> Outcome<Option<Duration>> {
+        let waited = async {
+            sleep(LATE.saturating_sub(silence(self.raft))).await;
+            self.wait_out(limit).await
+        };
+        tokio::select! {
+            biased;
+            Ok(is_gone) = timeout(REFUSAL_TIMEOUT, self.is_gone()), if hung_up => {
+                if is_gone { self.replace().await.map(|()| None) } else { Ok(None) }
+            }
+            stall = waited => stall,
+        }
     }
 
     /// A connection that breaks proves nothing: whatever broke the last one may have broken it too.
@@ -179,7 +193,9 @@ impl<'a> Suspect<'a> {
         let resignation = TransferLeaderRequest::new(self.vote, self.leader.name, None);
         _ = self.raft.handle_transfer_leader(resignation).await?;
 
-        let ahead = self.peers.iter().filter(|peer| peer.name < self.run.name).count();
+        // A node that was lost with the leader gets no turn.
+        let running = self.peers.iter().filter(|peer| self.run.running.spares.may_reach(peer));
+        let ahead = running.filter(|peer| peer.name < self.run.name).count();
         let mut pause = CAMPAIGN_DELAY + CAMPAIGN_STAGGER * ahead as u32;
         for _ in 0..CAMPAIGN_ROUNDS {
             sleep(pause).await;

@@ -38,6 +38,11 @@ impl ReplayCost {
         times.since_snapshot.div_duration_f64(allowed)
     }
 
+    /// The CPU time that the heavy entries of a replay took.
+    pub(super) fn time(&self) -> Duration {
+        self.0.lock().since_snapshot
+    }
+
     pub(super) fn time_batch<T>(&self, apply: impl FnOnce() -> T) -> T {
         let (result, took) = timed(apply);
         if took >= HEAVY_BATCH {

@@ -87,7 +87,9 @@ impl Run {
         let reply = {
             let mut client = self.router.clients[usize::from(request.weight() > LONG_BYTES)].lock();
             client.take_if(|client| client.peer() != leader);
-            client.get_or_insert_with(|| self.client(leader.clone())).call(Request::Leader(request))
+            client
+                .get_or_insert_with(|| self.spare_or_new_client(leader.clone()))
+                .call(Request::Leader(request))
         };
         match reply.await {
             Ok(Reply::Executed(outcome)) => outcome,

@@ -73,6 +73,7 @@ pub(crate) struct Marker {
     /// crash likely to recur, and worth holding up the start for the machine's other threads.
     relapses: Option<BTreeSet<Position>>,
     run: Mutex<Run>,
+    applied: Mutex<Position>,
 }
 
 /// How far this run has come.
@@ -113,6 +114,7 @@ impl Marker {
                 .then(|| note.evidence.crashes.keys().copied().collect()),
             note: Mutex::new(take(note)),
             run: Mutex::new(Run::NotBegun),
+            applied: Mutex::default(),
         };
         marker.update(|_| ());
         Ok(marker)
@@ -120,6 +122,11 @@ impl Marker {
 
     pub(crate) fn evidence(&self) -> Evidence {
         self.note.lock().evidence.clone()
+    }
+
+    /// The last entry that this run has applied. Raft hears of it a little later.
+    pub(crate) fn applied(&self) -> Position {
+        *self.applied.lock()
     }
 
     /// If the disk has gone back, so may its note. A parked node's watermark names no entry, but
@@ -176,6 +183,7 @@ impl Marker {
                 note.applying = None;
                 note_use(note);
             });
+            *self.applied.lock() = last;
             // Until the replay's other work is done, a crash still counts against the replay.
             if matches!(*run, Run::Replaying { through } if last > through && machine.try_flush(through))
             {

@@ -5,6 +5,8 @@ use std::sync::atomic::AtomicU64;
 
 use tokio::sync::Notify;
 
+use crate::net::Spares;
+
 /// What the tasks around Raft tell each other, and the locks by which they take turns.
 #[derive(Default)]
 pub(crate) struct Running {
@@ -20,4 +22,5 @@ pub(crate) struct Running {
     pub(crate) changing: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the fast failover when a connection from the leader ends.
     pub(crate) leader_hung_up: Notify,
+    pub(crate) spares: Spares,
 }

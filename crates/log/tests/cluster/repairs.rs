@@ -85,7 +85,9 @@ async fn two_torn_logs_need_no_operator_and_lose_nothing() {
     let cluster = Cluster::start(3, None).await;
     cluster.stop(2).await;
     cluster.write(0, 10).await;
-    cluster.log(0).propose(vec![b'x'; 20_000].into()).await.unwrap();
+    // Noise, which no compression shortens.
+    let noise = (8..20_000u32).map(|nth| xxhash_rust::xxh3::xxh3_64(&nth.to_le_bytes()) as u8);
+    cluster.log(0).propose(b"xxxxxxxx".iter().copied().chain(noise).collect()).await.unwrap();
     for node in 0..2 {
         cluster.stop(node).await;
         let all = files(&cluster.data(node));

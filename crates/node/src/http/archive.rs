@@ -60,7 +60,7 @@ pub(super) async fn log(
     let reader = &api.node.reader;
     let after = end.after;
     if timeout(HEARTBEAT, reader.rights.wait_for(after.next())).await.is_err() {
-        reader.refresh_rights().await.map_err(unavailable)?;
+        reader.lengthen_log().await.map_err(unavailable)?;
     }
     let history = with_state(reader.state.clone(), |state| state.head.history.clone()).await;
     // Again, so that nobody reads past their own dismissal.

@@ -40,6 +40,12 @@ pub(super) async fn search(
 ) -> Result<Json<AuditPage>, Problem> {
     let present = api.read(&caller).await?;
     let position = present.position();
+    let only_stores = present.owned_stores();
+    let query = AuditQuery {
+        with_groups: query.with_groups && only_stores.is_none(),
+        only_stores,
+        ..query
+    };
     let search = move |trail: &Reader| {
         let member = query.subject.as_ref().filter(|_| query.with_groups);
         let spellings = member.into_iter().flat_map(|member| member.spellings());

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::Api;
 use super::oidc::Provider;
+use super::owners::Ownership;
 use super::problems::unavailable;
 use super::request_log;
 
@@ -36,6 +37,8 @@ pub struct Access {
     pub root: Secret,
     /// The identity provider whose tokens name administrators, if there is one.
     pub provider: Option<Arc<Provider>>,
+    /// The Kubernetes service accounts whose pods may enrol, if any.
+    pub service_accounts: Option<super::ServiceAccounts>,
     /// The requests that each administrator but root may send this node in a second.
     pub requests_per_second: NonZeroU32,
     /// The directory in which to record who read what, and who was turned away, if any.
@@ -45,7 +48,7 @@ pub struct Access {
 /// Someone who has proved their name. That gives them nothing until they have been
 /// [admitted](Api::admit), or [given the state to read](Api::read).
 #[derive(Clone)]
-pub(super) struct Caller(pub(super) Actor);
+pub(super) struct Caller(pub(super) Actor, Ownership);
 
 impl FromRequestParts<Arc<Api>> for Caller {
     type Rejection = Problem;
@@ -85,7 +88,7 @@ impl Caller {
             (None, None) => return Err(Refusal::BadToken.into()),
         };
         request_log::note_caller(&actor.name);
-        Ok(Self(actor))
+        Ok(Self(actor, Ownership::on(request)))
     }
 
     async fn charge(self, api: &Api) -> Result<Self, Problem> {
@@ -116,7 +119,7 @@ impl FromRequestParts<Arc<Api>> for Operator {
 
 impl Api {
     /// H5, H6: only the real nodes know who is an administrator by now, so a client must go on to one.
-    fn admit_to_history(&self, is_root: bool) -> Result<(), Problem> {
+    pub(super) fn admit_to_history(&self, is_root: bool) -> Result<(), Problem> {
         if !is_root && self.node.reader.is_rehearsal() {
             return Err(unavailable("this node holds a rehearsal, which serves only root"));
         }
@@ -134,12 +137,12 @@ impl Api {
             Some(token) => self.identify(&token).ok(),
             None => self.access.provider.as_ref().and_then(|provider| provider.remembers(token)),
         };
-        actor.map_or(Payer::Stranger, |actor| self.payer_for(&Caller(actor)))
+        actor.map_or(Payer::Stranger, |actor| self.payer_for(&Caller(actor, Ownership::Counts)))
     }
 
     /// Whoever has a token that is not good now is a stranger, and must not use up its holder's rate.
     /// They have one of their own, since turning them away can take a question to the leader.
-    fn limit_rate(&self, caller @ Caller(actor): &Caller) -> Result<(), Problem> {
+    fn limit_rate(&self, caller @ Caller(actor, _): &Caller) -> Result<(), Problem> {
         if actor.credential == Credential::Root {
             return Ok(());
         }
@@ -182,16 +185,34 @@ impl Api {
 
     /// The state with every change acknowledged before the call, for a caller who may read it.
     pub(super) async fn read(&self, caller: &Caller) -> Result<Pin, Problem> {
-        self.screen(caller).await?;
-        let pin = self.node.reader.pin().await.map_err(unavailable)?;
-        self.hand_out(caller, &pin).map(|()| pin)
+        Ok(self.read_with_rights(caller).await?.0)
     }
 
-    /// Lets the caller read `pin`, if they have the right now that it has been taken.
-    pub(super) fn hand_out(&self, caller: &Caller, pin: &Pin) -> Result<(), Problem> {
-        self.judge(caller, Need::Read)?;
+    /// The same, and the rights by which it was handed out.
+    pub(super) async fn read_with_rights(&self, caller: &Caller) -> Result<(Pin, Rights), Problem> {
+        self.screen(caller).await?;
+        let pin = self.node.reader.pin().await.map_err(unavailable)?;
+        self.hand_out(caller, pin)
+    }
+
+    /// As much of `pin` as the caller may read, now that it has been taken.
+    pub(super) fn hand_out(&self, caller: &Caller, pin: Pin) -> Result<(Pin, Rights), Problem> {
+        let rights = self.judge(caller, Need::Read)?;
         request_log::note_position(pin.position());
-        Ok(())
+        Ok((pin.confined_to(rights.confinement()), rights))
+    }
+
+    /// Whether the caller meets `need`, and may still read all that the rights which they `had` allowed.
+    pub(super) fn judge_again(
+        &self,
+        caller: &Caller,
+        need: Need,
+        had: &Rights,
+    ) -> Result<(), Refusal> {
+        let has = self.judge(caller, need)?;
+        let is_narrower =
+            |now: &[_]| had.confinement().is_none_or(|old| old.iter().any(|it| !now.contains(it)));
+        if has.confinement().is_some_and(is_narrower) { Need::Read.check(&has) } else { Ok(()) }
     }
 
     /// Turns away whoever is no administrator.
@@ -206,14 +227,19 @@ impl Api {
     }
 
     /// Judges by the administrators as this node has applied them so far.
-    pub(super) fn judge(&self, Caller(actor): &Caller, need: Need) -> Result<Rights, Refusal> {
+    pub(super) fn judge(
+        &self,
+        Caller(actor, ownership): &Caller,
+        need: Need,
+    ) -> Result<Rights, Refusal> {
         let applied = self.node.reader.rights.get();
-        let rights = applied.admit(actor, need, self.peers.wall_clock.unix_ms())?;
+        let rights = ownership
+            .admit(need, |it| applied.admit(actor, it, self.peers.wall_clock.unix_ms()))?;
         self.leases.admit_until(applied.administrators.expiry_ms(actor.credential))?;
         Ok(rights)
     }
 
-    pub(super) fn may_only_remove(&self, Caller(actor): &Caller) -> bool {
+    pub(super) fn may_only_remove(&self, Caller(actor, _): &Caller) -> bool {
         let applied = self.node.reader.rights.get();
         applied.may_only_remove(actor, self.peers.wall_clock.unix_ms())
             && self.leases.admit_until(applied.administrators.expiry_ms(actor.credential)).is_ok()

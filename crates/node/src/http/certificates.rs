@@ -14,11 +14,11 @@ use inforce_api::{
 use inforce_enrol::Token;
 use inforce_http::Failures;
 use inforce_link::{Certificate, Generation, Issuer};
-use inforce_rights::{Act, Refusal};
+use inforce_rights::{Act, Actor, Refusal};
 
-use super::Shared;
 use super::auth::Operator;
 use super::problems::unavailable;
+use super::{Api, Shared};
 
 /// Revoke the certificate of a server, a node or an operator
 ///
@@ -79,25 +79,40 @@ pub(super) async fn issue_tokens(
     Operator(actor): Operator,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
-    let EnrolmentRequest { servers, expires_at, reason } = api.bodies.json(body).await?;
-    let left_ms = || unix_ms(expires_at).saturating_sub(api.peers.wall_clock.unix_ms());
-    if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
-        return Err(Refusal::Invalid("a token must expire within 7 days from now".into()).into());
-    }
-    // First, or the log would count tokens that nobody holds.
-    Issuer::of(&api.node.credentials).map_err(unavailable)?;
-    let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
-    let issued_at = api.act(Act::new(actor, action, reason)).await?.position;
+    let request = api.bodies.json(body).await?;
+    Ok(([(CACHE_CONTROL, "no-store")], Json(api.enrolment_tokens(actor, request).await?)))
+}
 
-    // Read after the entry, and so after every revocation that had been acknowledged.
-    let membership = api.leases.membership();
-    let credentials = api.node.credentials.clone();
-    let lifetime = Duration::from_millis(left_ms());
-    let mint = move || {
-        let each = servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));
-        let tokens = Token::mint(&credentials, each, issued_at, lifetime).map_err(unavailable)?;
-        Ok::<_, Problem>(servers.into_iter().zip(tokens.iter().map(Token::encode)).collect())
-    };
-    let tokens = api.questions.run(mint).await??;
-    Ok(([(CACHE_CONTROL, "no-store")], Json(EnrolmentTokens { tokens })))
+impl Api {
+    pub(super) async fn enrolment_tokens(
+        &self,
+        actor: Actor,
+        request: EnrolmentRequest,
+    ) -> Result<EnrolmentTokens, Problem> {
+        let EnrolmentRequest { servers, expires_at, holds, reason } = request;
+        let left_ms = || unix_ms(expires_at).saturating_sub(self.peers.wall_clock.unix_ms());
+        if left_ms() == 0 || Duration::from_millis(left_ms()) > Token::MAX_LIFETIME {
+            return Err(
+                Refusal::Invalid("a token must expire within 7 days from now".into()).into()
+            );
+        }
+        // First, or the log would count tokens that nobody holds.
+        Issuer::of(&self.node.credentials).map_err(unavailable)?;
+        let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
+        let issued_at = self.act(Act::new(actor, action, reason)).await?.position;
+
+        // Read after the entry, and so after every revocation that had been acknowledged.
+        let membership = self.leases.membership();
+        let credentials = self.node.credentials.clone();
+        let lifetime = Duration::from_millis(left_ms());
+        let mint = move || {
+            let each =
+                servers.iter().map(|&name| (name, Generation::of(name, &membership.revoked)));
+            let tokens =
+                Token::mint(&credentials, each, issued_at, holds, lifetime).map_err(unavailable)?;
+            Ok::<_, Problem>(servers.into_iter().zip(tokens.iter().map(Token::encode)).collect())
+        };
+        let tokens = self.questions.run(mint).await??;
+        Ok(EnrolmentTokens { tokens })
+    }
 }

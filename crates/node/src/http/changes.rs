@@ -5,11 +5,14 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{Change, ChangesReply, Problem, Receipt, WriteReply, WriteRequest};
+use inforce_api::{
+    Change, ChangesReply, HoldsReceipt, Problem, Receipt, Rights, WriteReply, WriteRequest,
+};
 use inforce_http::Failures;
 use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
-use inforce_protocol::{Census, Position, Token};
+use inforce_protocol::node::Closed;
+use inforce_protocol::{Census, HOLDS_END_WITHIN, Position, Token};
 use inforce_rights::{Need, Refusal};
 use inforce_state::command::FirstSent;
 use serde::{Deserialize, Deserializer};
@@ -21,6 +24,7 @@ use super::auth::Caller;
 use super::origin::SameHistory;
 use super::problems::unavailable;
 use super::{Api, Shared};
+use crate::leases::HOLDS_TIMEOUT;
 use crate::write::Proposal;
 use crate::write::dry_run::Trial;
 
@@ -121,8 +125,9 @@ impl Api {
     }
 
     async fn vet_model(&self, caller: &Caller, model: Change) -> Result<(), Problem> {
-        let may_write = self.admit(caller, Need::Change).await?.change
-            || self.admit_afresh(caller, Need::Change).await?.change;
+        let may_model = |it: Rights| it.change || !it.own_stores.is_empty();
+        let may_write = may_model(self.admit(caller, Need::Change).await?)
+            || may_model(self.admit_afresh(caller, Need::Change).await?);
         if !may_write {
             return Err(Refusal::OutOfScope("change 0".to_owned()).into());
         }
@@ -182,11 +187,18 @@ impl Api {
         committed: impl FnOnce(Position),
     ) -> Result<ChangesReply, Problem> {
         let mut latest = Position::ZERO;
+        let mut committed_at = arrived;
         let note = |position| {
             latest = position;
+            committed_at = Instant::now();
             committed(position);
         };
         let write = self.commit(proposal.clone(), arrived, note).await?;
+        // A retry has yet to wait for the holds of the first attempt's position.
+        let holds_until = (committed_at + HOLDS_TIMEOUT).into();
+        let closed = self.leases.await_holds(write.position, holds_until).await;
+        let holds = closed.map(holds_receipt);
+        holds.inspect(|holds| self.metrics.closed(holds));
         // Through a retry's own position, so that the caller's rights are no older than that.
         let has_caught_up = self.node.reader.rights.progress().0 >= latest || {
             let applied = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest));
@@ -200,7 +212,16 @@ impl Api {
         };
         let waited_ms = arrived.elapsed().as_millis() as u64;
         let reply = reply(WriteReply { waited_ms, ..write }, receipt, &proposal);
-        Ok(ChangesReply { created: proposal.created(write.position), redacted, ..reply })
+        // A node that has forgotten a receipt may have forgotten its holds.
+        let is_sure = reply.receipt.is_some() && closed.is_some_and(|it| !it.is_unsure);
+        let is_known = |it: &HoldsReceipt| is_sure || *it != HoldsReceipt::default();
+        let reply = match holds {
+            Some(holds) if is_known(&holds) => reply.with_holds(holds),
+            Some(_) => reply,
+            None => reply.with_unknown_holds(),
+        };
+        let holds = reply.holds.filter(|_| !redacted);
+        Ok(ChangesReply { created: proposal.created(write.position), redacted, holds, ..reply })
     }
 
     /// A dry run is a question, and even its refusal is an answer. So it needs the right `read`.
@@ -234,6 +255,11 @@ fn reply(write: WriteReply, receipt: Option<Receipt>, proposal: &Proposal) -> Ch
         Some(receipt) => ChangesReply::with_receipt(write, receipt),
         None => ChangesReply::without_receipt(write, proposal.may_restrict),
     }
+}
+
+fn holds_receipt(Closed { closed, unconfirmed, unheard, .. }: Closed) -> HoldsReceipt {
+    let unheard_end_within_ms = (unheard > 0).then_some(HOLDS_END_WITHIN.as_millis() as u32);
+    HoldsReceipt { closed, unconfirmed, servers_unheard: unheard, unheard_end_within_ms }
 }
 
 /// Turns an outcome that applies nothing, now or before, into its problem.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use futures_util::{TryStreamExt, future, stream};
-use inforce_api::Problem;
+use inforce_api::{Problem, Rights};
 use inforce_http::Charge;
 use inforce_index::Footprint;
 use inforce_ledger::Pin;
@@ -39,6 +39,8 @@ pub(super) struct Download {
     api: Arc<Api>,
     caller: Caller,
     needs: &'static [Need],
+    /// Those by which the caller was handed what is being sent.
+    rights: Rights,
     view: Vec<Footprint>,
 }
 
@@ -49,14 +51,15 @@ impl Download {
         caller: Caller,
         needs: &'static [Need],
     ) -> Result<Self, Problem> {
-        let download = Self { api: api.clone(), caller, needs, view: Vec::new() };
-        download.judge()?;
+        let download =
+            Self { api: api.clone(), caller, needs, rights: Rights::default(), view: Vec::new() };
+        needs.iter().try_for_each(|&need| api.judge(&download.caller, need).map(drop))?;
         Charge::hold(DOWNLOAD_BYTES).map(|()| download)
     }
 
-    /// The same, for one that holds `pin` while it lasts.
-    pub(super) fn reading(self, pin: &Pin) -> Self {
-        Self { view: pin.footprints().into(), ..self }
+    /// The same, for one that holds `pin` while it lasts, which `rights` gave.
+    pub(super) fn reading(self, pin: &Pin, rights: Rights) -> Self {
+        Self { view: pin.footprints().into(), rights, ..self }
     }
 
     /// A body of whatever `write` writes. It is cut off if that fails.
@@ -76,7 +79,7 @@ impl Download {
     }
 
     fn judge(&self) -> Result<(), Problem> {
-        let judge = |&need| self.api.judge(&self.caller, need).map(drop);
+        let judge = |&need| self.api.judge_again(&self.caller, need, &self.rights);
         Ok(self.needs.iter().try_for_each(judge)?)
     }
 }

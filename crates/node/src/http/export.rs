@@ -24,7 +24,7 @@ const JSON_LINES: &str = "application/x-ndjson";
 
 /// Download every grant, or one store, at one position
 ///
-/// Needs the right `read`. A store comes as `application/x-ndjson`: the changes that would make it
+/// Needs the right `read`, unless it is a report of your own store. A store comes as `application/x-ndjson`: the changes that would make it
 /// again, one to a line. By default the reply is a report, which no import takes: it lacks the
 /// lock-outs, and the CSV has no expiries. A store's report begins with the line `{"op":"report"}`.
 /// Ask `for_import` to fill another cluster. The grants then come as `text/plain`, in either form.
@@ -50,8 +50,12 @@ pub(super) async fn export(
     caller: Caller,
     Query(ExportQuery { store, for_import, for_spreadsheet }): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, Problem> {
-    let pin = api.read(&caller).await?;
-    let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin);
+    let (pin, rights) = api.read_with_rights(&caller).await?;
+    // A copy for an import has the whole cluster's lock-outs.
+    if store.is_none() || for_import {
+        Need::Read.check(&rights)?;
+    }
+    let download = Download::new(&api, caller, &[Need::Read])?.reading(&pin, rights);
     let origin = api.leases.origin().to_string();
     let position = [(POSITION_HEADER, pin.position().to_string()), (ORIGIN_HEADER, origin)];
     let store = store.map(|store| pin.store(&store).cloned()).transpose()?;
@@ -65,7 +69,7 @@ pub(super) async fn export(
             ("text/plain; charset=utf-8", download.start(move |it| write_grants(&pin, it)))
         }
         (Some(store), false) => {
-            (JSON_LINES, download.start(move |it| write_report(pin.export(&store), it)))
+            (JSON_LINES, download.start(move |it| write_report(pin.report(&store), it)))
         }
         (Some(store), true) => {
             ensure_copy_is_safe(pin.clone(), store.clone()).await?;

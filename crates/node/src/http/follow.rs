@@ -96,12 +96,14 @@ impl ProgressStream {
             () = sleep(POLL_INTERVAL) => {}
         }
         // Whoever has lost the right learns no more than `/v1/changes` would tell them.
-        if self.api.judge(&self.caller, Need::Change).is_err() {
+        let Ok(rights) = self.api.judge(&self.caller, Need::Change) else {
             return (outcome(self.write.await), None);
-        }
+        };
         let position = *self.position.borrow();
         let Some(position) = position else { return (Stage::Committing, Some(self)) };
-        (Stage::Committed(self.api.spread(position).await), Some(self))
+        let mut spread = self.api.spread(position).await;
+        spread.waiting_for.retain(|_| rights.confinement().is_none());
+        (Stage::Committed(spread), Some(self))
     }
 }
 

@@ -9,6 +9,7 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
+use super::owners::status_for_owner;
 use super::problems::unavailable;
 
 /// See the nodes, the caches, and who is delaying writes
@@ -26,7 +27,11 @@ pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<St
     status.token_warnings.retain(|it| rights.operate || it.name == caller.0.name);
     status.stopped_providers.retain(|_| rights.operate);
     status.unidentified_administrators.retain(|_| rights.operate);
-    Ok(Json(status))
+    if rights.operate {
+        status.scopes = api.scopes().await;
+    }
+    let is_confined = rights.confinement().is_some() && !rights.operate;
+    Ok(Json(if is_confined { status_for_owner(status) } else { status }))
 }
 
 /// See how long changes have waited for the caches in the last two minutes

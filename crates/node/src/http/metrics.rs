@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use inforce_api::{
-    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, RelayState, StateSize, Status,
-    unix_ms,
+    CacheState, EmergencyAccess, HoldsReceipt, LeaseLengths, LogQuery, NodeState, RelayState,
+    StateSize, Status, unix_ms,
 };
 use inforce_http::Scrape;
 use inforce_protocol::{Census, Position};
@@ -27,6 +27,7 @@ pub(super) struct Metrics {
     replies: Family<[(&'static str, u16); 1], Counter>,
     waits: Histogram,
     writes_that_fenced: Counter,
+    writes_with_open_holds: Counter,
     /// The time of the newest entry that an archiver has told this node it holds, or 0.
     archived_ms: AtomicU64,
     archive_gaps: Counter,
@@ -40,6 +41,7 @@ impl Metrics {
             replies: Family::default(),
             waits: Histogram::new(WAIT_BUCKETS),
             writes_that_fenced: Counter::default(),
+            writes_with_open_holds: Counter::default(),
             archived_ms: AtomicU64::default(),
             archive_gaps: Counter::default(),
             backup_ms: AtomicU64::default(),
@@ -54,6 +56,12 @@ impl Metrics {
 
     pub(super) fn replied(&self, status: StatusCode) {
         self.replies.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    pub(super) fn closed(&self, holds: &HoldsReceipt) {
+        if holds.unconfirmed > 0 {
+            self.writes_with_open_holds.inc();
+        }
     }
 
     pub(super) fn written(&self, waited: Duration, census: Census) {
@@ -76,8 +84,9 @@ impl Metrics {
 )]
 pub(super) async fn scrape(State(api): Shared) -> Scrape {
     let survey = api.survey().await;
-    let Metrics { replies, waits, writes_that_fenced, archived_ms, archive_gaps, backup_ms } =
-        &api.metrics;
+    let Metrics {
+        replies, waits, writes_that_fenced, archived_ms, archive_gaps, backup_ms, ..
+    } = &api.metrics;
     let mut scrape = Scrape::new("inforce");
     scrape.add("http_replies", "Replies by HTTP status", replies);
     scrape.add("write_wait_seconds", "From a write's arrival until it was in force", waits);
@@ -86,6 +95,8 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
+    let help = "Receipts that counted an unconfirmed hold";
+    scrape.add("writes_with_open_holds", help, &api.metrics.writes_with_open_holds);
     let delay = api.leases.delay();
     scrape.seconds("node_delay_seconds", "The smoothed echo time to the nearest other node", delay);
     scrape.gauge(

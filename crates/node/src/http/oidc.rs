@@ -1,6 +1,7 @@
 //! The OpenID Connect client: verifies bearer tokens (JWTs) against the provider's published keys.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use inforce_rights::{Actor, Credential, Refusal};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header, TokenData, Validation};
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -58,12 +59,20 @@ pub struct BadProvider(#[from] BadConfig);
 /// One identity provider. It is first asked for its keys when a token needs them.
 pub struct Provider {
     config: ProviderConfig,
-    discovery: Url,
+    source: Source,
     http: reqwest::Client,
     keys: Mutex<Option<Arc<Keys>>>,
     last_fetch: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// Whether the last fetch failed.
     is_down: AtomicBool,
+}
+
+/// Where a provider's keys are.
+enum Source {
+    /// Its description of itself says where.
+    Discovery(Url),
+    /// They are here, for the bearer of the token in that file.
+    Keys(Url, Option<PathBuf>),
 }
 
 struct Keys {
@@ -79,12 +88,30 @@ impl Provider {
     pub fn new(config: ProviderConfig) -> Result<Arc<Self>, BadProvider> {
         let issuer = config.issuer.trim_end_matches('/');
         let discovery = secure_url(&format!("{issuer}/.well-known/openid-configuration"))?;
-        let http = trusting(std::slice::from_ref(&discovery), None)?.timeout(FETCH_TIMEOUT);
-        let http = http.build().map_err(BadConfig::from)?;
+        Ok(Self::of(config, Source::Discovery(discovery), None)?)
+    }
+
+    /// The same for a provider whose keys are at `url`, under a certificate from `authority`.
+    pub(super) fn with_keys_at(
+        config: ProviderConfig,
+        url: &str,
+        authority: Option<&str>,
+        token_file: Option<PathBuf>,
+    ) -> Result<Arc<Self>, BadConfig> {
+        Self::of(config, Source::Keys(secure_url(url)?, token_file), authority)
+    }
+
+    fn of(
+        config: ProviderConfig,
+        source: Source,
+        authority: Option<&str>,
+    ) -> Result<Arc<Self>, BadConfig> {
+        let (Source::Discovery(url) | Source::Keys(url, _)) = &source;
+        let http = trusting(std::slice::from_ref(url), authority.map(str::as_bytes))?;
         Ok(Arc::new(Self {
             config,
-            discovery,
-            http,
+            source,
+            http: http.timeout(FETCH_TIMEOUT).build()?,
             keys: Mutex::default(),
             last_fetch: Arc::default(),
             is_down: AtomicBool::new(false),
@@ -179,19 +206,29 @@ impl Provider {
         struct KeySet {
             keys: Vec<Value>,
         }
-        let discovery: Discovery = self.fetch(self.discovery.clone()).await?;
-        // OpenID Connect Discovery, section 4.3.
-        if let Some(other) = discovery.issuer.filter(|it| *it != self.config.issuer) {
-            return Err(format!("it calls itself {other:?}, which is not --oidc-issuer").into());
-        }
-        let set: KeySet = self.fetch(secure_url(&discovery.jwks_uri)?).await?;
+        let request = match &self.source {
+            Source::Discovery(url) => {
+                let discovery: Discovery = Self::fetch(self.http.get(url.clone())).await?;
+                // OpenID Connect Discovery, section 4.3.
+                if let Some(other) = discovery.issuer.filter(|it| *it != self.config.issuer) {
+                    let why = format!("it calls itself {other:?}, which is not --oidc-issuer");
+                    return Err(why.into());
+                }
+                self.http.get(secure_url(&discovery.jwks_uri)?)
+            }
+            Source::Keys(url, None) => self.http.get(url.clone()),
+            Source::Keys(url, Some(token_file)) => {
+                self.http.get(url.clone()).bearer_auth(inforce_files::read_text(token_file)?.trim())
+            }
+        };
+        let set: KeySet = Self::fetch(request).await?;
         // A key of a kind that is unknown here must not take the others with it.
         let usable = set.keys.into_iter().filter_map(usable_key);
         Ok(Keys { fetched: Instant::now(), by_id: usable.collect(), verified: Mutex::default() })
     }
 
-    async fn fetch<T: DeserializeOwned>(&self, url: Url) -> Result<T, FetchError> {
-        let mut reply = self.http.get(url).send().await?.error_for_status()?;
+    async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, FetchError> {
+        let mut reply = request.send().await?.error_for_status()?;
         let mut document = Vec::new();
         while let Some(chunk) = reply.chunk().await? {
             document.extend_from_slice(&chunk);

@@ -37,6 +37,14 @@ impl Present {
         Some(ask.clone()(&self.pin)).filter(|answer| without.is_none_or(|it| it == *answer))
     }
 
+    /// As much of it as `hand_out` gives of each of its states.
+    pub(super) fn handed_out(
+        self,
+        hand_out: impl Fn(Pin) -> Result<Pin, Problem>,
+    ) -> Result<Self, Problem> {
+        Ok(Self { pin: hand_out(self.pin)?, unexpired: self.unexpired.map(hand_out).transpose()? })
+    }
+
     pub(super) fn has_overdue(&self) -> bool {
         self.unexpired.is_some()
     }

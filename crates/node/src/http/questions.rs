@@ -97,7 +97,7 @@ pub(super) fn under_model<'a>(
             Scope { model, ..Scope::new(store) },
             pin.question([&check.subject, &check.action, &check.resource])?,
         ))),
-        None if model.is_some() => Err(Unanswerable::NoStore),
+        None if model.is_some() || pin.is_confined() => Err(Unanswerable::NoStore),
         None => Ok(None),
     }
 }
@@ -194,7 +194,7 @@ impl Api {
             .outwait_expiries(move |present| {
                 let ask = Arc::clone(&ask);
                 async move {
-                    self.hand_out(caller, &present.pin)?;
+                    let present = present.handed_out(|pin| Ok(self.hand_out(caller, pin)?.0))?;
                     let settle = move || {
                         let _priority = UsualPriority::take();
                         present.settle(&*ask)

@@ -73,6 +73,7 @@ impl Api {
             ),
             relays: self.leases.relays().iter().map(relay_status).collect(),
             caches: listed,
+            scopes: Vec::new(),
             delaying: caches
                 .iter()
                 .filter(|it| it.view.standing == Standing::Delaying)

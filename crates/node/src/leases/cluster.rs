@@ -3,12 +3,13 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use inforce_feed::Cluster;
-use inforce_protocol::{Membership, NodeName, Vouch};
+use inforce_feed::{Cluster, clock};
+use inforce_protocol::{Membership, NodeHolds, NodeName, Vouch};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::gossip::Outbox;
+use super::holds::HoldSignals;
 use super::tally::Tally;
 
 pub(super) struct ToCluster {
@@ -18,6 +19,7 @@ pub(super) struct ToCluster {
     /// Under a lock of its own, so that releasing thousands of writes holds up no renewal.
     pub(super) tally: Mutex<Tally>,
     pub(super) outbox: Outbox,
+    pub(super) holds: HoldSignals,
     pub(super) membership: watch::Sender<Arc<Membership>>,
 }
 
@@ -28,6 +30,7 @@ impl ToCluster {
             _lock: lock,
             tally: Mutex::default(),
             outbox: Outbox::default(),
+            holds: HoldSignals::default(),
             membership: watch::Sender::default(),
         }
     }
@@ -40,6 +43,15 @@ impl Cluster for ToCluster {
         let in_force = tally.finding();
         drop(tally);
         self.outbox.announce(vouch, in_force);
+    }
+
+    fn holds(&self, news: NodeHolds) {
+        let mut tally = self.tally.lock();
+        tally.closings.hear(clock::now(), self.name, &news);
+        let in_force = tally.finding();
+        drop(tally);
+        self.holds.note(&news, true);
+        self.outbox.tell_of_holds(news, in_force);
     }
 
     fn is_held(&self) -> bool {

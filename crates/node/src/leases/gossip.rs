@@ -12,7 +12,7 @@ use inforce_feed::clock;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, SharedSender};
 use inforce_log::ClockReport;
 use inforce_protocol::policy::Probe;
-use inforce_protocol::{NodeAddress, NodeName, Vouch};
+use inforce_protocol::{NodeAddress, NodeHolds, NodeName, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -35,6 +35,8 @@ pub(crate) struct Message {
     vouch: Vouch,
     in_force: Finding,
     heartbeat: Option<Heartbeat>,
+    /// The first on a link says all that the sender knows, and the rest what has changed (L5).
+    holds: Option<NodeHolds>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,8 +70,8 @@ struct Audience {
 
 impl Audience {
     /// Encodes the message once, for all the peers.
-    fn tell(&mut self, in_force: Finding, heartbeat: Option<Heartbeat>) {
-        let frame = Frame::encode(&Message { vouch: self.vouch, in_force, heartbeat });
+    fn tell(&mut self, in_force: Finding, heartbeat: Option<Heartbeat>, holds: Option<NodeHolds>) {
+        let frame = Frame::encode(&Message { vouch: self.vouch, in_force, heartbeat, holds });
         self.peers.retain(|peer| peer.upgrade().inspect(|peer| peer.send(&frame)).is_some());
     }
 }
@@ -80,8 +82,25 @@ impl Outbox {
         // Two threads may get here in the opposite order to their vouches.
         if vouch.position() > audience.vouch.position() {
             audience.vouch = vouch;
-            audience.tell(in_force, None);
+            audience.tell(in_force, None, None);
         }
+    }
+
+    pub(super) fn tell_of_holds(&self, news: NodeHolds, in_force: Finding) {
+        self.audience.lock().tell(in_force, None, Some(news));
+    }
+
+    fn admit(&self, leases: &Leases, peer: &Arc<SharedSender>) {
+        let mut audience = self.audience.lock();
+        let tally = leases.cluster.tally.lock();
+        let in_force = tally.finding();
+        let holds = tally.closings.said_by(leases.name);
+        drop(tally);
+        if holds.is_some() {
+            let message = Message { vouch: audience.vouch, in_force, heartbeat: None, holds };
+            peer.send(&Frame::encode(&message));
+        }
+        audience.peers.push(Arc::downgrade(peer));
     }
 
     pub(super) fn probe(&self, probe: Probe) {
@@ -106,7 +125,7 @@ pub(super) async fn send_heartbeats(leases: Arc<Leases>) -> Infallible {
             probe: outbox.probe.lock().take(),
         };
         let in_force = leases.cluster.tally.lock().finding();
-        outbox.audience.lock().tell(in_force, Some(heartbeat));
+        outbox.audience.lock().tell(in_force, Some(heartbeat), None);
     }
 }
 
@@ -118,7 +137,7 @@ pub(crate) async fn serve_peer(
 ) -> Result<(), LinkError> {
     let (sender, mut receiver) = link.split();
     let sender = Arc::new(SharedSender::new(sender));
-    leases.cluster.outbox.audience.lock().peers.push(Arc::downgrade(&sender));
+    leases.cluster.outbox.admit(leases, &sender);
     // A peer that has just started grants nothing until it has the time.
     leases.cluster.outbox.is_heartbeat_due.notify_one();
     let hear_answers = async {
@@ -178,10 +197,19 @@ async fn hear(
 ) -> Result<Infallible, LinkError> {
     let dialing = timeout(2 * PEER_TIMEOUT, dialer.dial(peer, Purpose::Vouch));
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
+    let mut is_first = true;
     loop {
-        let Message { vouch, in_force, heartbeat } = link.receive_within(PEER_TIMEOUT).await?;
+        let Message { vouch, in_force, heartbeat, holds } =
+            link.receive_within(PEER_TIMEOUT).await?;
         {
             let mut tally = leases.cluster.tally.lock();
+            if std::mem::take(&mut is_first) {
+                tally.closings.start_over(peer.name);
+            }
+            if let Some(news) = holds {
+                tally.closings.hear(clock::now(), peer.name, &news);
+                leases.cluster.holds.note(&news, false);
+            }
             tally.hear(peer.name, vouch);
             tally.hear_finding(peer.name, in_force);
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use inforce_feed::clock;
-use inforce_protocol::node::{Collector, InForce};
-use inforce_protocol::{Census, LogPrefix, NodeName, Origin, Position, Rosters, Vouch};
+use inforce_protocol::node::{Closed, Closings, Collector, InForce};
+use inforce_protocol::{Census, LogPrefix, NodeName, Origin, Position, Rosters, Token, Vouch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
@@ -25,6 +25,7 @@ pub(super) struct Finding {
 #[derive(Default)]
 pub(super) struct Tally {
     collector: Collector,
+    pub(super) closings: Closings,
     history: LogPrefix,
     rosters: Rosters,
     in_force: InForce,
@@ -105,6 +106,12 @@ impl Tally {
 
     pub(super) fn vouched_by(&self, node: &NodeName) -> Position {
         self.collector.vouched_by(node)
+    }
+
+    /// L6: what is known so far of the holds that `position` took away.
+    pub(super) fn closed_by(&self, position: Position) -> Option<Closed> {
+        let write = Token { origin: self.origin(), position };
+        self.closings.of(clock::now(), write, &self.rosters, |node| self.collector.claimed_by(node))
     }
 
     fn release(&mut self) {

@@ -6,9 +6,9 @@ use std::pin::pin;
 use inforce_link::{Authority, Credentials, Identity};
 use inforce_log::WallClock;
 use inforce_protocol::ClockSetting::Steady;
-use inforce_protocol::node::Grantor;
+use inforce_protocol::node::{Closed, Grantor};
 use inforce_protocol::{
-    Author, Incarnation, MAX_LEASE, RelayId, RelayRequest, Report, Roster, ToNode,
+    Author, Incarnation, MAX_LEASE, NodeHolds, RelayId, RelayRequest, Report, Roster, ToNode, Vouch,
 };
 use tokio::runtime::Builder;
 
@@ -32,6 +32,7 @@ fn lease(leases: &Leases) -> Option<u64> {
         nonce: 0,
         applied: Default::default(),
         census: Default::default(),
+        half_have: Default::default(),
     };
     let request = RelayRequest {
         report,
@@ -65,9 +66,9 @@ fn the_first_lease_waits_for_a_majoritys_clocks_and_carries_the_right_ones_time(
         head.history.append(Author::Leader { term: 1, run_id: 1 });
         if is_replaying {
             leases.confirm_read_index(head.history.position());
-            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)));
+            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)), true);
         } else {
-            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)));
+            leases.advance(&head, &Rosters::default(), Some(FoundingRecord::of(&head)), true);
             leases.confirm_read_index(head.history.position());
         }
 
@@ -96,7 +97,12 @@ fn a_token_is_refused_until_a_majoritys_clocks_are_heard_and_then_goes_by_the_la
     let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
-    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
+    leases.advance(
+        &Head { history: Default::default(), membership },
+        &Rosters::default(),
+        None,
+        true,
+    );
 
     let right = WallClock::local_ms() + 3_600_000;
     let [expired, lasting] = [right, right + 3_600_000].map(Some);
@@ -147,11 +153,60 @@ fn the_founding_wait_does_not_run_while_a_new_node_is_still_starting() {
 
     let roster = Roster((0..3).map(name).collect());
     let membership = Arc::new(Membership { roster, ..Membership::default() });
-    leases.advance(&Head { history: Default::default(), membership }, &Rosters::default(), None);
+    leases.advance(
+        &Head { history: Default::default(), membership },
+        &Rosters::default(),
+        None,
+        true,
+    );
     leases.granting.update(|grantor, _| grantor.confirm_read_index(Position::ZERO));
     assert!(leases.are_all_granting(), "a dead node is waited for");
     for granting in [false, true] {
         leases.peers.keep_hearing(name(2), Service { granting, ..leases.service() });
         assert_eq!(leases.are_all_granting(), granting);
     }
+}
+
+/// L6. A node that lags learns from the leader that a write is in force, before it has heard the vouches.
+#[test]
+fn a_receipt_waits_for_a_majoritys_word_on_holds_and_is_clean_only_if_that_is_sure() {
+    let data = tempfile::tempdir().unwrap();
+    let tls = data.path().join("tls");
+    let authority = Authority::create(data.path()).unwrap();
+    authority.issue(&Identity::Node(name(0)), Authority::DEFAULT_LIFETIME, &tls).unwrap();
+    let runtimes = Runtimes::start().unwrap();
+    let dialer = Dialer::new(Credentials::load(&tls).unwrap(), Vec::new());
+    let lock = tempfile::tempfile().unwrap();
+    let leases = start(name(0), data.path(), lock, &dialer, &runtimes, Steady);
+    let mut rosters = Rosters::default();
+    rosters.change(Position::ZERO, Roster((0..3).map(name).collect()));
+    let mut head = Head::default();
+    leases.advance(&head, &rosters, None, false);
+    head.history.append(Author::Leader { term: 1, run_id: 1 });
+    let write = head.history.position();
+    let say = |peer, has_holders, unsure_upto| {
+        let news = NodeHolds { has_holders, unsure_upto, ..NodeHolds::default() };
+        let mut tally = leases.cluster.tally.lock();
+        tally.closings.hear(clock::now(), name(peer), &news);
+        leases.cluster.holds.note(&news, false);
+        tally.hear(name(peer), Vouch { mark: head.history.mark(), ..Vouch::default() });
+    };
+
+    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async {
+        let receipt = || leases.await_holds(write, tokio::time::Instant::now() + HOLDS_TIMEOUT);
+        let unsure = Closed { is_unsure: true, ..Closed::default() };
+        say(1, false, Position::ZERO);
+        assert_eq!(timeout(Duration::ZERO, receipt()).await, Ok(Some(unsure)), "no holds, no wait");
+
+        say(1, true, Position::ZERO);
+        assert_eq!(receipt().await, None);
+        let mut waiting = pin!(receipt());
+        timeout(HOLDS_TIMEOUT / 2, &mut waiting).await.expect_err("one node is no majority");
+        say(2, true, Position::ZERO);
+        assert_eq!(waiting.await, Some(Closed::default()));
+
+        say(2, true, write);
+        assert_eq!(receipt().await, Some(Closed { unheard: 1, ..unsure }));
+    });
 }

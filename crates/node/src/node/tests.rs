@@ -199,7 +199,6 @@ async fn only_a_request_that_proves_costly_waits_its_turn_and_its_lock_out_goes_
             (Way::WithLittleFuel, costly.encode()),
             (Way::WithMostFuel, costly.encode()),
             (Way::WithLittleFuel, deactivation.encode()),
-            (Way::Unmetered, costly.encode()),
         ];
         assert_eq!(node.provision(&costly).await, expected);
     }

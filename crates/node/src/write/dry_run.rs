@@ -36,6 +36,14 @@ impl Default for DryRuns {
     }
 }
 
+impl DryRuns {
+    async fn permit(&self, caller: Arc<str>) -> Result<impl Send + use<>, WriteError> {
+        let own = self.callers.acquire(Payer::Caller(caller), 1);
+        let permit = async { (own.await, self.turn.clone().acquire_owned().await) };
+        timeout(LONGEST_WAIT, permit).await.map_err(|_| WriteError::Overloaded)
+    }
+}
+
 impl Writer {
     pub(crate) async fn dry_run(
         &self,
@@ -43,11 +51,7 @@ impl Writer {
         reader: &StateReader,
     ) -> Result<Trial, WriteError> {
         reader.refresh_rights().await?;
-        let DryRuns { callers, turn } = &self.dry_runs;
-        let caller = Payer::Caller(proposal.caller.clone());
-        let permit =
-            async { (callers.acquire(caller, 1).await, turn.clone().acquire_owned().await) };
-        let permit = timeout(LONGEST_WAIT, permit).await.map_err(|_| WriteError::Overloaded)?;
+        let permit = self.dry_runs.permit(proposal.caller.clone()).await?;
         let unix_ms = self.peers.wall_clock.unix_ms();
         let state = reader.state.clone();
         let judge = move || {
@@ -56,12 +60,36 @@ impl Writer {
             let (credential, write) = proposal.decode();
             let fork = state.lock().fork(write.request.actor, write.request.id);
             let outcome = fork.dry_run(unix_ms, credential, &write);
-            (outcome, fork.baseline(&write.request.changes), fork.ledger().position())
+            (outcome, fork.baseline(&write.request), fork.ledger().position())
         };
         let (outcome, baseline, position) =
             spawn_blocking(judge).await.expect("a panic stops the node");
         let census = wait_until_in_force(&self.leases, position).await?.census;
         let token = Token { origin: self.leases.origin(), position };
         Ok(Trial { outcome, baseline, unix_ms, token, census })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn two_run_at_once_and_a_callers_next_waits_behind_the_others() {
+        let dry_runs = DryRuns::default();
+        let permit = |caller: &str| Box::pin(dry_runs.permit(caller.into()));
+        let anas = permit("ana").await.unwrap();
+        let mut anas_next = permit("ana");
+        assert!((&mut anas_next).now_or_never().is_none());
+        let _bens = permit("ben").now_or_never().unwrap().unwrap();
+        let mut cys = permit("cy");
+        assert!((&mut cys).now_or_never().is_none());
+
+        drop(anas);
+        assert!((&mut anas_next).now_or_never().is_none());
+        let _cys = cys.now_or_never().unwrap().unwrap();
+        assert!(matches!(anas_next.await, Err(WriteError::Overloaded)));
     }
 }

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inforce_index::boottime;
 use inforce_log::{ProposeError, Proposed, Submission, Submitted};
+use inforce_protocol::node::Grantor;
 use inforce_protocol::{Moment, Position};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -54,13 +55,7 @@ pub(super) enum Unlogged {
 #[derive(Clone)]
 pub(crate) struct Intake(mpsc::UnboundedSender<Order>);
 
-enum Order {
-    Propose(Demand, Bytes, oneshot::Sender<Proposed>),
-    /// Append nothing more, and say when all that was appended has been applied.
-    Drain(oneshot::Sender<()>),
-    /// Go on, with this entry first.
-    Resume(Option<(Bytes, oneshot::Sender<Proposed>)>),
-}
+type Order = (Demand, Bytes, oneshot::Sender<Proposed>);
 
 /// Entries that some node has submitted.
 pub(super) struct Batch {
@@ -87,7 +82,7 @@ enum Appended {
 #[derive(Default)]
 struct Append {
     commands: Vec<Bytes>,
-    senders: Vec<(Appended, Option<Slip>)>,
+    senders: Vec<(Appended, Slip)>,
 }
 
 struct Driver {
@@ -96,10 +91,8 @@ struct Driver {
     scheduler: Scheduler<Waiting>,
     /// What has been applied and is not yet in force, oldest first.
     spreading: VecDeque<(Position, Instant, Slip)>,
-    is_draining: bool,
-    drained: Option<oneshot::Sender<()>>,
-    /// What ends a drain.
-    first: Append,
+    /// How many of those half of the servers are known to have.
+    half_spread: usize,
     tidied: Instant,
 }
 
@@ -112,9 +105,7 @@ impl Intake {
             writer,
             scheduler: Scheduler::default(),
             spreading: VecDeque::new(),
-            is_draining: false,
-            drained: None,
-            first: Append::default(),
+            half_spread: 0,
             tidied: Instant::now(),
         };
         on.spawn(driver.run(submitted, own));
@@ -128,28 +119,8 @@ impl Intake {
         entry: Bytes,
     ) -> impl Future<Output = Proposed> + use<> {
         let (done, outcome) = oneshot::channel();
-        _ = self.0.send(Order::Propose(demand, entry, done));
+        _ = self.0.send((demand, entry, done));
         async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
-    }
-
-    /// Holds all entries back until [`resume`](Self::resume), and returns once the log has applied
-    /// those that it had.
-    pub(super) async fn drain(&self) {
-        let (done, drained) = oneshot::channel();
-        _ = self.0.send(Order::Drain(done));
-        _ = drained.await;
-    }
-
-    /// Ends a drain.
-    pub(super) fn resume(&self) {
-        _ = self.0.send(Order::Resume(None));
-    }
-
-    /// The same, with `entry` ahead of all others.
-    pub(super) async fn resume_with(&self, entry: Bytes) -> Proposed {
-        let (done, outcome) = oneshot::channel();
-        _ = self.0.send(Order::Resume(Some((entry, done))));
-        outcome.await.unwrap_or(Err(ProposeError::Unknown))
     }
 }
 
@@ -197,9 +168,6 @@ impl Driver {
             std::iter::from_fn(|| submitted.try_recv().ok()).for_each(|it| self.receive(it));
             self.release(*in_force.borrow_and_update());
             appending.extend(self.next_appends().into_iter().map(append));
-            if let Some(drained) = self.drained.take_if(|_| appending.is_empty()) {
-                _ = drained.send(());
-            }
             tokio::select! {
                 biased;
                 Some((senders, outcomes)) = appending.next() => self.settle(senders, outcomes),
@@ -211,23 +179,8 @@ impl Driver {
         }
     }
 
-    fn obey(&mut self, order: Order) {
-        match order {
-            Order::Propose(demand, entry, done) => {
-                self.scheduler.push(Instant::now(), &demand, Waiting::Own(entry, done));
-            }
-            Order::Drain(done) => {
-                self.is_draining = true;
-                self.drained = Some(done);
-            }
-            Order::Resume(first) => {
-                self.is_draining = false;
-                if let Some((entry, done)) = first {
-                    self.first.commands.push(entry);
-                    self.first.senders.push((Appended::Own(done), None));
-                }
-            }
-        }
+    fn obey(&mut self, (demand, entry, done): Order) {
+        self.scheduler.push(Instant::now(), &demand, Waiting::Own(entry, done));
     }
 
     fn receive(&mut self, (Submission { note, commands }, answer): Submitted) {
@@ -253,6 +206,15 @@ impl Driver {
         };
         while let Some((.., slip)) = self.spreading.pop_front_if(has_ended) {
             self.scheduler.ended(now, slip);
+            self.half_spread = self.half_spread.saturating_sub(1);
+        }
+        if self.scheduler.awaits_half() {
+            let half_have = self.writer.leases.granting.read(Grantor::half_have);
+            let unknown = self.spreading.range_mut(self.half_spread..);
+            for (.., slip) in unknown.take_while(|(position, ..)| *position <= half_have) {
+                self.scheduler.reached_half(now, slip);
+                self.half_spread += 1;
+            }
         }
         if now - self.tidied >= TIDY_INTERVAL {
             self.tidied = now;
@@ -268,17 +230,14 @@ impl Driver {
     fn next_appends(&mut self) -> Vec<Append> {
         let mut lanes: [Append; Lane::ALL.len()] = Default::default();
         let now = Instant::now();
-        while !self.is_draining
-            && let Some((waiting, slip)) = self.scheduler.pop(now)
-        {
+        while let Some((waiting, slip)) = self.scheduler.pop(now) {
             let append = &mut lanes[slip.lane as usize];
             match self.admit(waiting, &mut append.commands) {
-                Some(appended) => append.senders.push((appended, Some(slip))),
+                Some(appended) => append.senders.push((appended, slip)),
                 None => self.scheduler.lost(slip),
             }
         }
-        let all = [std::mem::take(&mut self.first)].into_iter().chain(lanes);
-        all.filter(|it| !it.senders.is_empty()).collect()
+        lanes.into_iter().filter(|it| !it.senders.is_empty()).collect()
     }
 
     /// Adds to `commands` what may still go into the log.
@@ -304,7 +263,7 @@ impl Driver {
     }
 
     /// Answers the senders of one append.
-    fn settle(&mut self, senders: Vec<(Appended, Option<Slip>)>, outcomes: Vec<Proposed>) {
+    fn settle(&mut self, senders: Vec<(Appended, Slip)>, outcomes: Vec<Proposed>) {
         let now = Instant::now();
         let mut outcomes = outcomes.into_iter();
         for (sender, slip) in senders {
@@ -323,13 +282,12 @@ impl Driver {
                     batch.answer(&Vec::from_iter(held_back.into_iter().map(outcome)));
                 }
             }
-            match (slip, last) {
-                (Some(slip), Some(position)) => {
+            match last {
+                Some(position) => {
                     self.scheduler.applied(now, &slip);
                     self.spreading.push_back((position, now, slip));
                 }
-                (Some(slip), None) => self.scheduler.lost(slip),
-                (None, _) => {}
+                None => self.scheduler.lost(slip),
             }
         }
     }

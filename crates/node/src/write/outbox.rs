@@ -1,9 +1,9 @@
 //! Submits a node's requests to the leader, many at a time.
 //!
 //! Most of what a small write costs is waking threads, sending messages and syncing disks, all of
-//! which a batch shares. A request leaves at once while its lane is quiet. Otherwise it waits for an
-//! answer or for a millisecond, and leaves with the others of its caller. Each keeps an entry of its
-//! own, and so its own position, receipt and audit record.
+//! which a batch shares. A request leaves at once while its lane is quiet. Otherwise it waits until
+//! those before it are in force, or for 2 ms, and leaves with the others of its caller. Each keeps an
+//! entry of its own, and so its own position, receipt and audit record.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -29,9 +29,9 @@ use super::{Proposal, Proposed, WriteError};
 use crate::leases::Leases;
 use crate::pauses::requests::Ticket;
 
-/// With this many of a lane's batches unanswered, the next is gathered for up to [`GATHER`].
-const UNANSWERED: usize = 2;
-const GATHER: Duration = Duration::from_millis(1);
+/// While a lane has a batch on its way, the next is gathered for up to this long. A batch costs every
+/// node a sync and every cache a turn, so on busy machines fewer of them are also in force sooner.
+const GATHER: Duration = Duration::from_millis(2);
 
 /// A batch that takes longer to be in force leaves each request to wait by itself.
 const WAIT_TOGETHER: Duration = Duration::from_millis(100);
@@ -66,7 +66,8 @@ struct Tray {
     waiting: Vec<Request>,
     /// When the first of those came.
     since: Option<Instant>,
-    unanswered: usize,
+    /// The batches that have left, and whose requests still wait together.
+    on_their_way: usize,
 }
 
 struct Allowance {
@@ -89,10 +90,7 @@ type Applied = Vec<(Request, Position, Bytes)>;
 
 impl Outbox {
     pub(crate) fn start(on: &Handle, log: Log, leases: Arc<Leases>) -> Self {
-        let allowances = std::array::from_fn(|tray| {
-            let bytes = if tray == LARGE { LARGE_BYTES } else { TRAY_BYTES };
-            Allowance { callers: Quotas::new(bytes / 2), all: Semaphore::new(bytes) }
-        });
+        let allowances = std::array::from_fn(Allowance::of);
         let trays = Mutex::default();
         let filled = Notify::new();
         let shared = Arc::new(Shared { log, leases, trays, allowances, filled });
@@ -132,6 +130,20 @@ impl Outbox {
     }
 }
 
+impl Allowance {
+    fn of(tray: usize) -> Self {
+        let bytes = if tray == LARGE { LARGE_BYTES } else { TRAY_BYTES };
+        Self { callers: Quotas::new(bytes / 2), all: Semaphore::new(bytes) }
+    }
+
+    /// The caller's share is taken first, so that their backlog takes no room from others.
+    async fn room(&self, caller: Arc<str>, bytes: usize) -> Result<impl Send, Unlogged> {
+        let share = self.callers.acquire(Payer::Caller(caller), bytes);
+        let room = async { (share.await, self.all.acquire_many(bytes as u32).await) };
+        timeout(LONGEST_WAIT, room).await.map_err(|_| Unlogged::Overloaded)
+    }
+}
+
 impl Tray {
     /// Returns whether the task must be told.
     fn add(&mut self, request: Request) -> bool {
@@ -141,14 +153,13 @@ impl Tray {
     }
 
     fn due(&self) -> Option<Instant> {
-        self.since.map(|since| if self.unanswered < UNANSWERED { since } else { since + GATHER })
+        self.since.map(|since| if self.on_their_way == 0 { since } else { since + GATHER })
     }
 }
 
 impl Shared {
     async fn run(self: Arc<Self>) {
         let mut submitted = FuturesUnordered::new();
-        let mut spreading = FuturesUnordered::new();
         loop {
             let now = Instant::now();
             for tray in 0..TRAYS {
@@ -158,8 +169,7 @@ impl Shared {
             let due = self.trays.lock().iter().filter_map(Tray::due).min();
             tokio::select! {
                 biased;
-                Some(applied) = submitted.next() => spreading.push(self.see_into_force(applied)),
-                Some(()) = spreading.next() => {}
+                Some(()) = submitted.next() => {}
                 () = self.filled.notified() => {}
                 () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
             }
@@ -191,14 +201,13 @@ impl Shared {
                 batches.push(vec![request]);
             }
         }
-        self.trays.lock()[index].unanswered += batches.len();
+        self.trays.lock()[index].on_their_way += batches.len();
         batches
     }
 
-    /// Submits a batch, and answers the requests that are not to wait together.
-    async fn send(&self, tray: usize, mut batch: Vec<Request>) -> Applied {
+    /// Submits a batch, and answers its requests: at once, unless they are to wait together.
+    async fn send(&self, tray: usize, mut batch: Vec<Request>) {
         let outcomes = self.ask_leader(tray, &mut batch).await;
-        self.trays.lock()[tray].unanswered -= 1;
         let outcomes = outcomes.unwrap_or_else(|why| vec![Err(why); batch.len()]);
         let mut applied = Vec::with_capacity(batch.len());
         for (request, outcome) in batch.into_iter().zip(outcomes) {
@@ -212,7 +221,8 @@ impl Shared {
                 Err(why) => _ = request.done.send(Err(why.into())),
             }
         }
-        applied
+        self.see_into_force(applied).await;
+        self.trays.lock()[tray].on_their_way -= 1;
     }
 
     /// Removes from `batch` what is not to be submitted after all.
@@ -221,13 +231,8 @@ impl Shared {
         tray: usize,
         batch: &mut Vec<Request>,
     ) -> Result<Vec<Logged>, Unlogged> {
-        let Allowance { callers, all } = &self.allowances[tray];
         let bytes = SUBMISSION_BYTES + batch.iter().map(|it| it.entry.len()).sum::<usize>();
-        let caller = Payer::Caller(batch[0].demand.caller.clone());
-        // The caller's first, so that their backlog takes no room from others.
-        let room =
-            async { (callers.acquire(caller, bytes).await, all.acquire_many(bytes as u32).await) };
-        let _room = timeout(LONGEST_WAIT, room).await.map_err(|_| Unlogged::Overloaded)?;
+        let _room = self.allowances[tray].room(batch[0].demand.caller.clone(), bytes).await?;
         self.drop_the_held_up(batch).await;
         let Some(first) = batch.first() else { return Ok(Vec::new()) };
         let work = batch.iter().map(|it| it.demand.work).sum();
@@ -268,4 +273,36 @@ impl Shared {
 /// Whether that is the reply to a write which has just been applied.
 fn has_applied(reply: &[u8]) -> bool {
     matches!(postcard::from_bytes::<Result<Outcome, Refusal>>(reply), Ok(Ok(Outcome::Applied)))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_has_half_of_a_tray_and_their_backlog_keeps_nobody_from_the_rest() {
+        for (tray, half) in [(Lane::LockOut as usize, 8 << 20), (LARGE, MAX_COMMAND_BYTES)] {
+            let allowance = Allowance::of(tray);
+            let room = |caller: &str, bytes| Box::pin(allowance.room(caller.into(), bytes));
+            let anas = room("ana", half).await.unwrap();
+            let mut backlog = room("ana", 1);
+            assert!((&mut backlog).now_or_never().is_none());
+            let _bens = room("ben", half).now_or_never().unwrap().unwrap();
+            assert!(room("cy", 1).now_or_never().is_none());
+            drop(anas);
+            let _anas = backlog.now_or_never().unwrap().unwrap();
+
+            let began = Instant::now();
+            assert_eq!(room("ben", 1).await.err(), Some(Unlogged::Overloaded));
+            assert_eq!(began.elapsed(), LONGEST_WAIT);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_largest_request_fits_although_it_is_over_a_callers_half() {
+        let bytes = MAX_COMMAND_BYTES + SUBMISSION_BYTES;
+        assert!(Allowance::of(LARGE).room("ana".into(), bytes).await.is_ok());
+    }
 }

@@ -26,6 +26,9 @@ const FUEL_A_CHANGE: usize = 25;
 const FIRST_FUEL: usize = 500;
 const FIRST_FUEL_A_CHANGE: usize = 100;
 
+/// What a removal's second attempt gets more: about 3 ms. A longer search runs beside the log.
+const SEARCH_FUEL: u32 = 15_000;
+
 /// How a request is logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Attempt {
@@ -167,7 +170,7 @@ impl Proposal {
     pub(super) fn entry(&self) -> Bytes {
         match self.attempt {
             Attempt::First => command::fueled(self.first_fuel(), &self.command),
-            Attempt::WithMostFuel => command::fueled(MAX_FUEL, &self.command),
+            Attempt::WithMostFuel => command::fueled(self.most_fuel(), &self.command),
             Attempt::Staged => self.command.clone(),
         }
     }
@@ -184,7 +187,7 @@ impl Proposal {
             Attempt::First => size,
             Attempt::WithMostFuel | Attempt::Staged => size.max(MAX_FUEL as usize / FUEL_A_CHANGE),
         };
-        Demand { lane, caller: self.caller.clone(), entries: 1, work, paced_until: None }
+        Demand { lane, caller: self.caller.clone(), entries: 1, work, pacing: None }
     }
 
     /// Its entry has run out of fuel. Returns whether there is another attempt.
@@ -207,6 +210,10 @@ impl Proposal {
 
     fn size(&self) -> usize {
         work_of(self.changes, self.command.len())
+    }
+
+    fn most_fuel(&self) -> u32 {
+        if self.may_restrict { MAX_FUEL.min(self.first_fuel() + SEARCH_FUEL) } else { MAX_FUEL }
     }
 
     fn first_fuel(&self) -> u32 {

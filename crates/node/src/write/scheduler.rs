@@ -7,6 +7,9 @@
 //! the log has yet to apply, and one the work that is not yet in force. Within a lane, callers take
 //! [turns], so each gets as much of the lane as any other.
 //!
+//! No one server may hold up a staged request for long, so [after a while](Pacing) its pieces pass the
+//! second window. They then keep to a third, which bounds the bulk that most servers still lack.
+//!
 //! Work is counted in changes. An entry is given fuel in proportion to the work that it is let in
 //! with, and applies nothing if that runs out, so no cost needs predicting.
 
@@ -50,10 +53,11 @@ const UNAPPLIED: Bounds = Bounds {
 const NOT_IN_FORCE: Bounds =
     Bounds { least: 2 * PIECE, blind: BURST, most: 256 * PIECE, queue: Duration::from_millis(20) };
 
-/// For how long after its arrival a staged request goes at the pace of the slowest line. Promise 5
-/// lets no server delay it for long, nor the next request, which waits for the stage. After that the
-/// log alone paces it, and a server that falls too far behind refuses.
-pub(crate) const PACING: Duration = Duration::from_secs(1);
+/// The bulk that most servers may lack. Their leases queue behind it, and last 500 ms in a burst.
+const LACKED_BY_MOST: Bounds = Bounds { queue: Duration::from_millis(100), ..NOT_IN_FORCE };
+
+/// Promise 5 lets no server delay a staged request for much longer than this.
+const PACING: Duration = Duration::from_secs(1);
 
 /// What has waited this long for its turn is turned away.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -84,15 +88,32 @@ pub(crate) struct Demand {
     pub(crate) entries: usize,
     /// That of all the entries.
     pub(crate) work: usize,
-    /// For a piece: from then on its lane no longer waits for the caches. See [`PACING`].
+    /// Only a piece has this.
     #[serde(skip)]
-    pub(crate) paced_until: Option<Instant>,
+    pub(crate) pacing: Option<Pacing>,
+}
+
+/// Until when a staged request waits for which servers. After that the log alone paces it, and a server
+/// that falls too far behind refuses.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pacing {
+    by_slowest: Instant,
+    by_median: Instant,
+}
+
+impl Pacing {
+    /// A request that has waited for the stage has waited for the slowest server already. But it is one of
+    /// a queue, whose overruns would add up until most servers refused, so it waits longer for those.
+    pub(crate) fn new(arrived: Instant, got_stage: Instant) -> Self {
+        let queued = (got_stage - arrived).min(PACING);
+        Self { by_slowest: arrived + PACING, by_median: got_stage + PACING + queued }
+    }
 }
 
 impl Demand {
     /// That of one entry which no client has asked for.
     pub(crate) fn of_node(lane: Lane, work: usize) -> Self {
-        Self { lane, caller: "".into(), entries: 1, work, paced_until: None }
+        Self { lane, caller: "".into(), entries: 1, work, pacing: None }
     }
 
     /// What the entries cost the log.
@@ -114,18 +135,21 @@ pub(crate) struct Slip {
     pub(crate) lane: Lane,
     unapplied: Share,
     not_in_force: Share,
+    /// Only bulk has this, and only until it has [reached half](Scheduler::reached_half) of the servers.
+    lacked_by_most: Option<Share>,
 }
 
 /// Holds entries of type `T` until it is their turn.
 pub(crate) struct Scheduler<T> {
     lines: [Line<T>; 4],
+    lacked_by_most: Window,
 }
 
 /// One lane.
 struct Line<T> {
     waiting: Turns<Waiting<T>>,
-    /// The [`Demand::paced_until`] of each piece that waits.
-    deadlines: VecDeque<Instant>,
+    /// The [`Demand::pacing`] of each piece that waits.
+    deadlines: VecDeque<Pacing>,
     unapplied: Window,
     not_in_force: Window,
 }
@@ -142,29 +166,36 @@ impl<T> Default for Scheduler<T> {
     fn default() -> Self {
         let small = || Line::new(UNAPPLIED, Bounds { least: BURST, most: BURST, ..NOT_IN_FORCE });
         let bulk = Line::new(UNAPPLIED, NOT_IN_FORCE);
-        Self { lines: [small(), small(), small(), bulk] }
+        Self {
+            lines: [small(), small(), small(), bulk],
+            lacked_by_most: Window::new(LACKED_BY_MOST),
+        }
     }
 }
 
 impl<T> Scheduler<T> {
     pub(crate) fn push(&mut self, now: Instant, demand: &Demand, entry: T) {
-        let is_piece = demand.paced_until.is_some();
+        let is_piece = demand.pacing.is_some();
         let waiting =
             Waiting { entry, load: demand.load(), work: demand.work, since: now, is_piece };
         let line = &mut self.lines[demand.lane as usize];
-        line.deadlines.extend(demand.paced_until);
+        line.deadlines.extend(demand.pacing);
         line.waiting.push(&demand.caller, demand.load(), waiting);
     }
 
     /// The next entry that may go to the log. Room also comes with time alone, so this must be
     /// asked again soon [while any waits](Self::is_idle).
     pub(crate) fn pop(&mut self, now: Instant) -> Option<(T, Slip)> {
-        let lane = Lane::ALL.into_iter().find(|&it| self.lines[it as usize].is_ready(now))?;
+        let most_keep_up = self.lacked_by_most.has_room(now);
+        let is_ready = |&lane: &Lane| self.lines[lane as usize].is_ready(now, most_keep_up);
+        let lane = Lane::ALL.into_iter().find(is_ready)?;
         let line = &mut self.lines[lane as usize];
         let Waiting { entry, load, work, is_piece, .. } = line.waiting.pop()?;
         line.deadlines.pop_front_if(|_| is_piece);
         let unapplied = line.unapplied.take(now, load);
-        Some((entry, Slip { lane, unapplied, not_in_force: line.not_in_force.take(now, work) }))
+        let not_in_force = line.not_in_force.take(now, work);
+        let lacked_by_most = (lane == Lane::Bulk).then(|| self.lacked_by_most.take(now, work));
+        Some((entry, Slip { lane, unapplied, not_in_force, lacked_by_most }))
     }
 
     /// Whether no entry waits.
@@ -184,8 +215,21 @@ impl<T> Scheduler<T> {
         self.lines[slip.lane as usize].unapplied.arrive(now, slip.unapplied);
     }
 
+    /// Whether it has any use for being told what has [reached half](Self::reached_half) of the servers.
+    pub(crate) fn awaits_half(&self) -> bool {
+        !self.lacked_by_most.is_empty()
+    }
+
+    /// Half of the servers have the entry.
+    pub(crate) fn reached_half(&mut self, now: Instant, slip: &mut Slip) {
+        if let Some(share) = slip.lacked_by_most.take() {
+            self.lacked_by_most.arrive(now, share);
+        }
+    }
+
     /// The entry is in force, or has been waited for long enough.
-    pub(crate) fn ended(&mut self, now: Instant, slip: Slip) {
+    pub(crate) fn ended(&mut self, now: Instant, mut slip: Slip) {
+        self.reached_half(now, &mut slip);
         self.lines[slip.lane as usize].not_in_force.arrive(now, slip.not_in_force);
     }
 
@@ -194,6 +238,7 @@ impl<T> Scheduler<T> {
         let line = &mut self.lines[slip.lane as usize];
         line.unapplied.lose(slip.unapplied);
         line.not_in_force.lose(slip.not_in_force);
+        slip.lacked_by_most.into_iter().for_each(|share| self.lacked_by_most.lose(share));
     }
 }
 
@@ -203,8 +248,9 @@ impl<T> Line<T> {
         Self { waiting: Turns::default(), deadlines: VecDeque::new(), unapplied, not_in_force }
     }
 
-    fn is_ready(&self, now: Instant) -> bool {
-        let is_overdue = self.deadlines.front().is_some_and(|&it| it <= now);
+    fn is_ready(&self, now: Instant, most_keep_up: bool) -> bool {
+        let deadline = |it: &Pacing| if most_keep_up { it.by_slowest } else { it.by_median };
+        let is_overdue = self.deadlines.front().is_some_and(|it| deadline(it) <= now);
         !self.waiting.is_empty()
             && self.unapplied.has_room(now)
             && (is_overdue || self.not_in_force.has_room(now))

@@ -7,6 +7,9 @@
 //! The leader has the whole request before it begins, so the sender may die. If the leader does, the
 //! stage dies with it and has changed no answer, and the request is sent to its successor.
 
+mod lines;
+mod pace;
+
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,20 +18,21 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
-use inforce_http::{Payer, Quotas};
 use inforce_index::UsualPriority;
 use inforce_log::ProposeError::NotApplied;
 use inforce_state::command::Command;
-use inforce_state::stage::{self, Job, Next, StageCommand, Step};
+use inforce_state::stage::{self, Hold, Job, Next, StageCommand, Step};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::lines::Lines;
+use self::pace::Pace;
 use super::intake::{Batch, Intake, Logged, Unlogged};
-use super::scheduler::{Demand, Lane, PACING, PIECE};
-use super::{Writer, wait_until_in_force};
+use super::scheduler::{Demand, Lane, PIECE, Pacing};
+use super::{HELD_BACK_PAUSE, Writer, wait_until_in_force};
 use crate::shared_state::SharedState;
 
 /// A request that has waited this long for its turn is refused, while its sender still listens.
@@ -40,11 +44,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Ten times what a piece takes.
 const SLOW_ENTRY: Duration = Duration::from_millis(20);
 
-/// The jobs that may run without the stage, each of which can keep a core busy: of one caller, of
-/// those that only take access away, and of the rest.
-const JOBS_A_CALLER: usize = 2;
-const PROTECTIVE_JOBS: usize = 64;
-const OTHER_JOBS: usize = 4;
+/// The work of a part of a request's bytes or of a guard. It is only stored, and no cache gets it.
+const STORED: usize = PIECE / 8;
 
 /// The way to the thread that runs the jobs.
 pub(super) struct Stager {
@@ -57,34 +58,12 @@ struct Shared {
     writer: Arc<Writer>,
     state: SharedState,
     intake: Intake,
-    /// Each of these pairs has a line for ordinary requests, and one for protective ones.
-    to_run: [Line; 2],
-    /// Each lets one through, so the two kinds have the stage in turn.
-    to_stage: [Line; 2],
-    stage: Semaphore,
-    /// For draining the log.
-    drain: Semaphore,
+    lines: Lines,
     /// Lets one entry through that cannot be staged, and that no fuel bounds. Shared with the task
     /// that waits until a slow one is in force.
     to_log_whole: Arc<Semaphore>,
-    /// A job is locked after the state.
-    running: Mutex<Vec<Weak<Mutex<Job>>>>,
-}
-
-/// Lets so many through at a time. Callers take turns.
-struct Line {
-    callers: Quotas,
-    all: Semaphore,
-}
-
-impl Line {
-    fn new(each: usize, all: usize) -> Self {
-        Self { callers: Quotas::new(each), all: Semaphore::new(all) }
-    }
-
-    async fn pass(&self, caller: Payer) -> impl Send + use<'_> {
-        (self.callers.acquire(caller, 1).await, self.all.acquire().await)
-    }
+    /// That of each running job.
+    holds: Mutex<Vec<Weak<Mutex<Option<Hold>>>>>,
 }
 
 impl Stager {
@@ -97,12 +76,9 @@ impl Stager {
             writer,
             state,
             intake,
-            to_run: [OTHER_JOBS, PROTECTIVE_JOBS].map(|all| Line::new(JOBS_A_CALLER, all)),
-            to_stage: [(); 2].map(|()| Line::new(1, 1)),
-            stage: Semaphore::new(1),
-            drain: Semaphore::new(1),
+            lines: Lines::default(),
             to_log_whole: Semaphore::new(1).into(),
-            running: Mutex::default(),
+            holds: Mutex::default(),
         });
         let runtime = crate::runtimes::runtime("stager", 1)?;
         runtime.spawn(shared.clone().abort_abandoned_stages());
@@ -122,10 +98,11 @@ impl Stager {
     /// G6: for each of `entries`, whether it must wait until a staged request has applied.
     pub(super) fn holds_back(&self, entries: &[Bytes]) -> Vec<bool> {
         let mut held_back = vec![false; entries.len()];
-        self.shared.running.lock().retain(|job| {
-            let Some(job) = job.upgrade() else { return false };
-            let job = job.lock();
-            held_back.iter_mut().zip(entries).for_each(|(is, entry)| *is |= job.holds_back(entry));
+        self.shared.holds.lock().retain(|hold| {
+            let Some(hold) = hold.upgrade() else { return false };
+            if let Some(hold) = &*hold.lock() {
+                held_back.iter_mut().zip(entries).for_each(|(is, it)| *is |= hold.holds_back(it));
+            }
             true
         });
         held_back
@@ -137,7 +114,7 @@ impl Shared {
     async fn abort_abandoned_stages(self: Arc<Self>) {
         loop {
             sleep(POLL_INTERVAL).await;
-            if let Ok(_stage) = self.stage.try_acquire()
+            if let Some(_stage) = self.lines.free_stage()
                 && self.writer.leads()
                 && self.state.lock().has_open_stage()
             {
@@ -160,69 +137,73 @@ impl Shared {
     /// Runs a request's job to its end, and takes the request out to answer it as soon as it can.
     async fn run(&self, unanswered: &mut Option<Batch>) -> Result<(), Unlogged> {
         let batch = unanswered.as_ref().expect("it has just come");
-        let paced_until = Instant::now() + PACING;
+        let arrived = Instant::now().into_std();
         let demand = batch.note.demand.clone();
-        let kind = usize::from(demand.lane <= Lane::Revocation);
-        let caller = Payer::Caller(demand.caller.clone());
-        let mut turn = Some(self.admit(Some(batch), self.to_run[kind].pass(caller.clone())).await?);
-        let job = Arc::new(Mutex::new(Job::new(batch.commands[0].clone(), rand::random())));
-        self.running.lock().push(Arc::downgrade(&job));
-        let mut _stage = None;
-        let mut drained = None;
-        let mut pending = FuturesUnordered::<BoxFuture<'_, bool>>::new();
+        let mut turn = Some(self.admit(Some(batch), self.lines.to_run(&demand)).await?);
+        let mut job = Job::new(batch.commands[0].clone(), rand::random());
+        let hold = Arc::<Mutex<Option<Hold>>>::default();
+        self.holds.lock().push(Arc::downgrade(&hold));
+        let mut stage = None;
+        let mut pieces =
+            Pieces { pace: Pace::new(Instant::now()), pending: FuturesUnordered::new() };
+        let mut planning = None;
         loop {
-            let next = self.next(&job);
-            if !matches!(next, Next::Finish(_)) && drained.take().is_some() {
-                self.intake.resume();
-            }
-            match next {
+            let next = job.next(|| self.state.lock());
+            publish(&job, &hold);
+            let (position, reply) = match next {
                 Next::Stage => {
                     drop(turn.take());
-                    let line = self.to_stage[kind].pass(caller.clone());
-                    let stage = async { (line.await, self.stage.acquire().await) };
-                    _stage = Some(self.admit(unanswered.as_ref(), stage).await?);
+                    let turn =
+                        self.admit(unanswered.as_ref(), self.lines.to_stage(&demand)).await?;
+                    stage = Some((turn, Pacing::new(arrived, Instant::now().into_std())));
+                    continue;
                 }
                 Next::Propose(piece) => {
-                    let proposed = self.intake.propose(demand_of(&piece, paced_until), piece);
-                    pending.push(Box::pin(async { proposed.await.is_ok() }));
+                    let demand = match stage {
+                        Some((_, pacing)) => demand_of(&piece, pacing),
+                        None => Demand { work: STORED, ..demand.clone() },
+                    };
+                    pieces.propose(&self.intake, demand, piece).await?;
+                    continue;
                 }
                 Next::Plan(planner) => {
-                    let job = job.clone();
-                    let planning = spawn_blocking(move || {
-                        let _priority = UsualPriority::take();
-                        let plan = planner.run();
-                        job.lock().planned(plan);
-                    });
-                    pending.push(Box::pin(async { planning.await.is_ok() }));
+                    let is_awaited = job.hold().is_some();
+                    planning = Some(spawn_blocking(move || {
+                        let _priority = (!is_awaited).then(UsualPriority::take);
+                        planner.run()
+                    }));
+                    continue;
                 }
                 // Pieces change no answer, so whatever has become of them, nothing has applied.
                 Next::Wait => {
-                    while let Some(is_done) = pending.next().await {
-                        is_done.then_some(()).ok_or(Unlogged::Log(NotApplied))?;
+                    while pieces.await_one().await? {}
+                    if let Some(planning) = planning.take() {
+                        job.planned(planning.await.map_err(|_| Unlogged::Log(NotApplied))?);
                     }
+                    continue;
                 }
-                Next::Drain => {
-                    drained = Some(self.drain.acquire().await);
-                    self.intake.drain().await;
+                Next::Yield => {
+                    sleep(2 * HELD_BACK_PAUSE).await;
+                    continue;
                 }
+                // The longer it waits, the more can spoil its plan, so it passes all bulk.
                 Next::Finish(entry) => {
-                    let (position, reply) = match drained.take() {
-                        Some(_drain) => {
-                            self.intake.resume_with(entry).await.map_err(Unlogged::Log)?
-                        }
-                        None => self.log_whole(unanswered.as_ref(), demand.clone(), entry).await?,
-                    };
-                    if let Some(batch) = unanswered.take_if(|_| !reply.is_empty()) {
-                        job.lock().finished();
-                        batch.answer(&[Ok((position, reply))]);
-                    }
+                    let lane = demand.lane.min(Lane::Ordinary);
+                    let demand = Demand { lane, work: PIECE, ..demand.clone() };
+                    self.intake.propose(demand, entry).await.map_err(Unlogged::Log)?
+                }
+                Next::FinishWhole(entry) => {
+                    self.log_whole(unanswered.as_ref(), demand.clone(), entry).await?
                 }
                 Next::Done => return Ok(()),
+            };
+            if let Some(batch) = unanswered.take_if(|_| !reply.is_empty()) {
+                batch.answer(&[Ok((position, job.finished(reply)))]);
             }
         }
     }
 
-    /// Logs a change to a store's models, or a provider's request that moves many facts. If that was
+    /// Logs a change to a store's models, or a burst of revocations. If that was
     /// slow to apply, the caches may need as long, and the next such waits until they are done.
     async fn log_whole(&self, batch: Option<&Batch>, demand: Demand, entry: Bytes) -> Logged {
         let turn = self.admit(batch, self.to_log_whole.clone().acquire_owned()).await?;
@@ -237,24 +218,66 @@ impl Shared {
         }
         Ok((position, reply))
     }
+}
 
-    fn next(&self, job: &Mutex<Job>) -> Next {
-        let state = self.state.lock();
-        job.lock().next(&state)
+/// The pieces of one job that are on their way.
+struct Pieces {
+    pace: Pace,
+    /// Each gives its work and how long it took, unless it failed.
+    pending: FuturesUnordered<BoxFuture<'static, Option<(usize, Duration)>>>,
+}
+
+impl Pieces {
+    /// Waits until the pace allows it.
+    async fn propose(
+        &mut self,
+        intake: &Intake,
+        demand: Demand,
+        piece: Bytes,
+    ) -> Result<(), Unlogged> {
+        while !self.pace.has_room() && self.await_one().await? {}
+        if self.pace.due > Instant::now() {
+            sleep_until(self.pace.due).await;
+        }
+        let sent = Instant::now();
+        let work = demand.work;
+        self.pace.sent(sent, work);
+        let proposed = intake.propose(demand, piece);
+        self.pending
+            .push(Box::pin(async move { proposed.await.ok().map(|_| (work, sent.elapsed())) }));
+        Ok(())
+    }
+
+    /// Says whether there was one to wait for.
+    async fn await_one(&mut self) -> Result<bool, Unlogged> {
+        let Some(applied) = self.pending.next().await else { return Ok(false) };
+        let (work, trip) = applied.ok_or(Unlogged::Log(NotApplied))?;
+        self.pace.applied(work, trip);
+        Ok(true)
     }
 }
 
+/// Shows the intake what waits for `job`.
+fn publish(job: &Job, hold: &Mutex<Option<Hold>>) {
+    let earlier = std::mem::replace(&mut *hold.lock(), job.hold().cloned());
+    // Not under the lock, since it may free a whole fork.
+    drop(earlier);
+}
+
 /// All of a stage's entries take one caller's turns, which keeps them in order. No name has a NUL.
-fn demand_of(piece: &[u8], paced_until: Instant) -> Demand {
+fn demand_of(piece: &[u8], pacing: Pacing) -> Demand {
     let work = match Command::decode(piece) {
-        // The request's bytes are only stored, and no cache gets them.
-        Ok((Command::Stage(StageCommand::Step { step: Step::Bytes, .. }), _)) => PIECE / 16,
-        Ok((Command::Stage(StageCommand::Open { .. } | StageCommand::Abort), _)) => 1,
+        Ok((
+            Command::Stage(
+                StageCommand::Step { step: Step::Bytes, .. } | StageCommand::Guard { .. },
+            ),
+            _,
+        )) => STORED,
+        Ok((
+            Command::Stage(StageCommand::Open { .. } | StageCommand::Abort | StageCommand::Nothing),
+            _,
+        )) => 1,
         _ => PIECE,
     };
-    Demand {
-        caller: "\0".into(),
-        paced_until: Some(paced_until.into_std()),
-        ..Demand::of_node(Lane::Bulk, work)
-    }
+    Demand { caller: "\0".into(), pacing: Some(pacing), ..Demand::of_node(Lane::Bulk, work) }
 }

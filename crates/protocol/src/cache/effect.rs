@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Moment, Position, Reason, RelayId, ToRelay, WallTime};
+use crate::{Moment, Position, Reason, RelayId, Sections, ToRelay, WallTime};
 
 /// One step for the driver. **The order is the protocol:** finish each effect before starting the
 /// next. Only [`Effect::Apply`] may go on in the background, and messages may be lost.
@@ -15,6 +15,8 @@ pub enum Effect {
         delta: Bytes,
         /// The position that the state is at afterwards.
         position: Position,
+        /// What the delta is made of. The first may be from entries that the state has already.
+        sections: Sections,
     },
     /// Publish this deadline, even if it is lower than the last (C11).
     SetDeadline(Moment),
@@ -30,8 +32,41 @@ pub enum Effect {
     Tell(RelayId, ToRelay),
     /// The link to this relay seems dead: replace it.
     Redial(RelayId),
+    /// Log this.
+    Moved(Move),
     /// The incarnation has left because its state is of no more use. Start another from a snapshot.
     Reload(Reload),
+}
+
+/// A cache has had its first lease from a new home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    /// The last home that served it.
+    pub from: RelayId,
+    /// Why it looked for another.
+    pub motive: Motive,
+    /// How long ago that was.
+    pub took: std::time::Duration,
+}
+
+/// Why a cache looks for another home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Motive {
+    /// The link to its home has ended.
+    #[error("the link closed")]
+    Closed,
+    /// A grant has not come in time.
+    #[error("a lease was overdue")]
+    Overdue,
+    /// Its home has more of the log, and sends none.
+    #[error("it sent no changes")]
+    Starved,
+    /// Its home has said that it is not ready.
+    #[error("it was stopping, slow or short of leases")]
+    Unready,
+    /// There is nothing wrong with its home.
+    #[error("another was preferred")]
+    Preference,
 }
 
 /// Why a cache must start again from a snapshot.
@@ -43,4 +78,7 @@ pub enum Reload {
     /// Its state comes from another cluster, or from before a restore (H1).
     #[error("the nodes have a different history from this cache's")]
     Foreign,
+    /// Its server is to hold other stores than its state has (O2).
+    #[error("this server's scope has changed")]
+    Rescoped,
 }

@@ -11,23 +11,40 @@
 use std::collections::VecDeque;
 
 use super::Effect;
+use super::partials::Partials;
 use crate::holding::{GrantorsClock, Held, Requests, Unusable};
 use crate::time::usable;
 use crate::{ClockTrust, Grant, Head, Moment, Reason, WallTime};
 
 /// Which checks may be answered.
 #[derive(Clone, Copy, Debug, Default)]
-struct Cover {
+pub(super) struct Cover {
     /// Those that began before this moment, even if it has passed (K1).
-    until: Moment,
+    pub(super) until: Moment,
     /// Those that began before this round (C10).
-    round: u64,
+    pub(super) round: u64,
+}
+
+impl Cover {
+    pub(super) fn of(Held { lease, sent, round }: Held, trust: ClockTrust) -> Self {
+        // C11: the relay waits for longer than a cache counts that goes by its host's clock.
+        let until = sent + usable(lease.length) - usable(trust.allowance());
+        Self { until, round }
+    }
+
+    /// Returns whether `other` has added anything.
+    pub(super) fn extend(&mut self, other: Self) -> bool {
+        let adds = other.until > self.until || other.round > self.round;
+        *self = Self { until: self.until.max(other.until), round: self.round.max(other.round) };
+        adds
+    }
 }
 
 /// One incarnation's requests and leases, and what it has published of them.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LeaseHolder {
     pub(super) requests: Requests,
+    pub(super) partials: Partials,
     unusable: Unusable,
     cover: Cover,
     clock: GrantorsClock,
@@ -50,6 +67,7 @@ impl LeaseHolder {
     /// Forgets every lease, and those that are on their way.
     pub(super) fn drop_leases(&mut self) {
         self.requests.disown();
+        self.partials = Partials::default();
         self.unusable = Unusable::default();
         self.cover = Cover::default();
     }
@@ -70,14 +88,16 @@ impl LeaseHolder {
         is_behind: bool,
         effects: &mut VecDeque<Effect>,
     ) {
+        if let Some((cover, clock)) = self.partials.count(head, trust)
+            && self.cover.extend(cover)
+        {
+            self.clock.follow(clock);
+        }
         if std::mem::replace(&mut self.overdue, self.clock.time) != self.overdue {
             effects.push_back(Effect::SetOverdue(self.overdue));
         }
-        for Held { lease, sent, round } in self.unusable.take_usable(&head.history) {
-            // C11: the relay waits for longer than a cache counts that goes by its host's clock.
-            let until = sent + usable(lease.length) - usable(trust.allowance());
-            self.cover.until = self.cover.until.max(until);
-            self.cover.round = self.cover.round.max(round);
+        for held in self.unusable.take_usable(&head.history) {
+            self.cover.extend(Cover::of(held, trust));
         }
         let cover = if head.membership.held { Cover::default() } else { self.cover };
         let last = std::mem::replace(&mut self.published, cover);

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertificateId, ClockTrust, Generation, Incarnation, Lease, Mark, Origin, Range, RequestId,
-    SignedRecord,
+    CertificateId, ClockTrust, Generation, HoldTally, Incarnation, Lease, Mark, Origin, Range,
+    RequestId, SignedRecord,
 };
 
 /// From a cache to a relay.
@@ -17,6 +17,8 @@ pub enum ToRelay {
     Request(CacheRequest),
     /// This incarnation's deadline is zero and will stay so (C5).
     Left(Incarnation),
+    /// Comes before the report of its position, and again whenever it has changed (L3).
+    Holds(HoldTally),
 }
 
 /// All that a cache has to say. Each says it all again, so only the newest matters.
@@ -32,7 +34,7 @@ pub struct CacheRequest {
     pub applied: Mark,
     /// What the answer is to bring.
     pub want: Want,
-    /// Present if this relay is its home, and is to feed it. A new number asks for the log after
+    /// Present if this relay is to feed it. A new number asks for the log after
     /// `applied`, whatever has been sent already. There is no other way to subscribe (C1).
     pub follow: Option<u32>,
     /// How it is.
@@ -76,8 +78,12 @@ pub struct Health {
     pub uses_nodes: bool,
     /// Whether this is the one relay that is to [count](crate::Headcount) it.
     pub is_registered: bool,
+    /// Whether it follows this relay only besides its home.
+    pub is_spare: bool,
     /// The clock that its checks go by.
     pub clock: ClockTrust,
+    /// Whether it has holds, or is about to (L1).
+    pub has_holds: bool,
 }
 
 /// From a relay to a cache.
@@ -95,6 +101,8 @@ pub enum FromRelay {
     Records(Vec<SignedRecord>),
     /// The revoked certificates, which a stolen relay would keep from the caches that it feeds.
     Revoked(Vec<CertificateId>),
+    /// The server's scope has changed since the cache's position, so it must load afresh (O2).
+    Rescoped,
 }
 
 /// A relay's answer to a [`CacheRequest`].
@@ -106,8 +114,14 @@ pub struct Grant {
     pub id: RequestId,
     /// Its length need not be what was asked for, and may include the time `held` (T7).
     pub lease: Option<Lease>,
+    /// Whether the nodes that back the lease know that the cache has holds (L1).
+    pub covers_holds: bool,
+    /// In place of `lease`, one that only the relay's own node backs. It is of no use by itself (T12).
+    pub partial: Option<Lease>,
     /// Whether the relay would make a good home.
     pub readiness: Readiness,
+    /// How many servers it has lately heard.
+    pub servers: u32,
     /// The relay's history, unless it is [starting](Readiness::Starting).
     pub origin: Origin,
     /// How much of that it has.
@@ -131,6 +145,8 @@ pub enum Readiness {
     Reluctant,
     /// It hears a majority, and lacks some of the log that their leases demand.
     CatchingUp,
+    /// It hears no majority, but its own node grants it leases, and so it grants partial ones (T12).
+    Alone,
     /// It hears no majority that grants leases.
     CutOff,
     /// It follows no history, or is leaving.
@@ -142,6 +158,11 @@ impl Readiness {
     /// Whether it can be expected to grant leases.
     pub fn grants(self) -> bool {
         self <= Self::Reluctant
+    }
+
+    /// The same, if partial leases will do.
+    pub(crate) fn grants_anything(self) -> bool {
+        self.grants() || self == Self::Alone
     }
 
     /// Whether every cache should hear at once of a change to `other`. Those whose home it is hear of

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CacheView, Generation, Incarnation, Lease, Mark, Origin, Position, RequestId, SignedRecord,
-    Version,
+    CacheView, Generation, Incarnation, Lease, Mark, Origin, Position, RelayHolds, RequestId,
+    SignedRecord, Version,
 };
 
 /// From a relay to a node.
@@ -23,6 +23,8 @@ pub enum ToNode {
     Summary(Summary),
     /// Answers the [`FromNode::Survey`] of this number.
     Survey(u64, Vec<CacheView>),
+    /// Comes before the requests and reports that rest on it (L4).
+    Holds(RelayHolds),
 }
 
 /// A relay's word that no lease of its own lets a cache answer from before `applied` (T3).
@@ -37,6 +39,8 @@ pub struct Report {
     pub applied: Mark,
     /// The tally of its caches at that position.
     pub census: Headcount,
+    /// How far half of its servers have got. No answer depends on it.
+    pub half_have: Position,
 }
 
 /// A relay's part of a [`Census`](crate::Census).
@@ -117,6 +121,8 @@ pub struct Fleet {
     pub caches: u32,
     /// The lease that the median server asks for.
     pub usual_lease: Duration,
+    /// Their rounds begin whenever the wall clock shows a multiple of this.
+    pub beat: Duration,
 }
 
 /// A relay's caches in a few numbers, however many they are.
@@ -134,6 +140,8 @@ pub struct Summary {
     pub usual_lease: Duration,
     /// The time in which each of its caches has one turn.
     pub round: Duration,
+    /// The [beat](Fleet::beat) that would suit it.
+    pub needed_beat: Duration,
     /// To a majority of the nodes.
     pub round_trip: Duration,
     /// Whether it grants by its own clock, or asks the nodes each time (T9).

@@ -52,6 +52,11 @@ impl Collector {
         self.in_force
     }
 
+    /// How far `node` says that it has vouched, which may be beyond this node's log.
+    pub fn claimed_by(&self, node: &NodeName) -> Position {
+        self.vouches.get(node).map_or(Position::ZERO, |heard| heard.vouch.position())
+    }
+
     /// How far `node` has vouched, as of the last call to [`Self::in_force`].
     pub fn vouched_by(&self, node: &NodeName) -> Position {
         self.vouches.get(node).map_or(Position::ZERO, |heard| heard.matched)

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use crate::book::{Book, Row};
 use crate::policy::tuning::{LATELY, RELAY_PROBES_EVERY, REMEMBER_SILENT};
-use crate::policy::weighted_median;
+use crate::policy::{beat, weighted_median};
 use crate::timeline::Timeline;
 use crate::{
-    Census, Fleet, Headcount, Incarnation, Moment, Position, RelayId, RelayView, Seen, SiteName,
-    Standing, Summary,
+    Census, Fleet, Headcount, Incarnation, LogPrefix, Moment, Position, RelayId, RelayView, Seen,
+    SiteName, Standing, Summary,
 };
 
 /// A relay that has missed a probe is taken to have lost its caches to its neighbours.
@@ -33,6 +33,7 @@ pub(super) struct Relay {
     pub(super) wants_lease: bool,
     pub(super) lease: Duration,
     pub(super) census: Headcount,
+    pub(super) half_have: Position,
     pub(super) summary: Option<Summary>,
 }
 
@@ -100,18 +101,40 @@ impl Relays {
         present.filter_map(|row| Some((row, row.about.summary?)))
     }
 
-    /// P1: how far each relay's servers have got.
-    pub(super) fn votes(&self, now: Moment) -> Vec<(Reverse<Position>, u32)> {
+    /// How much of `history` a relay has reported.
+    pub(super) fn reported_by(
+        &mut self,
+        relay: &(RelayId, Incarnation),
+        history: &LogPrefix,
+    ) -> Position {
+        let Some(number) = self.find(relay) else { return Position::ZERO };
+        self[number].account.match_report(history);
+        self[number].account.applied()
+    }
+
+    /// P1: how far each relay's servers have got, in a log that has this `end`. Its report alone would
+    /// not do, since one lease holds that back.
+    pub(super) fn votes(&self, now: Moment, end: Position) -> Vec<(Reverse<Position>, u32)> {
         let vote = |(row, summary): (&RelayRow, Summary)| {
-            (Reverse(row.account.applied()), summary.servers)
+            (Reverse(row.account.applied().max(row.about.half_have.min(end))), summary.servers)
         };
         self.summaries(now).map(vote).collect()
+    }
+
+    /// Unlike a relay's report, this waits for no minority of its servers.
+    pub(super) fn half_have(&self, now: Moment) -> Position {
+        let vote = |(row, it): (&RelayRow, Summary)| (Reverse(row.about.half_have), it.servers);
+        let mut votes = Vec::from_iter(self.summaries(now).map(vote));
+        weighted_median(&mut votes).unwrap_or_default().0
     }
 
     pub(super) fn fleet(&self, now: Moment) -> Fleet {
         let mut asked =
             Vec::from_iter(self.summaries(now).map(|(_, it)| (it.usual_lease, it.servers)));
+        let mut beats =
+            Vec::from_iter(self.summaries(now).map(|(_, it)| (it.needed_beat, it.servers)));
         Fleet {
+            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default()),
             caches: self.summaries(now).fold(0, |sum, (_, it)| sum.saturating_add(it.caches)),
             usual_lease: weighted_median(&mut asked).unwrap_or_default(),
         }

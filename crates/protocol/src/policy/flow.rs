@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::beat::Beat;
 use super::pacer::{LONGEST_ROUND, Pacer};
 use crate::{Moment, Position};
 
@@ -23,6 +24,8 @@ pub(crate) enum Sending {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Flow {
     sent_at: Moment,
+    /// The place in the timetable of its last turn with ranges.
+    pub(crate) fed_at: Moment,
     /// The end of the oldest ranges that are unreported, and when and how they were sent.
     timing: Option<(Position, Moment, Sending)>,
     /// The quickest report, which is taken to be the network's part of every report.
@@ -32,12 +35,12 @@ pub(crate) struct Flow {
 }
 
 impl Flow {
-    /// When more ranges may go. Even a cache that seems stuck is sent some now and then, since the last
-    /// may have been lost.
-    pub(crate) fn free_at(&self, now: Moment, round: Duration) -> Moment {
+    /// When more ranges may go, which is once in a beat. Even a cache that seems stuck is sent some now
+    /// and then, since the last may have been lost.
+    pub(crate) fn free_at(&self, now: Moment, round: Duration, beat: Beat) -> Moment {
         let expected = self.quickest.unwrap_or(self.distance) + round / 2;
         let is_overdue = self.timing.is_some_and(|(_, sent, _)| now.since(sent) > expected);
-        if is_overdue { self.sent_at + LONGEST_ROUND } else { now }
+        if is_overdue { self.sent_at + LONGEST_ROUND } else { beat.next(self.fed_at) }
     }
 
     /// The ranges up to `upto` are going out.
@@ -58,6 +61,26 @@ impl Flow {
             Sending::Paced => pacer.observe(now, took - quickest),
             Sending::Free => pacer.observe(now, Duration::ZERO),
             Sending::Bulk => {}
+        }
+    }
+}
+
+/// Times a link's oldest turn that is unanswered. It outlasts the subscription, since the caches
+/// that wait longest are those that move away.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stopwatch(Option<(Moment, Position)>);
+
+impl Stopwatch {
+    /// A turn is going out that brings the cache to `upto`, and would be answered at `expected` if
+    /// nothing queued. Even turns without ranges can fill a fleet's machines.
+    pub(crate) fn start(&mut self, expected: Moment, upto: Position) {
+        self.0.get_or_insert((expected, upto));
+    }
+
+    /// A request that reports less as `applied` has crossed the turn, and is no answer to it.
+    pub(crate) fn report(&mut self, now: Moment, pacer: &mut Pacer, applied: Position) {
+        if let Some((expected, _)) = self.0.take_if(|(_, upto)| *upto <= applied) {
+            pacer.note_delay(now, now.since(expected));
         }
     }
 }

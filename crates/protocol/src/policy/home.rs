@@ -2,34 +2,46 @@
 //!
 //! The home sends the cache its ranges and its leases, and the cache answers each turn with one request.
 //! It keeps a link to every other relay, and asks each once a second how it is. If the home's next grant
-//! is overdue and the lease is nearly over, the cache moves to the best of those, which answers at once.
-//! It returns to its first choice some seconds after that answers again.
+//! is overdue, the cache moves to the best of those, which answers at once. It returns to its first choice
+//! some seconds after that answers again. A move gives nothing up, since the old home stays a
+//! [spare](spares) until the new one has served.
+
+mod refuge;
+mod spares;
 
 use std::time::Duration;
 
-use super::contact::Contact;
+use super::contact::{ASK_EVERY, Contact};
 use super::length::{Lateness, asked_by_cache, least_for_cache};
 use super::rank;
-use crate::{Backoff, Grant, Incarnation, LeaseLength, Moment, Position, Readiness, RelayId, Want};
+use crate::cache::{Motive, Move};
+use crate::{
+    Backoff, GRACE_PERIOD, Grant, Incarnation, LeaseLength, Moment, Position, Readiness, RelayId,
+    Want,
+};
 
 /// A grant may be this late before the cache thinks of moving.
 const JITTER: Duration = Duration::from_millis(2);
 
-/// It moves when this much of its lease is left besides a round trip, or an eighth if that is more.
+/// It moves at the latest when this much of its lease is left besides a round trip, or an eighth if that is more.
 const LAST_MOMENT: Duration = Duration::from_millis(3);
 
 /// How long a relay has for an answer that cannot wait. In an overloaded fleet, moves only add work.
 const PATIENCE: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
 
+/// A home that answers within the grace period of being given up on was only busy. For this long after
+/// such a false alarm, a grant may be so many of the home's cycles late, or times the latest queueing.
+const FALSE_ALARM_LASTS: Duration = Duration::from_secs(10);
+const CYCLES_WHEN_BUSY: u32 = 6;
+
 /// How long a home may send nothing of the log that it has. Each move starts a long range again.
 const FEED_PATIENCE: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 
+/// It has only one part in this many of that, once the lease is running out for lack of that log.
+const STARVING_ONE_IN: u32 = 5;
+
 /// While bytes come this often, the grants are taken to be stuck behind them.
 const FLOWING: Duration = Duration::from_millis(250);
-
-/// A cache that has no lease, or is further away than this, asks this often without waiting for a grant.
-/// So a check waits for little more than one round trip, and a silent home is soon noticed.
-pub(super) const ASK_EVERY: Duration = Duration::from_millis(50);
 
 /// A cache that needs another registrar takes its home, once it has been there for this long.
 const REGISTERS_AFTER: Duration = Duration::from_secs(1);
@@ -42,10 +54,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 /// A relay is far if its round trip is more than twice the nearest's, by this much.
 const NEARBY: Duration = Duration::from_millis(5);
-
-/// The nodes are dialed once a site has had no standby for this long, and kept for longer.
-const DIAL_NODES_AFTER: Duration = Duration::from_millis(250);
-const KEEP_NODES_FOR: Duration = Duration::from_secs(5);
 
 /// After a long outage, the site's relays have this long to reach the nodes before its caches turn to
 /// those. Each would fetch the whole backlog over the site's line.
@@ -68,28 +76,28 @@ pub(crate) enum Call {
     Ask {
         relay: RelayId,
         want: Want,
-        /// The number of the subscription, if the relay is the home.
+        /// The number of the subscription, if the relay is the home or a spare.
         follow: Option<u32>,
         is_registered: bool,
+        is_spare: bool,
     },
+    Moved(Move),
     Redial(RelayId),
 }
 
-/// The conversation with the present home.
+/// What the cache expects of its present home.
 #[derive(Clone, Debug)]
 struct Stay {
     contact: usize,
     since: Moment,
-    /// The request that the home is owed, and whether it cannot wait.
-    owed: Option<bool>,
+    /// The floor of its first lease that was whole and not empty, unless it has ceased to grant since.
+    first_floor: Option<Position>,
     grant_due: Moment,
-    /// When it last sent some of the log, or had no more of it.
+    /// When it last sent some of the log, or had no more of it, or the cache got to `applied`.
     fed_at: Moment,
+    applied: Position,
     /// Until then a transfer excuses late grants.
     flowing_until: Moment,
-    followed_at: Moment,
-    was_empty: bool,
-    asked_round: u64,
     /// The oldest round that it was asked to confirm and has not, and since when it has sent no lease.
     confirming: Option<(u64, Moment)>,
 }
@@ -104,13 +112,18 @@ pub(crate) struct Homes {
     stay: Option<Stay>,
     /// The contact that [counts](crate::Headcount) the cache.
     registrar: Option<usize>,
-    subscription: u32,
+    /// The last home that served the cache, and why and when it was left, until another has.
+    left: Option<(RelayId, Motive, Moment)>,
+    /// The home before this one, which may never have served.
+    last_tried: Option<RelayId>,
     lateness: Lateness,
     /// The length of the last lease that was not empty.
     lease: Duration,
     /// Moves since the last lease, and since the last range.
     moves: u32,
     stalls: u32,
+    /// Until then a late grant is put down to overload.
+    busy_until: Moment,
     review_at: Moment,
     /// When the site last had a home and a standby, and when it last had not.
     site_well_at: Moment,
@@ -132,11 +145,13 @@ impl Homes {
             contacts: Vec::new(),
             stay: None,
             registrar: None,
-            subscription: 0,
+            left: None,
+            last_tried: None,
             lateness: Lateness::default(),
             lease: Duration::ZERO,
             moves: 0,
             stalls: 0,
+            busy_until: Moment::ZERO,
             review_at: now,
             site_well_at: now,
             site_ill_at: None,
@@ -170,8 +185,10 @@ impl Homes {
 
     /// Whether the home has said that the cache, or the home itself, is behind.
     pub(crate) fn is_behind(&self) -> bool {
-        self.stay.as_ref().is_some_and(|stay| stay.was_empty)
-            || self.home().is_some_and(|home| home.readiness == Readiness::CatchingUp)
+        self.home().is_some_and(|home| {
+            home.talk.as_ref().is_some_and(|talk| talk.was_empty)
+                || home.readiness == Readiness::CatchingUp
+        })
     }
 
     /// Whether a round that began now could be put to the home at once.
@@ -181,10 +198,12 @@ impl Homes {
         stay.confirming.is_none() || now >= home.asked_at + spacing
     }
 
-    pub(crate) fn set_connected(&mut self, relay: RelayId, is_connected: bool) {
+    pub(crate) fn set_connected(&mut self, now: Moment, relay: RelayId, is_connected: bool) {
         let index = self.index_of(relay);
         self.contacts[index].set_connected(is_connected);
-        self.stay.take_if(|stay| stay.contact == index);
+        if self.stay.as_ref().is_some_and(|stay| stay.contact == index) {
+            self.end_stay(now, Motive::Closed);
+        }
         self.registrar.take_if(|registrar| *registrar == index);
         self.review_at = Moment::ZERO;
         self.next_tick = Moment::ZERO;
@@ -198,22 +217,32 @@ impl Homes {
             self.review_at = Moment::ZERO;
         }
         contact.hear(now, sent, grant);
-        let Some(lease) = grant.lease else { return };
-        contact.owed_until = contact.owed_until.max(now + lease.length);
+        if contact.given_up_at.take().is_some_and(|at| now < at + GRACE_PERIOD) {
+            self.busy_until = now + FALSE_ALARM_LASTS;
+        }
+        let Some(lease) = grant.lease.or(grant.partial) else { return };
+        // The cache's clock may run a tenth faster than the one by which the relay waits.
+        contact.owed_until = contact.owed_until.max(now + lease.length + lease.length / 4);
         // Only the answer to a request for a lease announces the next turn.
         let is_renewal = !grant.next_turn.is_zero();
         if is_renewal && let Some(late_by) = contact.renewed(now, sent, grant) {
             self.lateness.observe(now, late_by, contact.distance.get());
         }
+        let Some(talk) = &mut contact.talk else { return };
+        let length = lease.length.saturating_sub(grant.held);
+        if is_renewal {
+            talk.was_empty = length.is_zero();
+            talk.owed.get_or_insert(false);
+        }
         let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) else { return };
         self.moves = 0;
-        let is_asked_since = stay.asked_round > grant.id.round.number;
+        let is_asked_since = talk.asked_round > grant.id.round.number;
         stay.confirming = stay.confirming.filter(|_| is_asked_since).map(|(round, _)| (round, now));
         if is_renewal {
-            let length = lease.length.saturating_sub(grant.held);
-            stay.was_empty = length.is_zero();
-            self.lease = if stay.was_empty { self.lease } else { length };
-            stay.owed.get_or_insert(false);
+            if !length.is_zero() {
+                self.lease = length;
+                stay.first_floor = grant.lease.and(stay.first_floor.or(Some(lease.floor.position)));
+            }
             let next_request = contact.distance.get().min(ASK_EVERY);
             stay.grant_due = now + contact.next_turn * 9 / 8 + next_request + JITTER;
         }
@@ -238,13 +267,18 @@ impl Homes {
 
     /// A range from `relay` does not continue the log, so one was lost.
     pub(crate) fn note_gap(&mut self, now: Moment, relay: RelayId) {
-        let Some(home) = self.home().filter(|home| home.id == relay) else { return };
-        let in_flight = 2 * home.distance.get() + PATIENCE.delay(0);
-        if let Some(stay) = self.stay.as_mut().filter(|stay| now >= stay.followed_at + in_flight) {
-            self.subscription += 1;
-            stay.followed_at = now;
-            stay.owed = Some(true);
+        let index = self.index_of(relay);
+        let contact = &mut self.contacts[index];
+        let in_flight = 2 * contact.distance.get() + PATIENCE.delay(0);
+        if contact.talk.as_ref().is_some_and(|talk| now >= talk.followed_at + in_flight) {
+            contact.follow(now);
         }
+    }
+
+    /// The home is to be asked for a lease that cannot wait.
+    pub(crate) fn hurry(&mut self) {
+        let talk = self.stay.as_ref().and_then(|stay| self.contacts[stay.contact].talk.as_mut());
+        talk.into_iter().for_each(|talk| talk.owed = Some(true));
     }
 
     /// Workers can see more of the log.
@@ -253,9 +287,9 @@ impl Homes {
         for contact in &mut self.contacts {
             contact.lacks_log = false;
             contact.compacted_until = Moment::ZERO;
-        }
-        if let Some(stay) = &mut self.stay {
-            stay.owed = Some(stay.was_empty || stay.owed == Some(true));
+            if let Some(talk) = &mut contact.talk {
+                talk.owed = Some(talk.was_empty || talk.owed == Some(true));
+            }
         }
     }
 
@@ -276,89 +310,98 @@ impl Homes {
         for index in 0..self.contacts.len() {
             if self.contacts[index].redial_at().is_some_and(|at| at <= now) {
                 call(Call::Redial(self.contacts[index].id));
-                self.set_connected(self.contacts[index].id, false);
+                self.set_connected(now, self.contacts[index].id, false);
             }
         }
         self.reconsider(now, cache);
         self.register(now);
-        self.ask_home(now, cache, &mut call);
-        let home = self.stay.as_ref().map(|stay| stay.contact);
-        for (index, contact) in self.contacts.iter_mut().enumerate() {
-            let is_owed = now < contact.owed_until && contact.reported < cache.applied;
-            let want = match contact.probe_at() {
-                Some(at) if at <= now => Want::News,
-                Some(_) if is_owed => Want::Nothing,
-                _ => continue,
-            };
-            contact.ask(now, want, cache.applied);
-            let follow = (home == Some(index)).then_some(self.subscription);
-            let is_registered = self.registrar == Some(index);
-            call(Call::Ask { relay: contact.id, want, follow, is_registered });
+        self.finish_move(now, cache, &mut call);
+        for index in 0..self.contacts.len() {
+            self.ask(now, index, cache, &mut call);
         }
-        let timers = self.contacts.iter().flat_map(|it| [it.probe_at(), it.redial_at()]);
-        let own = [self.give_up_at(cache), self.stall_at(cache), self.ask_again_at(cache)];
+        let of = |it: &Contact| [it.probe_at(), it.redial_at(), it.ask_again_at(cache.deadline)];
+        let timers = self.contacts.iter().flat_map(of);
+        let own = [
+            self.give_up_at(now, cache),
+            self.stall_at(cache),
+            self.left.and(Some(self.review_at)),
+        ];
         let timers = timers.chain(own).flatten().filter(|&at| at > now);
-        self.next_tick = timers.fold(self.review_at.max(now + REVIEW_EVERY), Moment::min);
+        // A review can wait for the next turn, and so costs a crowded machine no wake-up.
+        let review_in = self.home().map_or(REVIEW_EVERY, |it| REVIEW_EVERY.max(4 * it.cycle));
+        self.next_tick = timers.fold(self.review_at.max(now + review_in), Moment::min);
     }
 
     fn reconsider(&mut self, now: Moment, cache: Situation) {
         if let Some(stay) = &mut self.stay
-            && self.contacts[stay.contact].latest <= cache.received
+            && (std::mem::replace(&mut stay.applied, cache.applied) < cache.applied
+                || self.contacts[stay.contact].latest <= cache.received)
         {
             stay.fed_at = now;
         }
-        let is_overdue = self.give_up_at(cache).is_some_and(|at| at <= now);
+        let is_overdue = self.give_up_at(now, cache).is_some_and(|at| at <= now);
         let has_stalled = self.stall_at(cache).is_some_and(|at| at <= now);
-        if let Some(stay) = self.stay.as_ref().filter(|_| is_overdue || has_stalled) {
-            self.contacts[stay.contact].shun(now);
-            self.contacts[stay.contact].lacks_log |= has_stalled;
+        if let Some(&Stay { contact, .. }) =
+            self.stay.as_ref().filter(|_| is_overdue || has_stalled)
+        {
+            self.contacts[contact].shun(now);
+            self.contacts[contact].given_up_at = None;
+            if is_overdue {
+                self.contacts[contact].give_up(now, now < self.busy_until);
+                self.ask_if_it_lives(contact);
+            }
+            self.contacts[contact].lacks_log |= has_stalled;
             self.moves += u32::from(is_overdue);
             self.stalls += u32::from(has_stalled);
         } else if now < self.review_at {
             return;
         }
-        self.review_at = now + REVIEW_EVERY;
-        self.review_site(now);
+        let silences = self.contacts.iter().filter_map(Contact::silent_at).filter(|&at| at > now);
+        self.review_at = silences.fold(now + REVIEW_EVERY, Moment::min);
+        self.review_site(now, cache);
         let home = self.stay.as_ref().map(|stay| stay.contact);
-        let best = self.best(now, cache, is_overdue || has_stalled);
+        let best = self.best(now, cache, is_overdue || has_stalled, |_| true);
         // Each move gives up the answer that is on its way, which may take the relay a whole cycle.
         let is_busy = self.stay.as_ref().zip(self.home()).is_some_and(|(stay, home)| {
             let is_at_work = now < stay.flowing_until.max(stay.since + 2 * home.cycle);
             is_at_work && home.is_well(now) && now >= home.compacted_until
         });
         if is_overdue || has_stalled || best != home && !is_busy {
-            self.move_to(now, best, has_stalled || best != home);
+            let motive = match self.home() {
+                _ if has_stalled => Motive::Starved,
+                Some(home) if is_overdue || home.is_silent(now) => Motive::Overdue,
+                Some(home) if home.readiness != Readiness::Ready => Motive::Unready,
+                _ => Motive::Preference,
+            };
+            self.move_to(now, best, motive);
         }
+        self.review_spares(now, cache);
     }
 
     /// A write that meets a change of registrar may count the cache twice, so it keeps its first for as
     /// long as that is well, and has a link that is meant to last. Both relays are told at once.
     fn register(&mut self, now: Moment) {
-        let is_elsewhere = |stay: &&mut Stay| Some(stay.contact) != self.registrar;
-        let Some(stay) = self.stay.as_mut().filter(is_elsewhere) else { return };
+        let is_elsewhere = |stay: &&Stay| Some(stay.contact) != self.registrar;
+        let Some(stay) = self.stay.as_ref().filter(is_elsewhere) else { return };
         let is_in_site = !self.contacts[stay.contact].is_node();
         let is_unfit = |it: &Contact| !it.is_well(now) || it.is_node() && is_in_site;
         let is_settled = now >= stay.since + REGISTERS_AFTER;
         if self.registrar.is_none_or(|old| is_settled && is_unfit(&self.contacts[old])) {
             self.registrar.replace(stay.contact).inspect(|&old| self.contacts[old].probe_now());
-            stay.owed.get_or_insert(false);
+            if let Some(talk) = &mut self.contacts[stay.contact].talk {
+                talk.owed.get_or_insert(false);
+            }
         }
-    }
-
-    fn review_site(&mut self, now: Moment) {
-        let well = self.contacts.iter().filter(|it| !it.is_node() && it.is_well(now)).count();
-        if well >= 2 {
-            self.site_well_at = now;
-        } else if now >= self.site_well_at + DIAL_NODES_AFTER || well == 0 && !self.lease.is_zero()
-        {
-            self.site_ill_at = Some(now);
-        }
-        let is_away = self.home().is_some_and(Contact::is_node);
-        self.site_ill_at.take_if(|at| now >= *at + KEEP_NODES_FOR && !is_away);
     }
 
     /// A home that works is kept, unless a better one has been well for a while.
-    fn best(&self, now: Moment, cache: Situation, has_failed: bool) -> Option<usize> {
+    fn best(
+        &self,
+        now: Moment,
+        cache: Situation,
+        has_failed: bool,
+        is_free: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let site = || self.contacts.iter().filter(|it| !it.is_node() && it.is_connected);
         let is_long_outage = now >= cache.deadline + RELAYS_FIRST_FOR && site().next().is_some();
         let is_site_coming = site().any(|it| {
@@ -381,84 +424,119 @@ impl Homes {
             let is_elsewhere = self.has_site && it.is_node();
             (fitness, has_failed, is_elsewhere, is_far, shunned_until, it.readiness, it.rank)
         };
-        let eligible = self.contacts.iter().enumerate().filter(|(_, it)| is_eligible(it));
+        let eligible = self
+            .contacts
+            .iter()
+            .enumerate()
+            .filter(|&(index, it)| is_free(index) && is_eligible(it));
         eligible.min_by_key(order).map(|(index, _)| index)
     }
 
-    fn move_to(&mut self, now: Moment, index: Option<usize>, follows_anew: bool) {
-        if let Some(left) = self.stay.take().filter(|stay| Some(stay.contact) != index) {
-            let contact = &mut self.contacts[left.contact];
-            // It may have granted leases that are yet to arrive, and is to stop feeding.
-            contact.owed_until = contact.owed_until.max(now + 2 * self.lease + FLOWING);
-            contact.probe_now();
+    fn end_stay(&mut self, now: Moment, motive: Motive) {
+        if let Some(stay) = self.stay.take().filter(|_| !self.lease.is_zero()) {
+            let relay = self.contacts[stay.contact].id;
+            self.last_tried = Some(relay);
+            self.left.get_or_insert((relay, motive, now));
         }
+    }
+
+    fn move_to(&mut self, now: Moment, index: Option<usize>, motive: Motive) {
+        self.end_stay(now, motive);
         let Some(index) = index else { return };
-        self.subscription += u32::from(follows_anew);
         let contact = &mut self.contacts[index];
-        if follows_anew {
-            contact.adopt();
+        match &mut contact.talk {
+            Some(talk) if !contact.lacks_log => {
+                talk.owed = Some(true);
+                talk.asked_round = 0;
+            }
+            _ => contact.follow(now),
         }
         self.stay = Some(Stay {
             contact: index,
             since: now,
-            owed: Some(true),
+            first_floor: None,
             grant_due: now + patience(contact, self.moves),
             fed_at: now,
+            applied: Position::ZERO,
             flowing_until: Moment::ZERO,
-            followed_at: now,
-            was_empty: false,
-            asked_round: 0,
             confirming: None,
         });
     }
 
-    fn ask_home(&mut self, now: Moment, cache: Situation, call: &mut impl FnMut(Call)) {
-        let asks_again = self.ask_again_at(cache).is_some_and(|at| at <= now);
-        let Some(stay) = &mut self.stay else { return };
-        let home = &mut self.contacts[stay.contact];
-        let unasked = cache.awaited.filter(|&round| round > stay.asked_round);
-        if let Some(round) = unasked {
-            stay.asked_round = round;
-            stay.confirming.get_or_insert((round, now));
-        }
-        let want = match stay.owed.take().or(asks_again.then_some(false)) {
-            Some(at_once) => {
-                let distance = home.distance.get();
-                let adaptive = || asked_by_cache(distance, self.lateness.get(now));
-                let length = self.fixed.map_or_else(adaptive, LeaseLength::get);
-                let least = least_for_cache(distance);
-                Want::Lease { length, least, at_once: at_once || unasked.is_some() }
-            }
-            None if unasked.is_some() => Want::Confirmation,
-            None => return,
+    /// Sends one relay whatever it is owed, in one message.
+    fn ask(&mut self, now: Moment, index: usize, cache: Situation, call: &mut impl FnMut(Call)) {
+        let wanted = self.want_of(now, index, cache);
+        let contact = &mut self.contacts[index];
+        let is_owed = now < contact.owed_until && contact.reported < cache.applied;
+        let want = match (wanted, contact.probe_at()) {
+            (Some(want), _) => want,
+            (None, Some(at)) if at <= now => Want::News,
+            (None, Some(_)) if is_owed => Want::Nothing,
+            _ => return,
         };
-        home.ask(now, want, cache.applied);
-        let is_registered = self.registrar == Some(stay.contact);
-        call(Call::Ask { relay: home.id, want, follow: Some(self.subscription), is_registered });
+        contact.ask(now, want, cache.applied);
+        let follow = contact.subscription();
+        let is_registered = self.registrar == Some(index);
+        let is_spare = follow.is_some() && self.is_spare(index);
+        let contact = &self.contacts[index];
+        call(Call::Ask { relay: contact.id, want, follow, is_registered, is_spare });
+        // H4: a relay that cannot grant may leave any other request unanswered.
+        if contact.probe_at().is_some_and(|at| at <= now) {
+            self.ask(now, index, cache, call);
+        }
     }
 
-    /// When the home has failed to renew the lease in time, or to confirm a round.
-    fn give_up_at(&self, cache: Situation) -> Option<Moment> {
+    /// What the home, or a spare, is to be asked for now.
+    fn want_of(&mut self, now: Moment, index: usize, cache: Situation) -> Option<Want> {
+        let contact = &mut self.contacts[index];
+        let asks_again = contact.ask_again_at(cache.deadline).is_some_and(|at| at <= now);
+        let talk = contact.talk.as_mut()?;
+        let unasked = cache.awaited.filter(|&round| round > talk.asked_round);
+        if let Some(round) = unasked {
+            talk.asked_round = round;
+            if let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) {
+                stay.confirming.get_or_insert((round, now));
+            }
+        }
+        let Some(at_once) = talk.owed.take().or(asks_again.then_some(false)) else {
+            return unasked.map(|_| Want::Confirmation);
+        };
+        let distance = contact.distance.get();
+        let adaptive = || asked_by_cache(distance, self.lateness.get(now));
+        let length = self.fixed.map_or_else(adaptive, LeaseLength::get);
+        let least = least_for_cache(distance);
+        Some(Want::Lease { length, least, at_once: at_once || unasked.is_some() })
+    }
+
+    /// When the home has failed to renew the lease in time, or to confirm a round. A long lease is no
+    /// reason to wait long: the rest of it is needed if the next relay, or the cache itself, is held up.
+    fn give_up_at(&self, now: Moment, cache: Situation) -> Option<Moment> {
         let (stay, home) =
             self.stay.as_ref().zip(self.home().filter(|it| it.readiness.grants()))?;
         let last_moment = cache.deadline - (self.lease / 8).max(LAST_MOMENT) - home.distance.get();
+        let usual = (patience(home, 0) + self.lateness.get(now)).max(self.lease / 8);
+        let unrenewed = last_moment.clamp(stay.grant_due, stay.grant_due + usual);
         let confirming = stay.confirming.filter(|_| cache.awaited.is_some());
         let unconfirmed = confirming.map(|(_, since)| since + patience(home, self.moves));
-        let at = unconfirmed.into_iter().fold(stay.grant_due.max(last_moment), Moment::min);
-        Some(at.max(stay.flowing_until))
+        let failed_at = unconfirmed.into_iter().fold(unrenewed, Moment::min);
+        // The next relay must still have time to answer before a check is refused.
+        let latest = cache.deadline + GRACE_PERIOD / 2 - home.cycle - home.distance.get();
+        let cycle = || self.contacts.iter().map(|it| it.queued).fold(home.cycle, Duration::max);
+        let excused = (now < self.busy_until)
+            .then(|| latest.min(stay.grant_due + CYCLES_WHEN_BUSY * cycle()));
+        Some(excused.into_iter().fold(failed_at, Moment::max).max(stay.flowing_until))
     }
 
     /// When the home has kept the log to itself for too long.
     fn stall_at(&self, cache: Situation) -> Option<Moment> {
         let (stay, home) = self.stay.as_ref().zip(self.home())?;
         let is_starved = home.latest > cache.received && cache.received == cache.applied;
-        is_starved.then(|| stay.fed_at + FEED_PATIENCE.delay(self.stalls) + 2 * home.distance.get())
-    }
-
-    fn ask_again_at(&self, cache: Situation) -> Option<Moment> {
-        let home = self.home().filter(|home| home.readiness.grants())?;
-        let again = home.asked_at + ASK_EVERY;
-        Some(if home.distance.get() > ASK_EVERY { again } else { again.max(cache.deadline) })
+        is_starved.then(|| {
+            let since = stay.fed_at + 2 * home.distance.get();
+            let patience = FEED_PATIENCE.delay(self.stalls);
+            let soonest = since + (patience / STARVING_ONE_IN + 2 * home.cycle).min(patience);
+            (cache.deadline - self.lease / 2).clamp(soonest, since + patience)
+        })
     }
 
     fn index_of(&mut self, relay: RelayId) -> usize {

@@ -29,8 +29,18 @@ const DISTANCE_SPELL: Duration = Duration::from_secs(2);
 /// The same for the longest lease. Every cache renews at least once in such a spell.
 const LONGEST_SPELL: Duration = Duration::from_millis(500);
 
+/// A relay tells the nodes of a move well within this.
+const USUAL_SPELL: Duration = Duration::from_millis(150);
+
 /// What a relay's lease leaves for a stall on its way to the nodes, until it has seen a longer one.
 const RELAY_SLACK: Duration = Duration::from_millis(40);
+
+/// A longer round means that machines are crowded, and that any of them may stall for several rounds.
+const CROWDED_ROUND: Duration = Duration::from_millis(20);
+
+/// A lease has so many times the crowded part of a round added, up to a limit.
+const ROUNDS_OF_A_STALL: u32 = 3;
+const MOST_FOR_A_STALL: Duration = Duration::from_millis(300);
 
 /// The lowest or the highest of the values in the last one or two spells that had any.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,6 +84,18 @@ impl Longest {
         } else {
             Duration::ZERO
         }
+    }
+}
+
+/// What the fleet's median server asks for, once it has done so for a while. A server that moves is
+/// counted at two relays for a moment, which in a small fleet makes it the median.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usual(Recent);
+
+impl Usual {
+    pub(crate) fn settle(&mut self, now: Moment, median: Duration) -> Duration {
+        self.0.note(now, USUAL_SPELL, median, Duration::min);
+        self.0.get(Duration::min)
     }
 }
 
@@ -128,13 +150,14 @@ pub(crate) fn asked_by_cache(distance: Duration, lateness: Duration) -> Duration
 }
 
 /// What a relay that trusts its clock asks for, so as to grant the `longest` that its caches do until
-/// its next renewal has come. The second round trip is for a packet that is lost.
+/// its next renewal has come. The second round trip is for a packet that is lost. A long one covers a
+/// stall too, since writes wait out all of a dead relay's lease.
 pub(crate) fn asked_by_relay(
     longest: Duration,
     distance: Duration,
     lateness: Duration,
 ) -> Duration {
-    let slack = (RELAY_SLACK + distance).max(2 * lateness);
+    let slack = (RELAY_SLACK + distance.min(RELAY_SLACK)).max(distance).max(2 * lateness);
     with_usable(longest + RELAY_RENEWS_EVERY + distance + slack).min(MAX_LEASE)
 }
 
@@ -147,6 +170,8 @@ pub(crate) struct Limits {
     pub(crate) usual: Duration,
     /// The least time from one of a cache's grants to the next.
     pub(crate) cycle: Duration,
+    /// The time in which each cache has a turn. Unlike the cycle, it owes nothing to distance.
+    pub(crate) round: Duration,
 }
 
 impl Limits {
@@ -155,18 +180,38 @@ impl Limits {
     pub(crate) fn length(&self, asked: Duration, least: Duration, is_fixed: bool) -> Duration {
         let longest = self.longest.max(self.usual.saturating_mul(2)).max(4 * self.cycle);
         let length = if least > longest && !is_fixed { SHORTEST_LEASE } else { asked.min(longest) };
-        let for_cycle = if is_fixed { Duration::ZERO } else { self.cycle * 5 / 2 };
+        let for_cycle = if is_fixed { Duration::ZERO } else { self.for_cycle() };
         length.max(for_cycle).min(MAX_CACHE_LEASE)
+    }
+
+    /// The length that most servers need.
+    pub(crate) fn ordinary(&self) -> Duration {
+        self.usual.max(SHORTEST_LEASE).max(self.for_cycle())
+    }
+
+    /// The least that lasts from turn to turn. In a crowd it must outlast a stall too, since caches without
+    /// a lease ask more often and move, and that work would prolong the stall.
+    fn for_cycle(&self) -> Duration {
+        let crowding = self.round.saturating_sub(CROWDED_ROUND);
+        self.cycle * 5 / 2 + (crowding * ROUNDS_OF_A_STALL).min(MOST_FOR_A_STALL)
+    }
+
+    /// What is left of `length` for a server that [keeps writes waiting](super::hold_ups). An operator who
+    /// has allowed longer leases has chosen such waits.
+    pub(crate) fn curtailed(&self, length: Duration) -> Duration {
+        if self.longest > DEFAULT_LONGEST_LEASE { length } else { length.min(self.ordinary()) }
     }
 
     /// P2: how far a cache may trail what is due, and still get leases of this `length`. A lease that an
     /// operator has made long is no reason for every write to wait long.
     pub(crate) fn tolerated_lag(&self, length: Duration, least: Duration) -> Duration {
-        length.min(DEFAULT_LONGEST_LEASE.max(least).max(4 * self.cycle))
+        length.min(DEFAULT_LONGEST_LEASE.max(least).max(4 * self.cycle).max(self.for_cycle()))
     }
 
-    /// How long after a lease of this `length` the next is due.
-    pub(crate) fn next_turn(&self, length: Duration) -> Duration {
-        (length / 4).clamp(HEARTBEAT, RAREST_TURN).max(self.cycle)
+    /// How long after a lease of this `length` the next is due. A fixed one has to last for two turns,
+    /// since its request was held for one, and so they come twice as often.
+    pub(crate) fn next_turn(&self, length: Duration, is_fixed: bool) -> Duration {
+        let turns = if is_fixed { 2 } else { 1 };
+        ((length / 4).max(HEARTBEAT) / turns).min(RAREST_TURN).max(self.cycle)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! The roster is that at the relay's head, and no floor is below the last range that described the nodes.
 //! So it is also the roster at every floor that the relay grants.
+//!
+//! T12: a relay that hears only a minority goes by its own node alone, and says so with each lease. The
+//! cache then counts the majority, among the relays of several nodes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::uplink::{Cover, Uplink};
-use crate::{Head, Moment, NodeName, Position, WallTime};
+use crate::{Head, Moment, NodeName, Position, Roster, WallTime};
 
 /// Two ways in which a majority may back a cache's lease. Each demands a floor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub(super) struct Backing {
     /// T1: a relay that trusts its clock may grant any lease that ends by then.
     pub(super) until: Moment,
     pub(super) timed_floor: Position,
+    /// L1: each node of that majority has answered this round.
+    pub(super) timed_round: u64,
     /// T9: any relay may answer a request that arrived before this round began.
     pub(super) round: u64,
     pub(super) round_floor: Position,
@@ -27,11 +32,31 @@ pub(super) struct Backing {
     pub(super) sent: Moment,
     /// C8: the median of the nodes' clocks.
     pub(super) clock: WallTime,
+    /// T12: all this is true only of the relay's own node.
+    pub(super) is_partial: bool,
 }
 
 impl Backing {
     pub(super) fn of(head: &Head, nodes: &BTreeMap<NodeName, Uplink>, trusts_clock: bool) -> Self {
-        let roster = &head.membership.roster;
+        Self::by(&head.membership.roster, head, nodes, trusts_clock)
+    }
+
+    /// What the leases of the relay's `own` node come to.
+    pub(super) fn partial(
+        own: NodeName,
+        head: &Head,
+        nodes: &BTreeMap<NodeName, Uplink>,
+        trusts_clock: bool,
+    ) -> Self {
+        Self { is_partial: true, ..Self::by(&Roster([own].into()), head, nodes, trusts_clock) }
+    }
+
+    fn by(
+        roster: &Roster,
+        head: &Head,
+        nodes: &BTreeMap<NodeName, Uplink>,
+        trusts_clock: bool,
+    ) -> Self {
         // H2.
         if head.membership.held || roster.0.is_empty() {
             return Self::default();
@@ -45,17 +70,20 @@ impl Backing {
         covers.sort_unstable_by_key(|it| (Reverse(it.until), it.floor));
         let timed = trusts_clock.then(|| (covers[last].until, floor_of(&covers[..=last])));
         let (until, timed_floor) = timed.unwrap_or_default();
+        let timed_round = covers[..=last].iter().map(|it| it.round).min().unwrap_or_default();
 
         covers.sort_unstable_by_key(|it| (Reverse((it.round, it.length)), it.floor));
         let clock_of = |node: &_| nodes.get(node).map(|it| it.clock.time).unwrap_or_default();
         Self {
             until,
             timed_floor,
+            timed_round,
             round: covers[last].round,
             round_floor: floor_of(&covers[..=last]),
             length: covers[..=last].iter().map(|it| it.length).min().unwrap_or_default(),
             sent: covers[last].sent,
             clock: roster.reached_by_majority(clock_of),
+            is_partial: false,
         }
     }
 

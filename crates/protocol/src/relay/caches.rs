@@ -56,6 +56,7 @@ pub(super) struct Digest {
     pub(super) linked: u32,
     pub(super) usual_lease: Duration,
     pub(super) round: Duration,
+    pub(super) needed_beat: Duration,
     pub(super) seen: Seen,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::policy::flow::Flow;
+use crate::policy::flow::{Flow, Stopwatch};
 use crate::{
     CacheName, CacheRequest, Health, Incarnation, Moment, Origin, Position, RequestId, Want,
 };
@@ -83,6 +83,11 @@ pub(super) struct Last {
 #[derive(Clone, Debug)]
 pub(super) struct Link {
     pub(super) server: CacheName,
+    pub(super) may_hold: bool,
+    /// The round trip between the two kernels, if that is known. Any that the programs time would take
+    /// a queue that never empties for distance.
+    pub(super) line: Option<Duration>,
+    pub(super) stopwatch: Stopwatch,
     pub(super) last: Option<Last>,
     /// The history for which it has been shown the present founding records.
     pub(super) shown_for: Option<Origin>,
@@ -93,6 +98,8 @@ pub(super) struct Link {
     pub(super) subscription: Option<Subscription>,
     /// When its next lease is due, if no range comes before.
     pub(super) renew_at: Moment,
+    /// Since when its turn has been due.
+    pub(super) ready_at: Moment,
     pub(super) timer: Option<Moment>,
     pub(super) is_in: [bool; Queue::COUNT],
 }
@@ -101,6 +108,9 @@ impl Link {
     pub(super) fn new(server: CacheName) -> Self {
         Self {
             server,
+            may_hold: false,
+            line: None,
+            stopwatch: Stopwatch::default(),
             last: None,
             shown_for: None,
             knows_revoked: false,
@@ -108,6 +118,7 @@ impl Link {
             asked: VecDeque::new(),
             subscription: None,
             renew_at: Moment::ZERO,
+            ready_at: Moment::ZERO,
             timer: None,
             is_in: [false; Queue::COUNT],
         }

@@ -13,16 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::caches::Caches;
+use super::holds::Holders;
 use super::link::{Asked, Last, Link, Queue, Subscription};
 use super::turns::Turns;
 use super::upstream::{News, Slot};
 use super::{Clocks, Step, Upstream};
-use crate::policy::Overrule;
 use crate::policy::due::Due;
 use crate::policy::flow::Flow;
+use crate::policy::hold_ups::HoldUps;
 use crate::policy::length::{Limits, Longest, distance_of_cache};
 use crate::policy::pacer::Pacer;
 use crate::policy::tuning::{LEFT_FOR, RELAY_PROBES_EVERY};
+use crate::policy::{Overrule, beat};
 use crate::timeline::Timeline;
 use crate::{
     CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay, Want,
@@ -47,14 +49,18 @@ pub struct Table {
     history: LogPrefix,
     arrivals: Timeline,
     caches: Caches,
+    holders: Holders,
     turns: Turns,
     pacer: Pacer,
     due: Due,
     limits: Limits,
+    hold_ups: HoldUps,
     overrule: Option<Overrule>,
     /// The longest lease that it has lately had to grant.
     longest: Longest,
     slot: Slot,
+    /// Those that any of the relay's tables has lately heard.
+    servers: u32,
     steps: VecDeque<Step>,
     counted_at: Moment,
     digested_at: Moment,
@@ -72,13 +78,16 @@ impl Table {
             history: LogPrefix::default(),
             arrivals: Timeline::default(),
             caches: Caches::default(),
+            holders: Holders::default(),
             turns: Turns::default(),
             pacer: Pacer::default(),
             due: Due::default(),
             limits: Limits::default(),
+            hold_ups: HoldUps::default(),
             overrule: None,
             longest: Longest::default(),
             slot: Slot::default(),
+            servers: 0,
             steps: VecDeque::new(),
             counted_at: Moment::ZERO,
             digested_at: Moment::ZERO,
@@ -92,10 +101,25 @@ impl Table {
         self.overrule = Some(overrule);
     }
 
+    /// The wall clock shows `unix`. It serves only to begin rounds together with other relays.
+    pub fn set_wall_clock(&mut self, now: Clocks, unix: Duration) {
+        self.pacer.beat.set_clock(now.raw, unix);
+    }
+
     /// Whoever proved to be `server` has opened a link. Keep the numbers of links small.
     pub fn open(&mut self, link: usize, server: CacheName) {
         self.close(link);
         self.turns.open(link, Link::new(server));
+    }
+
+    /// The server on this link has proved that it may have holds. What any other says of holds is ignored.
+    pub fn permit_holds(&mut self, link: usize) {
+        self.turns.link(link).into_iter().for_each(|link| link.may_hold = true);
+    }
+
+    /// The kernel has timed this `round_trip` on `link`.
+    pub fn set_line(&mut self, link: usize, round_trip: Duration) {
+        self.turns.link(link).into_iter().for_each(|link| link.line = Some(round_trip));
     }
 
     /// The link has ended. Its cache's leases stand, since its workers may still be reading (C5).
@@ -113,10 +137,12 @@ impl Table {
 
     /// Takes a message that arrived on `link` before `now`.
     pub fn hear(&mut self, now: Clocks, link: usize, message: ToRelay) {
-        let Some(server) = self.turns.link(link).map(|it| it.server) else { return };
+        let Some(&mut Link { server, may_hold, .. }) = self.turns.link(link) else { return };
         match message {
             ToRelay::Request(request) => self.request(now.raw, link, &request),
             ToRelay::Left(incarnation) => self.caches.leave(now.raw, server, incarnation),
+            ToRelay::Holds(tally) if may_hold => self.holders.hear_tally(tally),
+            ToRelay::Holds(_) => {}
         }
         self.turns.push(Queue::Heard, link);
     }
@@ -134,7 +160,14 @@ impl Table {
         let entry = &mut self.caches.book[row];
         entry.about.links += u32::from(known.is_none());
         entry.about.left_at.take_if(|left_at| now >= *left_at + LEFT_FOR);
+        if let Some(last) = known
+            && self.due.is_behind(now, last.applied, self.limits.ordinary())
+        {
+            let under_lease = now.min(entry.account.last_expiry()).since(last.arrived);
+            self.hold_ups.charge(now, link.server, under_lease);
+        }
         entry.account.report(applied, &self.history);
+        link.stopwatch.report(now, &mut self.pacer, applied.position);
         if let Some(subscription) = &mut link.subscription {
             subscription.flow.report(now, &mut self.pacer, applied.position);
             if let Want::Lease { least, .. } = request.want {
@@ -148,7 +181,10 @@ impl Table {
         link.last = Some(Last { row, incarnation, id, arrived: now, origin, applied, follow });
         if entry.about.left_at.is_none() {
             link.ask(now, request);
-            self.caches.hear(now, row, request, follow.is_some());
+            self.caches.hear(now, row, request, follow.is_some() && !request.health.is_spare);
+            if link.may_hold && origin == self.history.origin() {
+                self.holders.hear(now, request);
+            }
         }
     }
 
@@ -156,6 +192,7 @@ impl Table {
     pub fn sync(&mut self, now: Clocks, upstream: &mut Upstream) {
         self.trusts_clock = upstream.settings.trusts_clock;
         self.limits.longest = upstream.settings.longest_lease;
+        self.pacer.follow(upstream.news.fleet, beat::place(upstream.incarnation, self.index));
         self.take_news(now, &upstream.news);
         // A table that had no vouch must have one before it records anything (T2).
         self.caches.book.vouch(now.raw, &self.history);
@@ -165,6 +202,7 @@ impl Table {
             self.attend(now, link, round);
         }
         self.fill_slot(now.raw);
+        self.holders.sync(now.raw, self.slot.vouch, round, &mut upstream.roll);
         let is_waited_for = self.caches.book.vouched() < self.history.position();
         let is_counting = is_waited_for && now.raw >= self.counted_at + COUNT_EVERY;
         if is_counting {
@@ -173,7 +211,9 @@ impl Table {
         } else if !is_waited_for {
             self.slot.vote = (Reverse(self.history.position()), self.slot.digest.servers);
         }
+        self.slot.sleeps_through_ranges = is_waited_for && self.turns.len(Queue::Fed) == 0;
         upstream.slots[self.index] = self.slot.clone();
+        self.servers = upstream.slots.iter().map(|slot| slot.digest.seen.servers).sum();
         if is_counting {
             self.due.count(&mut Vec::from_iter(upstream.slots.iter().map(|slot| slot.vote)));
         }
@@ -209,10 +249,10 @@ impl Table {
                 self.turns.disturb_all(|link| link.knows_revoked = false);
             }
         }
-        self.pacer.fleet = news.fleet.caches;
         self.limits.usual = news.fleet.usual_lease;
         let asks_nodes = if self.trusts_clock { Duration::ZERO } else { news.round_trip };
-        self.limits.cycle = self.pacer.round().max(asks_nodes);
+        self.limits.round = self.pacer.round();
+        self.limits.cycle = self.limits.round.max(asks_nodes);
         if let Some(head) =
             news.head.as_ref().filter(|it| it.history.position() > self.history.position())
         {
@@ -298,6 +338,7 @@ impl Table {
         if now >= self.pruned_at + PRUNE_EVERY {
             self.pruned_at = now;
             self.caches.prune(now);
+            self.hold_ups.prune(now);
         }
         let digest_every =
             |caches: &Caches| if caches.has_changed[1] { DIGEST_SOON } else { RELAY_PROBES_EVERY };
@@ -305,6 +346,7 @@ impl Table {
             self.digested_at = now;
             self.caches.has_changed[1] = false;
             self.slot.digest = self.caches.digest(now, self.pacer.round());
+            self.slot.digest.needed_beat = self.pacer.needed_beat(self.news.fleet.caches);
         }
         let vouched = self.caches.book.vouch(now, &self.history);
         let is_serving = self.pacer.followers > 0 || self.caches.book.has_leases(now);

@@ -76,6 +76,11 @@ impl Uplink {
         self.unanswered.front().is_some_and(|&sent| now >= sent + REDIAL_AFTER)
     }
 
+    /// From when on its oldest answer is late by this much, besides its distance.
+    pub(super) fn late_at(&self, late_by: Duration) -> Option<Moment> {
+        self.unanswered.front().map(|&sent| sent + 2 * self.distance.get() + late_by)
+    }
+
     /// Request `id` is going out, for a lease of this `length`.
     pub(super) fn ask(&mut self, now: Moment, id: RequestId, length: Duration) {
         self.last = Some(id);

@@ -5,6 +5,7 @@
 //! are waiting, so that all their requests share one request to each node.
 
 mod asking;
+mod readiness;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -14,11 +15,11 @@ use std::time::Duration;
 use super::backing::Backing;
 use super::caches::Digest;
 use super::histories::{Courier, Histories};
+use super::holds::Roll;
 use super::uplink::Uplink;
 use super::{Effect, Settings};
 use crate::holding::Requests;
 use crate::policy::source::{Share, Sources};
-use crate::policy::tuning::RELAY_PROBES_EVERY;
 use crate::{
     Fleet, Head, Headcount, Incarnation, Misfit, Moment, NodeGrant, NodeName, Origin, Position,
     Range, Readiness, SignedRecord, ToFeeder, ToNode, Version,
@@ -68,6 +69,8 @@ pub(super) struct Slot {
     pub(super) urgent: u64,
     pub(super) digest: Digest,
     pub(super) is_woken: bool,
+    /// Whether all its caches wait for their turns or owe reports, so that it has no use for more yet.
+    pub(super) sleeps_through_ranges: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,10 +88,11 @@ enum Life {
 /// [`Self::next_effect`]. `now` must come from a clock that keeps running while the machine is suspended.
 #[derive(Clone, Debug)]
 pub struct Upstream {
-    incarnation: Incarnation,
+    pub(super) incarnation: Incarnation,
     pub(super) settings: Settings,
     pub(super) news: News,
     pub(super) slots: Vec<Slot>,
+    pub(super) roll: Roll,
     nodes: BTreeMap<NodeName, Uplink>,
     requests: Requests,
     /// When the present round began, and the length that its requests ask for.
@@ -114,6 +118,7 @@ impl Upstream {
             settings,
             news: News { histories, ..News::default() },
             slots: vec![Slot::default(); settings.tables],
+            roll: Roll::default(),
             nodes: BTreeMap::new(),
             requests: Requests::default(),
             round_began: None,
@@ -165,12 +170,14 @@ impl Upstream {
     }
 
     /// A lease link has opened to the node that proved to be `node`.
-    pub fn connected(&mut self, _now: Moment, node: NodeName) {
+    pub fn connected(&mut self, now: Moment, node: NodeName) {
+        self.roll.connected(now, node);
         self.nodes.entry(node).or_default().set_connected(true);
     }
 
     /// The lease link to `node` has closed. Its leases stand.
     pub fn disconnected(&mut self, node: NodeName) {
+        self.roll.disconnected(node);
         self.nodes.entry(node).or_default().set_connected(false);
         self.sources.note(node, None);
     }
@@ -205,7 +212,10 @@ impl Upstream {
         if let Some(sent) = self.requests.sent_at(grant.id) {
             uplink.receive(now, sent, &grant);
             uplink.note_log(&head.history);
-            self.news.fleet = grant.fleet;
+            // A node that hears no other's relay knows only a part of the fleet.
+            if !self.news.backing.is_partial {
+                self.news.fleet = grant.fleet;
+            }
             self.update_backing(now);
         }
     }
@@ -256,7 +266,7 @@ impl Upstream {
             Ok(head) => head,
             Err(Misfit::Duplicate) => return,
             Err(Misfit::Gap) => return self.sources.note(node, Some(range.span.upto)),
-            Err(Misfit::Foreign) => return self.drop_head(),
+            Err(Misfit::Foreign | Misfit::Rescoped) => return self.drop_head(),
         };
         range.trim(last.history.position());
         if let Some(membership) = &range.membership {
@@ -273,7 +283,7 @@ impl Upstream {
         self.news.head = Some(head);
         self.sources.advanced();
         self.update_backing(now);
-        self.wake(|slot| is_described || slot.vouch.is_some());
+        self.wake(|slot| is_described || slot.vouch.is_some() && !slot.sleeps_through_ranges);
     }
 
     /// `node` no longer has the log that the relay needs. If none has, the relay starts again.
@@ -309,10 +319,8 @@ impl Upstream {
             let vouches = self.slots.iter().filter_map(|slot| slot.vouch);
             self.reported = self.reported.max(vouches.fold(head.history.position(), Position::min));
         }
-        let readiness = self.judge_readiness(now);
-        if std::mem::replace(&mut self.news.readiness, readiness).differs_much(readiness) {
-            self.wake(|_| true);
-        }
+        self.update_readiness(now);
+        self.roll.tell(now, self.incarnation, &mut self.effects);
         self.ask_and_report(now, fresh_nonce);
         self.summarize(now);
     }
@@ -361,37 +369,6 @@ impl Upstream {
         }
     }
 
-    fn judge_readiness(&self, now: Moment) -> Readiness {
-        let is_open = matches!(self.life, Life::Serving | Life::HandingOver(_));
-        let Some(head) = self.news.head.as_ref().filter(|_| is_open) else {
-            return Readiness::Starting;
-        };
-        let lately = 2 * (RELAY_PROBES_EVERY + self.news.round_trip);
-        let is_heard = |node: &_| {
-            self.nodes.get(node).and_then(|it| it.granted_at).is_some_and(|at| now < at + lately)
-        };
-        if self.news.backing.round > 0 && now < self.news.backing.sent + lately {
-            let is_willing =
-                self.life == Life::Serving && !self.is_slow && !self.is_running_short(now);
-            if is_willing { Readiness::Ready } else { Readiness::Reluctant }
-        } else if head.membership.roster.reached_by_majority(is_heard) {
-            Readiness::CatchingUp
-        } else {
-            Readiness::CutOff
-        }
-    }
-
-    fn update_backing(&mut self, now: Moment) {
-        let is_open = matches!(self.life, Life::Serving | Life::HandingOver(_));
-        let head = self.news.head.as_ref().filter(|_| is_open);
-        let backing = head.map(|head| Backing::of(head, &self.nodes, self.settings.trusts_clock));
-        let last = std::mem::replace(&mut self.news.backing, backing.unwrap_or_default());
-        let round = self.news.backing.round;
-        if now >= last.until && (round > last.round || now < self.news.backing.until) {
-            self.wake(|slot| slot.vouch.is_some() && slot.wanted > last.round);
-        }
-    }
-
     /// T5: goes on as after a start, except that it keeps its name and its founding records. The nodes
     /// wait out the leases that it had, since no later request follows those (T11).
     fn drop_head(&mut self) {
@@ -400,6 +377,7 @@ impl Upstream {
         self.nodes.values_mut().for_each(Uplink::disown);
         self.requests.disown();
         self.round_began = None;
+        self.roll.fall_out_of_step(self.reported);
         self.reported = Position::ZERO;
         self.sources.start_over();
         for slot in &mut self.slots {

@@ -45,17 +45,16 @@ fn a_distant_cache_among_near_ones_refuses_nothing_and_soon_delays_no_write() {
 
 #[test]
 fn nor_does_it_refuse_when_its_relay_freezes() {
-    for round_trip in [100, 200, 400] {
+    for round_trip in [100, 200, 250, 400, 600, 800] {
         let lapse = lapse_after_a_freeze(|| one_far(round_trip, 8, DEFAULT_LONGEST_LEASE), 0);
         assert!(lapse < GRACE_PERIOD, "{lapse:?} at {round_trip} ms");
     }
 }
 
 #[test]
-#[should_panic(expected = "a healthy server refuses")]
-fn known_issue_a_lone_cache_at_800_ms_refuses_when_its_relay_freezes() {
-    let lapse = lapse_after_a_freeze(|| one_far(800, 8, DEFAULT_LONGEST_LEASE), 0);
-    assert!(lapse < GRACE_PERIOD, "a healthy server refuses, after {lapse:?}");
+fn nor_when_any_second_node_freezes_too() {
+    let lapse = lapse_after_a_freeze(|| one_far(800, 8, DEFAULT_LONGEST_LEASE), 1);
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
 }
 
 #[test]

@@ -43,33 +43,6 @@ fn when_a_node_dies_with_its_relay_no_check_waits_and_writes_wait_once() {
     }
 }
 
-/// How long the leases of a cache with so many site `relays` lapse, while no node's machine hears another's.
-fn lapse_while_the_nodes_are_split(relays: usize) -> Duration {
-    let mut world = World::new(3);
-    let site = if relays > 0 { world.add_site(relays, ms(1)) } else { Vec::new() };
-    world.add_caches(1, &site);
-    world.settle();
-    let machine = |it| match it {
-        At::Node(node) | At::Relay(node) if node < 3 => Some(node),
-        _ => None,
-    };
-    world.hold(move |from, to, _| machine(from).zip(machine(to)).is_some_and(|(a, b)| a != b));
-    world.run(ms(3_000));
-    world.longest_lapse([0])
-}
-
-#[test]
-fn a_sites_servers_answer_while_the_nodes_are_cut_off_from_each_other() {
-    assert_eq!(lapse_while_the_nodes_are_split(2), Duration::ZERO);
-}
-
-#[test]
-#[should_panic(expected = "a healthy server refuses")]
-fn known_issue_other_servers_refuse_while_the_nodes_are_cut_off_from_each_other() {
-    let lapse = lapse_while_the_nodes_are_split(0);
-    assert!(lapse < inforce_protocol::GRACE_PERIOD, "a healthy server refuses, after {lapse:?}");
-}
-
 #[test]
 fn a_relay_that_is_cut_off_from_the_nodes_loses_its_caches_before_any_lease_lapses() {
     for settings in [Settings::default(), fixed(ms(500))] {
@@ -122,6 +95,62 @@ fn a_site_that_loses_all_its_relays_turns_to_the_nodes_and_refuses_nothing() {
         assert!((0..3).all(|cache| site.contains(&world.home(cache))));
         assert!(world.caches[..3].iter().all(|it| it.replica.wants_nodes() == (relays == 1)));
     }
+}
+
+#[test]
+fn few_caches_of_a_large_site_dial_the_nodes_while_those_have_no_majority() {
+    for distance in [ms(2), ms(85)] {
+        let mut world = World::new(3);
+        let site = world.add_site(2, distance);
+        world.add_caches(200, &site);
+        world.settle_for(ms(8_000));
+        let most_dialing = |world: &mut World, steps| {
+            let dialing = |_| {
+                world.run(ms(20));
+                world.caches.iter().filter(|it| it.replica.wants_nodes()).count()
+            };
+            (0..steps).map(dialing).max().unwrap()
+        };
+        world.freeze([At::Node(0), At::Relay(0), At::Node(1), At::Relay(1)]);
+        let during = most_dialing(&mut world, 400);
+        world.release();
+        let after = most_dialing(&mut world, 150);
+        assert!((1..=32).contains(&during) && after <= 32, "{during}, {after} at {distance:?}");
+        assert!((0..200).all(|cache| world.check(cache).is_some()));
+    }
+}
+
+fn large_site_with_its_relays_cut_off() -> World {
+    let mut world = World::new(3);
+    let site = world.add_site(2, ms(2));
+    world.add_caches(48, &site);
+    world.settle();
+    world.hold(|from, to, _| {
+        matches!((from, to), (At::Relay(3..), At::Node(_)) | (At::Node(_), At::Relay(3..)))
+    });
+    world
+}
+
+#[test]
+fn a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts() {
+    let mut world = large_site_with_its_relays_cut_off();
+    world.run(ms(21_000));
+    assert!((0..48).all(|cache| world.check(cache).is_some() && world.home(cache) < 3));
+    for cache in 0..48 {
+        let home = world.relays[world.home(cache)].id;
+        let replica = &mut world.caches[cache].replica;
+        replica.disconnected(world.now, home);
+        replica.tick(world.now);
+        assert!(replica.wants_nodes(), "a cache that loses its node keeps the others");
+    }
+}
+
+#[test]
+#[should_panic(expected = "some caches still refuse")]
+fn known_issue_a_large_site_whose_relays_alone_are_cut_off_refuses_for_many_seconds() {
+    let mut world = large_site_with_its_relays_cut_off();
+    world.run(ms(5_000));
+    assert!((0..48).all(|cache| world.check(cache).is_some()), "some caches still refuse");
 }
 
 #[test]

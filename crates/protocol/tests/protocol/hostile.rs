@@ -24,6 +24,26 @@ fn a_server_that_abandons_long_leases_gets_only_the_longest_that_the_fleet_allow
 }
 
 #[test]
+fn a_server_that_sits_on_every_write_soon_costs_each_only_the_usual_lease() {
+    let mut world = fleet(12);
+    let rogue = world.add_cache(fixed(DEFAULT_LONGEST_LEASE), &[]);
+    world.settle();
+    let mut sit_on_a_write = |_| {
+        world.freeze([At::Cache(rogue)]);
+        let wait = world.write();
+        world.run(ms(90).saturating_sub(wait));
+        world.release();
+        world.run(ms(12));
+        assert!(world.check(rogue).is_some(), "it is never kept out");
+        wait
+    };
+    let waits = Vec::from_iter((0..100).map(&mut sit_on_a_write));
+    assert!(waits[0] > ms(70) && waits[20..].iter().all(|&wait| wait <= ms(36)), "{waits:?}");
+    world.keep_writing(ms(10), ms(2_500));
+    assert!(world.caches[rogue].replica.lease() > ms(90));
+}
+
+#[test]
 fn a_length_that_the_operator_allows_is_never_shortened() {
     let mut world = World::with(3, true, ms(1_000));
     world.add_caches(4, &[]);

@@ -58,6 +58,19 @@ fn a_sudden_bottleneck_lengthens_the_round_and_the_leases_and_only_while_it_last
 }
 
 #[test]
+fn the_leases_of_a_crowd_outlast_a_stall_of_two_rounds() {
+    let (mut world, relay) = one_relay(micros(18));
+    world.relays[relay].cost.0 = micros(250);
+    world.keep_writing(ms(2), ms(3_000));
+    world.longest_lapse(0..400);
+    world.freeze((0..400).map(At::Cache));
+    world.run(2 * micros(250) * 400);
+    (0..400).for_each(|cache| world.release_member(At::Cache(cache)));
+    world.keep_writing(ms(2), ms(500));
+    assert_eq!(world.longest_lapse(0..400), Duration::ZERO);
+}
+
+#[test]
 fn frozen_caches_are_sent_little_and_do_not_slow_the_rest() {
     let (mut world, _) = one_relay(micros(18));
     world.freeze((200..400).map(At::Cache));
@@ -112,4 +125,27 @@ fn a_nodes_work_does_not_grow_with_the_caches_behind_its_relays() {
     let few = messages(200);
     let many = messages(1_600);
     assert!(many <= few * 11 / 10, "{few} messages became {many}");
+}
+
+/// Writes begin just as the lines of all three relays come to take this `cost` over each message, so no
+/// move can help.
+fn overload_every_relay(cost: Duration) {
+    let mut world = World::new(3);
+    world.add_caches(600, &[]);
+    world.settle_for(ms(500));
+    world.relays.iter_mut().for_each(|relay| relay.cost.0 = cost);
+    world.keep_writing(ms(10), ms(3_000));
+    let lapse = world.longest_lapse(0..600);
+    assert!(lapse < GRACE_PERIOD, "checks were refused, in a lapse of {lapse:?}");
+}
+
+#[test]
+fn caches_whose_relays_are_all_overloaded_stop_moving_and_refuse_nothing() {
+    overload_every_relay(micros(150));
+}
+
+#[test]
+#[should_panic(expected = "checks were refused")]
+fn known_issue_a_sudden_tenfold_overload_of_every_relay_refuses_checks() {
+    overload_every_relay(micros(500));
 }

@@ -78,7 +78,13 @@ impl SlowNode {
 }
 
 fn report(relay: u8, applied: Mark) -> Report {
-    Report { incarnation: Incarnation([relay; 16]), nonce: 0, applied, census: Default::default() }
+    Report {
+        incarnation: Incarnation([relay; 16]),
+        nonce: 0,
+        applied,
+        census: Default::default(),
+        half_have: Default::default(),
+    }
 }
 
 fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {

@@ -59,7 +59,7 @@ async fn ready(State((relay, _)): Watched) -> Result<&'static str, Problem> {
         Readiness::Ready => return Ok("ready\n"),
         Readiness::Reluctant => "the relay is stopping",
         Readiness::CatchingUp => "the relay is catching up with the log",
-        Readiness::CutOff => "the relay is cut off from a majority of the nodes",
+        Readiness::Alone | Readiness::CutOff => "the relay is cut off from a majority of the nodes",
         Readiness::Starting => "the relay is starting, or the nodes do not serve",
     };
     Err(Problem::new(ProblemKind::NotCurrent, why))

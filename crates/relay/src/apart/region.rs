@@ -12,7 +12,7 @@ use std::time::Duration;
 use inforce_cache::parts::{Download, Records, State};
 use inforce_feed::{PART_BYTES, PinnedState};
 use inforce_index::{Pinned, UsualPriority};
-use inforce_protocol::{Head, Position};
+use inforce_protocol::{Head, Position, Scopes, ServerScope};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -39,7 +39,7 @@ pub(super) struct Region {
 /// Why a copy is of no more use.
 #[derive(Debug, thiserror::Error)]
 enum Loss {
-    #[error("the relay follows another history now")]
+    #[error("the relay follows another history now, or has another scope")]
     Foreign,
     #[error("the log no longer reaches back to it")]
     Compacted,
@@ -54,9 +54,9 @@ impl PinnedState for PinnedRegion {
         self.0.clone()
     }
 
-    fn write(self: Box<Self>, out: &mut dyn Write) -> io::Result<()> {
+    fn write(self: Box<Self>, scope: Option<&ServerScope>, out: &mut dyn Write) -> io::Result<()> {
         let _priority = UsualPriority::take();
-        self.1.write_snapshot(out).map_err(io::Error::other)
+        self.1.write_snapshot_for(scope, out).map_err(io::Error::other)
     }
 }
 
@@ -70,12 +70,13 @@ impl Region {
         self.head.lock().as_ref().map(|head| head.history.position())
     }
 
-    /// Whether it is a copy of the history that the relay follows, and that is not held (H2).
-    pub(super) fn may_be_lent(&self, relay: &Relay) -> bool {
-        let Some(own) = self.head.lock().clone() else { return false };
-        relay.hub.lock().upstream.head().is_some_and(|head| {
-            head.history.origin() == own.history.origin() && !head.membership.held
-        })
+    /// The relay's newest scopes, if this is a copy of the history that it follows, and that is not
+    /// held (H2).
+    pub(super) fn scopes_to_lend_by(&self, relay: &Relay) -> Option<Arc<Scopes>> {
+        let origin = self.head.lock().as_ref()?.history.origin();
+        let hub = relay.hub.lock();
+        let Head { history, membership } = hub.upstream.head()?;
+        (history.origin() == origin && !membership.held).then(|| membership.scopes.clone())
     }
 
     /// Downloads the state, keeps it up with the window, and starts again whenever that fails.
@@ -143,7 +144,7 @@ impl Region {
             Next::Compacted => return Err(Loss::Compacted),
         };
         state.head = state.head.after(&next.range).map_err(|_| Loss::Foreign)?;
-        state.writer.apply(&next.range.delta, state.head.history.position())?;
+        state.writer.apply(&next.range.into_own_delta(), state.head.history.position())?;
         Ok(true)
     }
 }

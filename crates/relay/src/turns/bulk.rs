@@ -106,6 +106,7 @@ impl Turns {
                     return Ok(());
                 }
                 peer.place = Place::Free;
+                peer.recipient.refresh(&this.relay.past)?;
                 match this.next_piece(peer) {
                     Ok(None) => {}
                     Ok(Some(message)) => {
@@ -128,7 +129,11 @@ impl Turns {
     fn next_piece(&self, peer: &mut Peer) -> Result<Option<FromRelay>, Duration> {
         if let (None, Some((sent, upto)), Some(debt)) = (&peer.unsent, peer.owed(), &mut peer.debt)
         {
-            let next = match self.relay.past.next_after(sent, upto, PART_BYTES) {
+            if peer.recipient.is_rescoped_since(sent) {
+                debt.sent = None;
+                return Ok(Some(FromRelay::Rescoped));
+            }
+            let next = match peer.recipient.next_after(&self.relay.past, (sent, upto), PART_BYTES) {
                 Next::Stretch(next) => next,
                 Next::Later => {
                     debt.download = None;

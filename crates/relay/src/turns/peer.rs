@@ -9,6 +9,7 @@ use inforce_protocol::{FromRelay, Incarnation, Moment, Position, ToRelay};
 use rustix::event::epoll::EventFlags;
 
 use crate::Relay;
+use crate::recipient::Recipient;
 
 /// A cache that asks for more than this many answers without reading one is not waited for.
 const MOST_UNREAD: u32 = 1_024;
@@ -22,6 +23,7 @@ pub(super) struct Peer {
     pub(super) interest: EventFlags,
     pub(super) heard_at: Moment,
     pub(super) allowance: Arc<Allowance>,
+    pub(super) recipient: Recipient,
     /// The one incarnation that its requests may name.
     incarnation: Option<Incarnation>,
     /// Messages that have yet to be charged to the allowance, and those that need not be.
@@ -63,6 +65,7 @@ impl Peer {
         let server = &wire.peer_certificate().holder;
         Ok(Self {
             allowance: relay.lender.incarnations.allowance(Instant::now(), server),
+            recipient: Recipient::new(wire.peer_certificate().applicant()?),
             wire,
             interest: EventFlags::IN,
             heard_at: clock::now(),
@@ -86,6 +89,7 @@ impl Peer {
     ) -> Result<(), LinkError> {
         self.heard_at = now;
         self.unpaid += 1;
+        self.recipient.refresh(&relay.past).inspect_err(|_| self.show_records(relay, message))?;
         let named = match *message {
             ToRelay::Request(request) if self.incarnation == Some(request.incarnation) => {
                 return Ok(());
@@ -93,9 +97,19 @@ impl Peer {
             ToRelay::Request(_) if self.incarnation.is_some() => return Err(LinkError::OverLimit),
             ToRelay::Request(request) => *self.incarnation.insert(request.incarnation),
             ToRelay::Left(incarnation) => incarnation,
+            ToRelay::Holds(_) => return Ok(()),
         };
         let server = &self.wire.peer_certificate().holder;
         relay.lender.incarnations.admit(Instant::now(), server, named)
+    }
+
+    /// H1: even a server that is turned away must hear of a restore, which may have lost its scope.
+    #[cold]
+    fn show_records(&mut self, relay: &Relay, message: &ToRelay) {
+        let ToRelay::Request(request) = message else { return };
+        let records = relay.with_upstream(|upstream, _| upstream.shown_to(Some(request.origin)));
+        self.wire.push(&FromRelay::Records(records));
+        _ = self.wire.flush();
     }
 
     /// Charges its server for what it has said. Returns until when it is not to be read.

@@ -1,12 +1,13 @@
 //! The ranges that go with a turn. Most caches lack the same, so each is joined and encoded once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use inforce_link::Frame;
 use inforce_protocol::{FromRelay, Position};
 
 use super::peer::Peer;
 use crate::past::{Next, Past};
+use crate::recipient::{Kind, Recipient};
 
 /// What weighs more is bulk. Up to this, a turn's bytes cost about as much as its system call.
 const TURN_BYTES: usize = 8 << 10;
@@ -16,9 +17,10 @@ const REMEMBERED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct SmallRanges {
-    epoch: u64,
+    /// It changes with the scopes, and with each restart.
+    edition: u64,
     /// The newest first.
-    encoded: VecDeque<Encoded>,
+    encoded: BTreeMap<Kind, VecDeque<Encoded>>,
 }
 
 struct Encoded {
@@ -32,27 +34,36 @@ impl SmallRanges {
     pub(super) fn send(&mut self, past: &Past, peer: &mut Peer) {
         let is_clear = peer.unsent.is_none() && peer.wire.is_flushed();
         let Some(owed) = peer.owed().filter(|_| is_clear) else { return };
-        if let (Some((upto, frame)), Some(debt)) = (self.encode(past, owed), &mut peer.debt) {
+        if let (Some((upto, frame)), Some(debt)) =
+            (self.encode(past, owed, &mut peer.recipient), &mut peer.debt)
+        {
             peer.wire.push_frame(frame);
             debt.sent = Some(*upto);
         }
     }
 
-    fn encode(&mut self, past: &Past, owed: (Position, Position)) -> Option<&(Position, Frame)> {
-        if std::mem::replace(&mut self.epoch, past.epoch()) != self.epoch {
+    fn encode(
+        &mut self,
+        past: &Past,
+        owed: (Position, Position),
+        to: &mut Recipient,
+    ) -> Option<&(Position, Frame)> {
+        let kind = to.kind_at(past, owed.0)?;
+        if std::mem::replace(&mut self.edition, kind.edition) != self.edition {
             self.encoded.clear();
         }
-        let known = self.encoded.iter().position(|it| it.owed == owed);
+        let encoded = self.encoded.entry(kind).or_default();
+        let known = encoded.iter().position(|it| it.owed == owed);
         if known.is_none() {
-            let range = match past.next_after(owed.0, owed.1, TURN_BYTES) {
+            let range = match to.next_after(past, owed, TURN_BYTES) {
                 Next::Stretch(next) if next.bytes() <= TURN_BYTES => {
                     Some((next.upto, Frame::encode(&FromRelay::Range(next.range))))
                 }
                 _ => None,
             };
-            self.encoded.truncate(REMEMBERED - 1);
-            self.encoded.push_front(Encoded { owed, range });
+            encoded.truncate(REMEMBERED - 1);
+            encoded.push_front(Encoded { owed, range });
         }
-        self.encoded[known.unwrap_or(0)].range.as_ref()
+        encoded[known.unwrap_or(0)].range.as_ref()
     }
 }

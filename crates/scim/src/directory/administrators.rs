@@ -9,13 +9,13 @@ use inforce_api::{DEACTIVATED, InDirectory, Name};
 use inforce_ledger::Ledger;
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, Record};
+use super::{Aspect, Directory, Record};
 use crate::access::Access;
 use crate::schema::EXTERNAL_ID;
 use crate::{Id, Kind};
 
 /// What an appointment said of its administrator, or her first write to the directory showed.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stated {
     /// By the id, which follows a rename, and never passes to the next holder of a name.
     User(Id),
@@ -23,6 +23,11 @@ pub(super) enum Stated {
 }
 
 impl Directory {
+    fn stated(&self, name: &str) -> Option<&Stated> {
+        self.note(Aspect::Administrator(name));
+        self.administrators.get(name)
+    }
+
     /// Whether the provider has sent any user, even if it has deleted them all since.
     pub fn is_in_use(&self) -> bool {
         self.has_had_leaver || !self.all(Kind::User).is_empty()
@@ -35,12 +40,12 @@ impl Directory {
 
     /// Whether the administrator `name` was said to be some user, even one who has been deleted since.
     pub fn is_stated_user(&self, name: &str) -> bool {
-        matches!(self.administrators.get(name), Some(Stated::User(_)))
+        matches!(self.stated(name), Some(Stated::User(_)))
     }
 
     /// Who the administrator `name` is, unless she is unidentified or her user has been deleted.
     pub fn identify(&self, name: &str) -> Option<InDirectory> {
-        let stated = self.administrators.get(name);
+        let stated = self.stated(name);
         let user = match stated {
             Some(&Stated::User(id)) => self.subject(id),
             _ => self.only_user_called(name),
@@ -53,7 +58,7 @@ impl Directory {
     fn only_user_called<'a>(&'a self, name: &'a str) -> Option<&'a Name> {
         let mut by_external_id = self.with_external_id(name);
         let Some((_, user)) = self.user(name) else { return by_external_id.next() };
-        by_external_id.all(|it| *it == user.subject).then_some(&user.subject)
+        by_external_id.all(|it| it == user).then_some(user)
     }
 
     /// Records who the administrator `name` is. It does nothing if there is no such user.
@@ -68,7 +73,7 @@ impl Directory {
     /// Keeps the administrator `sender` who she was `before` her request, or she could hand her
     /// `externalId` to a decoy. One who was unidentified is spared by her own request.
     pub fn note_sender(&mut self, sender: &Name, before: &Self) {
-        if before.administrators.contains_key(sender) {
+        if before.stated(sender).is_some() {
             return;
         }
         match before.only_user_called(sender).and_then(|it| before.user(it)) {
@@ -80,7 +85,7 @@ impl Directory {
     /// Whether nothing was said of the administrator `name`, and every departure so far has been at
     /// her own request.
     pub fn is_sole_sender(&self, name: &str) -> bool {
-        self.sole_sender.as_deref() == Some(name) && !self.administrators.contains_key(name)
+        self.sole_sender.as_deref() == Some(name) && self.stated(name).is_none()
     }
 
     /// Forgets who an administrator is, as when she is dismissed.
@@ -104,8 +109,9 @@ impl Directory {
             && access.is_administrator(name)
             && self.user(name).is_some_and(|(other, _)| other != id)
             && let Ok(name) = Name::new(name)
+            && self.stated(&name).is_none()
         {
-            self.administrators.entry(name).or_insert(Stated::User(id));
+            self.administrators.insert(name, Stated::User(id));
         }
     }
 
@@ -123,7 +129,7 @@ impl Directory {
     /// Whether the administrator `name` is locked out: under that name, or as any user whom she is
     /// or may be. She could otherwise end any lock-out that the provider had not made.
     pub fn locks_out(&self, name: &str, subject_is_locked_out: impl Fn(&str) -> bool) -> bool {
-        let stated = match self.administrators.get(name) {
+        let stated = match self.stated(name) {
             Some(&Stated::User(id)) => self.subject(id),
             _ => None,
         };

@@ -1,6 +1,6 @@
 //! Keeps the directory in step with what administrators change by hand.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use inforce_api::DEACTIVATED;
 use inforce_ledger::{Ledger, Op};
@@ -8,27 +8,31 @@ use inforce_ledger::{Ledger, Op};
 use super::{Directory, active_text};
 
 impl Directory {
-    /// Takes note of the groups that an administrator's `changes` give members, if those apply.
-    /// Unlike [`follow`](Self::follow), this need not wait for the ledger.
-    pub fn note_groups(&mut self, changes: &[Op<'_>]) {
-        self.plain_groups.extend(changes.iter().filter_map(|change| match *change {
+    /// Takes note of an administrator's `changes`, which apply: of the groups that they give members,
+    /// and of whom they deactivate or let back in.
+    pub fn follow(&mut self, changes: &[Op<'_>], is_root: bool, ledger: &Ledger) {
+        self.add_plain_groups(changes.iter().filter_map(|change| match *change {
             Op::Join { group, .. } => Some(group),
             _ => None,
         }));
-    }
-
-    /// Takes note of whom an administrator's `changes`, which `ledger` has just applied, have
-    /// deactivated or let back in.
-    pub fn follow(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
-        self.note_deactivations(changes, ledger);
-        self.note_reactivations(changes, ledger);
+        if is_root {
+            self.forget_vacated(changes, ledger);
+        }
+        // The last word on each counts, since no `revoke_all` ends a deactivation.
+        let deactivated = HashMap::from_iter(changes.iter().filter_map(|change| match *change {
+            Op::Join { subject, group: DEACTIVATED } => Some((subject, true)),
+            Op::Leave { subject, group: DEACTIVATED } => Some((subject, false)),
+            _ => None,
+        }));
+        self.note_deactivations(changes, &deactivated);
+        self.note_reactivations(changes, &deactivated);
     }
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
     /// Their names may be somebody else's by now, whom a request for the old id must not reach.
     ///
     /// Only for root's `changes`, since a user who is forgotten can no longer be deactivated.
-    pub fn forget_vacated(&mut self, changes: &[Op<'_>]) {
+    fn forget_vacated(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
         for run in changes.windows(3) {
             // Exactly what `vacate` and `deactivate` write.
             if let [
@@ -41,14 +45,14 @@ impl Directory {
             {
                 self.note_departure();
                 self.take(id);
-                self.unlink(id);
+                self.unlink(id, ledger);
             }
         }
     }
 
     /// Shows as inactive the users whom `changes` have deactivated. A provider that sends back what
     /// it read then lets nobody in.
-    fn note_deactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+    fn note_deactivations(&mut self, changes: &[Op<'_>], deactivated: &HashMap<&str, bool>) {
         let mut seen = HashSet::new();
         for change in changes {
             let Op::Join { subject, group: DEACTIVATED } = *change else { continue };
@@ -57,8 +61,9 @@ impl Directory {
                 self.note_departure();
             }
             if seen.insert(subject)
-                && let Some((id, record)) = self.user(subject)
-                && ledger.is_member(subject, DEACTIVATED)
+                && let Some((id, _)) = self.user(subject)
+                && let Some(record) = self.record(id)
+                && deactivated[subject]
                 && !record.attributes.contains(active_text(false))
             {
                 let record = record.with_active(false);
@@ -71,12 +76,13 @@ impl Directory {
 
     /// Undoes that for those whom `changes` have let back in. Or a provider that sends only what
     /// differs would never deactivate them.
-    fn note_reactivations(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+    fn note_reactivations(&mut self, changes: &[Op<'_>], deactivated: &HashMap<&str, bool>) {
         for change in changes {
             if let Op::Leave { subject, group: DEACTIVATED } = *change
-                && let Some((id, record)) = self.user(subject)
+                && let Some((id, _)) = self.user(subject)
+                && let Some(record) = self.record(id)
                 && self.deactivated_by_hand.contains(&id)
-                && !ledger.is_member(subject, DEACTIVATED)
+                && !deactivated[subject]
             {
                 let record = record.with_active(true);
                 self.store(id, record);

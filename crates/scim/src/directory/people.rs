@@ -14,7 +14,9 @@ impl Directory {
     pub fn people(&self, request: &PeopleRequest) -> Vec<Person> {
         // Repeating a subject must not multiply the reply.
         let subjects = BTreeSet::from_iter(&request.subjects);
-        let mut people = Vec::from_iter(subjects.iter().filter_map(|it| self.user(it)?.1.person()));
+        let mut people = Vec::from_iter(
+            subjects.iter().filter_map(|it| self.record(self.user(it)?.0)?.person()),
+        );
         if let Some(wanted) = request.contains.as_deref().map(str::to_lowercase) {
             let everybody = self.all(Kind::User).values().filter_map(|user| user.person());
             let found = everybody.filter(|it| it.display_name.to_lowercase().contains(&wanted));

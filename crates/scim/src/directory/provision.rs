@@ -7,7 +7,7 @@ use inforce_api::{Change, DEACTIVATED, Name, TypedId};
 use inforce_ledger::{Ledger, Op, fold_subject};
 use serde_json::Value;
 
-use super::{Directory, Record, Resource, paired};
+use super::{Directory, Record, Resource};
 use crate::access::{Access, Staff};
 use crate::removals::Entitlement;
 use crate::schema::{ACTIVE, EXTERNAL_ID};
@@ -218,15 +218,14 @@ impl Directory {
         }
         if !access.is_handed_over(name) {
             let is_group = kind == Kind::Group;
-            let guards_grants =
-                self.plain_groups.contains(name) || (is_group && !entry.sender_may_change);
+            let guards_grants = self.is_plain_group(name) || (is_group && !entry.sender_may_change);
             if (guards_grants && access.holds_anything(name))
                 || (is_group && (access.has_members(name) || access.is_object(name)))
             {
                 return Err(Error::NotHandedOver(name.to_string()));
             }
         }
-        self.plain_groups.remove(name);
+        self.forget_plain_group(name);
         Ok(())
     }
 
@@ -239,7 +238,7 @@ impl Directory {
     ) -> Result<(), Error> {
         if active {
             for name in [before, now].into_iter().filter(|name| access.is_deactivated(name)) {
-                self.removals.may_restore(Entitlement::Login(name), entry)?;
+                self.may_restore(Entitlement::Login(name), entry)?;
             }
         }
         if !access.is_same_name(before, now) {
@@ -254,10 +253,10 @@ impl Directory {
     }
 
     fn deactivate(&mut self, user: &Name, entry: LogEntry, access: &mut Access<'_>) {
-        self.removals.record(Entitlement::Login(user), entry);
+        self.record_removal(Entitlement::Login(user), entry);
         access.deactivate(user);
         if entry.ignores_case {
-            self.removals.record(Entitlement::Login(&fold_subject(user)), entry);
+            self.record_removal(Entitlement::Login(&fold_subject(user)), entry);
             self.deactivate_spellings(user, access);
         }
     }
@@ -272,38 +271,46 @@ impl Directory {
         entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        let earlier = self.removals.clone();
+        let earlier = self.clone();
+        let may_be_overtaken = !entry.ignores_case
+            || earlier.may_restore(Entitlement::AnyMembership(group), entry).is_err();
         if revision.clears_members {
-            self.removals.record(Entitlement::Group(group), entry);
+            self.record_removal(Entitlement::Group(group), entry);
         }
         // The last word on each member counts.
         let mut wanted = BTreeMap::from_iter(revision.members.iter().copied());
-        let cleared = paired(&self.members, group).take_while(|_| revision.clears_members);
+        let cleared = revision.clears_members.then(|| self.members(group)).into_iter().flatten();
         let spared = BTreeSet::from_iter(&revision.spared);
         let cleared = cleared.filter(|it| !wanted.contains_key(it) && !spared.contains(it));
-        let cleared = Vec::from_iter(cleared.take(MAX_UNLISTED));
+        let cleared = Vec::from_iter(cleared.take(MAX_UNLISTED).take_while(|_| access.pay()));
         access.is_partial = cleared.len() == MAX_UNLISTED;
         wanted.extend(cleared.into_iter().map(|member| (member, false)));
         let mut leaving = Vec::new();
         for (member, is_in) in wanted {
-            let Some(record) = self.record(member).cloned() else { continue };
+            access.pay().then_some(()).ok_or(Error::TooMany)?;
+            let Some(subject) = self.subject(member).cloned() else { continue };
             let was_in = self.has_member(group, member);
             match (was_in, is_in) {
                 (false, true) => {
                     earlier.may_restore(Entitlement::Group(group), entry)?;
-                    earlier.may_restore(Entitlement::Membership(group, member), entry)?;
-                    access.enroll(record.subject.clone(), now.clone())?;
+                    if may_be_overtaken {
+                        earlier.may_restore(Entitlement::Membership(group, member), entry)?;
+                    }
+                    access.enroll(subject, now.clone())?;
                 }
                 (true, true) => continue,
                 (_, false) => {
-                    self.removals.record(Entitlement::Membership(group, member), entry);
-                    leaving.extend(self.other_spellings(member.kind, &record.subject, access));
-                    leaving.push(record.subject.clone());
+                    self.record_removal(Entitlement::Membership(group, member), entry);
+                    leaving.extend(self.other_spellings(member.kind, &subject, access));
+                    leaving.push(subject);
                 }
             }
             if was_in != is_in {
                 self.set_member(group, member, is_in);
             }
+        }
+        if entry.ignores_case && !leaving.is_empty() {
+            self.record_removal(Entitlement::AnyMembership(group), entry);
         }
         for [before, now] in self.successions(Kind::Group, [before, now], access)? {
             access.remove(leaving.iter().cloned(), [&before, &now]);
@@ -334,7 +341,7 @@ impl Directory {
             }
             Kind::Group => access.disband(&record.subject),
         }
-        self.unlink(id);
+        self.unlink(id, access.ledger);
         Ok(())
     }
 
@@ -342,11 +349,12 @@ impl Directory {
     /// of those members: first the provider's, and then those whom an administrator has put there.
     fn shrink(&mut self, group: Id, access: &mut Access<'_>) -> bool {
         let Some(record) = self.record(group).cloned() else { return false };
-        let listed = Vec::from_iter(paired(&self.members, group).take(MAX_UNLISTED));
+        let listed =
+            Vec::from_iter(self.members(group).take(MAX_UNLISTED).take_while(|_| access.pay()));
         if listed.len() < MAX_UNLISTED && !access.has_members_from(&record.subject, MAX_UNLISTED) {
             return false;
         }
-        let names = listed.iter().filter_map(|&member| Some(self.record(member)?.subject.clone()));
+        let names = listed.iter().filter_map(|&member| self.subject(member).cloned());
         access.disband_partly(&record.subject, names.collect());
         listed.into_iter().for_each(|member| self.set_member(group, member, false));
         true
@@ -368,7 +376,7 @@ impl Directory {
         let subject = subject.map_err(|_| Error::Value(kind.named_by().to_owned()))?;
         if self
             .named(kind, &subject)
-            .any(|it| entry.ignores_case || it.1.subject.eq_ignore_ascii_case(&subject))
+            .any(|it| entry.ignores_case || it.1.eq_ignore_ascii_case(&subject))
         {
             return Err(Error::Taken(kind.named_by().to_owned()));
         }

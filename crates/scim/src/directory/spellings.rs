@@ -35,7 +35,7 @@ impl Directory {
 
     fn may_claim(&self, kind: Kind, other: &Name, name: &Name, access: &Access<'_>) -> bool {
         // Release 0.1 let 2 users differ only by case beyond ASCII.
-        if self.named(kind, other).any(|(_, it)| it.subject == *other) {
+        if self.named(kind, other).any(|(_, it)| it == other) {
             return false;
         }
         if kind == Kind::Group {
@@ -55,7 +55,7 @@ impl Directory {
     fn is_administrators_group(&self, kind: Kind, name: &Name, access: &Access<'_>) -> bool {
         match kind {
             Kind::User => {
-                self.plain_groups.contains(name)
+                self.is_plain_group(name)
                     && (access.has_members(name)
                         || (access.holds_anything(name) && !access.is_handed_over(name)))
             }
@@ -80,7 +80,7 @@ impl Directory {
                 return Err(Error::Taken(kind.named_by().to_owned()));
             }
             if kind == Kind::User {
-                self.plain_groups.remove(&other);
+                self.forget_plain_group(&other);
             }
         }
         Ok(())
@@ -157,7 +157,7 @@ impl Directory {
             if access.is_deactivated(&other)
                 && (access.is_deactivated(user) || !access.is_administrator(&other))
             {
-                self.removals.may_restore(Entitlement::Login(&fold_subject(user)), entry)?;
+                self.may_restore(Entitlement::Login(&fold_subject(user)), entry)?;
                 access.activate(&other)?;
             }
         }
@@ -186,11 +186,9 @@ impl Directory {
     ) -> Vec<Change> {
         let mut access = Access::new(ledger, staff, true);
         let mut seen = HashSet::new();
-        for leaver in
-            leavers.iter().filter(|it| !it.contains('/') && !self.plain_groups.contains(it))
-        {
+        for leaver in leavers.iter().filter(|it| !it.contains('/') && !self.is_plain_group(it)) {
             let folded = fold_subject(leaver);
-            let users = Vec::from_iter(self.named(Kind::User, &folded).map(|(_, it)| &it.subject));
+            let users = Vec::from_iter(self.named(Kind::User, &folded).map(|(_, it)| it));
             // A rename that changed only the case has left the old spelling deactivated.
             if users.iter().all(|it| access.is_deactivated(it)) && seen.insert(folded.clone()) {
                 for other in self.deactivate_spellings(leaver, &mut access) {
@@ -228,7 +226,7 @@ impl Directory {
                 && ledger.is_deactivated(folded)
                 && !ledger.is_deactivated(name)
                 && !self.has_user(name)
-                && !self.plain_groups.contains(name)
+                && !self.is_plain_group(name)
                 && ![(name, true), (folded, false)].iter().any(|it| by_hand.contains(it))
         };
         ledger.knows_subject(DEACTIVATED).then_some(())?;
@@ -242,7 +240,7 @@ impl Directory {
         let access = Access::new(ledger, Staff::NOBODY, true);
         let is_namesake = |name: &str| {
             let kind = if name.contains('/') { Kind::Group } else { Kind::User };
-            let owners = Vec::from_iter(self.named(kind, name).map(|(_, it)| it.subject.as_str()));
+            let owners = Vec::from_iter(self.named(kind, name).map(|(_, it)| it.as_str()));
             let is_taken = !owners.is_empty() || self.is_no_group(&fold_subject(name), ledger);
             let is_one_already = |it: Name| {
                 self.is_administrators_group(kind, &it, &access)

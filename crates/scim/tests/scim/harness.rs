@@ -53,9 +53,7 @@ impl Hospital {
     pub(crate) fn administer(&mut self, changes: Vec<Change>) {
         self.write(changes.clone());
         let changes = Vec::from_iter(changes.iter().map(Op::from));
-        self.directory.forget_vacated(&changes);
-        self.directory.note_groups(&changes);
-        self.directory.follow(&changes, &self.ledger);
+        self.directory.follow(&changes, true, &self.ledger);
     }
 
     pub(crate) fn allows(&self, subject: &str) -> bool {

@@ -1,6 +1,6 @@
 //! A copy of the state that stays at one position, on which a request is judged at leisure.
 
-use inforce_ledger::{Baseline, Ledger, Op, Outcome};
+use inforce_ledger::{Baseline, Ledger, Outcome, Request};
 use inforce_rights::{Credential, Refusal};
 
 use crate::State;
@@ -40,9 +40,9 @@ impl Fork {
         self.0.dry_run(unix_ms, credential, write)
     }
 
-    /// What the receipt of `changes` needs of this state.
-    pub fn baseline(&self, changes: &[Op<'_>]) -> Baseline {
-        self.0.baseline(changes)
+    /// What the receipt of `request` needs of this state.
+    pub fn baseline(&self, request: &Request<'_>) -> Baseline {
+        self.0.baseline(request)
     }
 
     /// The grants, groups and stores.

@@ -1,7 +1,9 @@
 //! G6: which small entries wait, so that a job whose plan has been spoilt gets done.
 //!
 //! What only takes access away never waits. It can spoil a plan only once, as long as whatever would
-//! give the access back does wait.
+//! give the access back does wait. At first that waits for only one plan, which is nearly always enough.
+
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use inforce_ledger::{Op, Request};
@@ -11,14 +13,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Fork;
 use crate::command::Command;
 
-/// Until so many plans have been spoilt, only what names one of the job's subjects waits.
-pub(super) const NARROW_SETBACKS: u32 = 2;
-
-pub(super) struct Hold {
+/// Tells which entries must wait for one job. Clones are cheap.
+#[derive(Clone)]
+pub struct Hold {
     /// It tells blocks from other tuples.
-    fork: Fork,
+    fork: Arc<Fork>,
     /// The hashes of those whom the job's changes are about.
-    subjects: HashSet<u64>,
+    subjects: Arc<HashSet<u64>>,
+    /// Whether what is about others waits too.
+    pub(super) is_wide: bool,
 }
 
 fn subject_of(change: &Op<'_>) -> Option<u64> {
@@ -35,15 +38,17 @@ fn subject_of(change: &Op<'_>) -> Option<u64> {
 
 impl Hold {
     pub(super) fn new(fork: Fork, changes: &[Op<'_>]) -> Self {
-        Self { fork, subjects: changes.iter().filter_map(subject_of).collect() }
+        let subjects = Arc::new(changes.iter().filter_map(subject_of).collect());
+        Self { fork: fork.into(), subjects, is_wide: false }
     }
 
-    pub(super) fn holds_back(&self, entry: &[u8], setbacks: u32) -> bool {
-        let is_wide = setbacks > NARROW_SETBACKS;
+    /// Whether a small `entry` must wait.
+    pub fn holds_back(&self, entry: &[u8]) -> bool {
+        let is_wide = self.is_wide;
         let is_near =
             |change: &Op<'_>| subject_of(change).is_some_and(|it| self.subjects.contains(&it));
         match Command::decode(entry) {
-            Ok((Command::Fueled(_), inner)) => self.holds_back(inner, setbacks),
+            Ok((Command::Fueled(_), inner)) => self.holds_back(inner),
             Ok((Command::Write { .. }, rest)) => Request::decode(rest).is_ok_and(|request| {
                 let mut near = request.changes.iter().filter(|it| is_wide || is_near(it));
                 near.any(|it| !self.fork.ledger().only_takes(it))

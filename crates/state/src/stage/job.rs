@@ -1,15 +1,16 @@
 //! The leader's side of a large or costly request: says what to log next. It does no I/O.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 
 use bytes::Bytes;
 use inforce_audit::InForceStamp;
-use inforce_ledger::{Op, Piece, Request};
+use inforce_ledger::{Op, Request};
+use inforce_protocol::Position;
 
-use super::hold::{Hold, NARROW_SETBACKS};
+use super::commit::Judgement;
 use super::planner::Course;
-use super::{Plan, Planner, Search, StageCommand, Step, abort};
+use super::{Hold, Plan, Planner, Premise, Search, StageCommand, Step, abort};
 use crate::State;
 use crate::command::{Command, MAX_FUEL, MAX_UNSTAGED_BYTES};
 
@@ -24,9 +25,20 @@ const BURST_BYTES: usize = 2 << 20;
 /// A revocation takes 15. The rest is for judging a scope.
 const BURST_FUEL_PER_CHANGE: u32 = 25;
 
-/// After so many spoilt plans, a job that needs no stage takes it all the same. Other jobs' commits
-/// then wait too.
-const UNSTAGED_SETBACKS: u32 = 2 * NARROW_SETBACKS;
+/// If the plan of a request of this size is spoilt, the request is tried as one entry with this fuel,
+/// before anybody waits for it.
+const MODEST_CHANGES: RangeInclusive<usize> = 100..=4_000;
+const MODEST_BYTES: usize = 1 << 20;
+const MODEST_FUEL: u32 = 3 * MAX_FUEL;
+
+/// Until so many plans have been spoilt, only what names one of the job's subjects waits.
+const NARROW_SETBACKS: u32 = 1;
+
+/// Until so many have, all that waits is let through before each new plan.
+const LENIENT_SETBACKS: u32 = 8;
+
+/// After so many, a job that needs no stage takes it all the same. Other jobs' commits then wait too.
+const UNSTAGED_SETBACKS: u32 = 4;
 
 /// Gets one entry applied, in entries that each do a bounded amount of work.
 ///
@@ -41,10 +53,13 @@ pub struct Job {
     outbox: VecDeque<Outgoing>,
     must_wait: bool,
     next_step: u32,
+    /// The bytes that its stage has been given.
+    staged: Bytes,
     plan: Option<Plan>,
     /// How many of its plans have been spoilt, and what waits because of that.
     setbacks: u32,
     hold: Option<Hold>,
+    is_modest: bool,
 }
 
 /// What a [`Job`] asks of its caller.
@@ -57,12 +72,13 @@ pub enum Next {
     Plan(Box<Planner>),
     /// Go on once this node has applied all the job's entries, and the job has its plan.
     Wait,
-    /// Go on once this node has applied all that anybody has proposed. Until the next answer has been
-    /// dealt with, propose nothing else.
-    Drain,
-    /// Propose this. If its reply is empty, go on. Otherwise its reply and position are those of the
-    /// job's entry: call [`Job::finished`], and go on.
+    /// Go on once what the job has held back has had time to come again.
+    Yield,
+    /// Propose this. If its reply is empty, go on. Otherwise its position is that of the job's entry:
+    /// call [`Job::finished`], and go on.
     Finish(Bytes),
+    /// The same for an entry that may take longer than a piece does.
+    FinishWhole(Bytes),
     /// Nothing is left to do.
     Done,
 }
@@ -70,12 +86,13 @@ pub enum Next {
 enum Outgoing {
     Entry(Bytes),
     Part(Bytes),
-    Piece(Piece),
+    Step(Step),
+    Guard(StageCommand),
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
-    /// The entry is logged as it is, since only a write of facts can be planned apart.
+    /// The entry is logged as it is, since its limits bound its work.
     Whole,
     /// It is logged with this fuel, and staged only if that runs out.
     Burst(u32),
@@ -87,15 +104,16 @@ enum Phase {
     Planning,
     /// All but the last entry has been proposed.
     Prepared,
-    Drained,
     /// The last entry has been proposed, and did not apply if the job goes on.
     Finishing,
+    /// It holds nothing back for a moment.
+    Yielding,
     Finished,
 }
 
 impl Job {
     /// A job for `entry`, under a random `id`. If the entry is no longer than [`MAX_UNSTAGED_BYTES`],
-    /// it must just have run out of fuel on this node, which so knows the log's time.
+    /// it must just have run out of fuel.
     pub fn new(entry: Bytes, id: u64) -> Self {
         let phase = match Command::decode(&entry) {
             Ok((Command::Write { .. }, rest)) if stands_alone(rest) => Phase::Whole,
@@ -106,8 +124,14 @@ impl Job {
                 Phase::AskingForStage
             }
             Ok((Command::Write { .. }, _)) => Phase::Unplanned,
+            Ok((Command::Provision(_), _)) => Phase::AskingForStage,
             _ => Phase::Whole,
         };
+        let is_modest = entry.len() <= MODEST_BYTES
+            && matches!(
+                Command::decode(&entry),
+                Ok((Command::Write { .. }, rest)) if Request::without_changes(rest).is_ok_and(|it| MODEST_CHANGES.contains(&it.1))
+            );
         Self {
             entry,
             id,
@@ -116,9 +140,11 @@ impl Job {
             outbox: VecDeque::new(),
             must_wait: false,
             next_step: 0,
+            staged: Bytes::new(),
             plan: None,
             setbacks: 0,
             hold: None,
+            is_modest,
         }
     }
 
@@ -126,7 +152,8 @@ impl Job {
     pub fn with_stage(entry: Bytes, id: u64) -> Self {
         let job = Self::new(entry, id);
         let is_staged = job.phase != Phase::Whole;
-        Self { phase: if is_staged { Phase::AskingForStage } else { job.phase }, ..job }
+        let phase = if is_staged { Phase::AskingForStage } else { job.phase };
+        Self { phase, is_modest: false, ..job }
     }
 
     /// Takes what the last [`Next::Plan`] has come to.
@@ -134,156 +161,200 @@ impl Job {
         self.plan = Some(plan);
     }
 
-    /// Is told that the last [`Next::Finish`] has had a reply.
-    pub fn finished(&mut self) {
+    /// Takes the `reply` to its last entry, and gives that to its request.
+    pub fn finished(&mut self, reply: Bytes) -> Bytes {
         self.phase = Phase::Finished;
-        self.plan = None;
         self.hold = None;
+        if let Some(Plan { course: Course::Commit(_, conclusion, Some(translation)), .. }) =
+            &self.plan
+            && matches!(&conclusion.judgement, Judgement::Provision { answer, .. } if *answer == reply)
+        {
+            return translation.answer.clone();
+        }
+        reply
     }
 
-    /// G6: whether a small `entry` must wait until this job has [finished](Self::finished).
-    pub fn holds_back(&self, entry: &[u8]) -> bool {
-        self.hold.as_ref().is_some_and(|hold| hold.holds_back(entry, self.setbacks))
+    /// G6: which small entries must wait for now.
+    pub fn hold(&self) -> Option<&Hold> {
+        self.hold.as_ref().filter(|_| self.phase != Phase::Yielding)
     }
 
-    /// What to do next, given the leader's `state`. It takes microseconds.
-    pub fn next(&mut self, state: &State) -> Next {
+    /// What to do next. It holds the leader's `state` for only microseconds at a time.
+    pub fn next<S: Deref<Target = State>>(&mut self, state: impl Fn() -> S) -> Next {
         loop {
             if let Some(outgoing) = self.outbox.pop_front() {
                 self.must_wait = true;
                 return Next::Propose(match outgoing {
                     Outgoing::Entry(entry) => entry,
                     Outgoing::Part(part) => [self.step(Step::Bytes), part].concat().into(),
-                    Outgoing::Piece(piece) => self.step(Step::Piece(piece)),
+                    Outgoing::Step(step) => self.step(step),
+                    Outgoing::Guard(part) => Command::Stage(part).encode(),
                 });
             }
             if std::mem::take(&mut self.must_wait) {
                 return Next::Wait;
             }
-            if let Some(next) = self.advance(state) {
+            if let Some(next) = self.advance(&state) {
                 return next;
             }
         }
     }
 
-    fn advance(&mut self, state: &State) -> Option<Next> {
-        let staging =
-            state.staging.as_ref().filter(|it| it.id == self.id && state.has_open_stage());
+    fn advance<S: Deref<Target = State>>(&mut self, state: impl Fn() -> S) -> Option<Next> {
+        let is_open = |it: S| it.has_open_stage() && it.staging.iter().any(|it| it.id == self.id);
         let needs_stage = !matches!(self.phase, Phase::Opening | Phase::Finished);
-        if self.has_stage && needs_stage && staging.is_none() {
+        if self.has_stage && needs_stage && !is_open(state()) {
             self.phase = Phase::Opening;
             self.plan = None;
         }
         match self.phase {
-            Phase::Whole => return Some(Next::Finish(self.entry.clone())),
+            Phase::Whole => return Some(Next::FinishWhole(self.entry.clone())),
             Phase::Burst(fuel) => {
                 self.phase = Phase::AskingForStage;
-                let entry = [Command::Fueled(fuel).encode(), self.entry.clone()].concat();
-                return Some(Next::Finish(entry.into()));
+                return Some(self.try_whole(fuel));
             }
             Phase::AskingForStage => {
                 self.phase = Phase::Opening;
                 self.has_stage = true;
                 return Some(Next::Stage);
             }
-            Phase::Opening => self.open(state),
-            Phase::Opened => {
-                let parts = self.entry.chunks(PART_BYTES).map(|it| self.entry.slice_ref(it));
-                self.outbox.extend(parts.map(Outgoing::Part));
-                return self.plan(state, staging.map(|it| it.witnessed_ms));
+            Phase::Opening => self.open(&state()),
+            Phase::Opened | Phase::Unplanned => {
+                let is_write =
+                    matches!(Command::decode(&self.entry), Ok((Command::Write { .. }, _)));
+                if self.phase == Phase::Opened && is_write {
+                    self.stage_bytes(self.entry.clone());
+                }
+                let state = state();
+                // The stage may have been aborted since that look.
+                let has_lost_stage = self.has_stage && !state.has_open_stage();
+                let planner =
+                    (!has_lost_stage).then(|| Planner::new(&state, &self.entry, self.has_stage));
+                self.phase = Phase::Planning;
+                self.must_wait = true;
+                return planner.map(Box::new).map(Next::Plan);
             }
-            Phase::Unplanned => return self.plan(state, staging.map(|it| it.witnessed_ms)),
-            Phase::Planning if self.plan.is_none() => return Some(Next::Wait),
-            Phase::Planning => self.take_course(),
-            Phase::Prepared | Phase::Drained | Phase::Finishing
-                if self.plan.as_ref().is_none_or(|plan| plan.is_spoilt(state)) =>
-            {
-                self.start_over();
-            }
-            Phase::Prepared | Phase::Finishing => {
-                self.phase = Phase::Drained;
-                return Some(Next::Drain);
-            }
-            Phase::Drained => {
+            Phase::Planning => match self.plan.take() {
+                Some(plan) => self.take_course(plan),
+                None => return Some(Next::Wait),
+            },
+            Phase::Prepared => {
+                // First, so that the watch has been told of all up to there.
+                let as_of = state().ledger.position();
                 self.phase = Phase::Finishing;
-                return Some(Next::Finish(self.last_entry(state)));
+                return self.last_entry(as_of).map(Next::Finish);
             }
-            Phase::Finished if self.has_stage && state.sweeps_for_stage() > 0 => self.sweep(state),
-            Phase::Finished => return Some(Next::Done),
+            Phase::Finishing if std::mem::take(&mut self.is_modest) => {
+                return Some(self.try_whole(MODEST_FUEL));
+            }
+            Phase::Finishing => return self.start_over(),
+            Phase::Yielding => {
+                // Whatever got into the log before the hold is ahead of this, and so of the fork.
+                self.outbox
+                    .push_back(Outgoing::Entry(Command::Stage(StageCommand::Nothing).encode()));
+                self.phase = Phase::Unplanned;
+            }
+            Phase::Finished => {
+                self.plan = None;
+                let state = state();
+                if !self.has_stage || !self.clear_stage(&state) {
+                    return Some(Next::Done);
+                }
+            }
         }
         None
     }
 
+    fn try_whole(&self, fuel: u32) -> Next {
+        Next::FinishWhole([Command::Fueled(fuel).encode(), self.entry.clone()].concat().into())
+    }
+
     fn open(&mut self, state: &State) {
-        if state.has_open_stage() {
-            self.outbox.push_back(Outgoing::Entry(abort()));
-        } else if state.sweeps_for_stage() > 0 {
-            self.sweep(state);
-        } else {
+        if !self.clear_stage(state) {
             let sender = Command::decode(&self.entry).ok().and_then(|(it, rest)| it.sender(rest));
             // Pieces of an earlier attempt must not pass for this one's.
             self.id = self.id.wrapping_add(1);
             self.next_step = 0;
+            self.staged.clear();
             self.phase = Phase::Opened;
             let open = StageCommand::Open { id: self.id, bytes: self.entry.len() as u32, sender };
             self.outbox.push_back(Outgoing::Entry(Command::Stage(open).encode()));
         }
     }
 
-    fn sweep(&mut self, state: &State) {
+    /// Queues the entries that clear away a stage, and says whether there is one.
+    fn clear_stage(&mut self, state: &State) -> bool {
+        self.outbox.extend(state.has_open_stage().then(abort).map(Outgoing::Entry));
         let sweep = Command::Sweep(InForceStamp::default()).encode();
         self.outbox.extend((0..state.sweeps_for_stage()).map(|_| Outgoing::Entry(sweep.clone())));
+        !self.outbox.is_empty()
     }
 
-    fn plan(&mut self, state: &State, staged_ms: Option<u64>) -> Option<Next> {
-        let planner = Planner::new(state, &self.entry, staged_ms);
-        self.phase = if planner.is_some() { Phase::Planning } else { Phase::Whole };
-        self.must_wait = planner.is_some();
-        planner.map(Box::new).map(Next::Plan)
+    fn stage_bytes(&mut self, entry: Bytes) {
+        self.outbox.extend(entry.chunks(PART_BYTES).map(|it| Outgoing::Part(entry.slice_ref(it))));
+        self.staged = entry;
     }
 
-    fn take_course(&mut self) {
-        let Some(plan) = &mut self.plan else { return };
+    fn take_course(&mut self, mut plan: Plan) {
         self.phase = match &mut plan.course {
             Course::Stage => Phase::AskingForStage,
             Course::Searched(..) => Phase::Prepared,
             Course::Names(pieces) => {
-                self.outbox.extend(pieces.drain(..).map(Outgoing::Piece));
+                self.outbox.extend(pieces.drain(..).map(Step::Piece).map(Outgoing::Step));
                 Phase::Unplanned
             }
-            Course::Commit(pieces, _) => {
-                self.outbox.extend(pieces.drain(..).map(Outgoing::Piece));
+            Course::Commit(steps, _, translation) => {
+                if let Some(new) = translation.as_ref().filter(|it| it.entry != self.staged) {
+                    self.outbox.push_back(Outgoing::Step(Step::Rewind(new.entry.len() as u32)));
+                    self.stage_bytes(new.entry.clone());
+                }
+                self.outbox.extend(steps.drain(..).map(Outgoing::Step));
                 Phase::Prepared
             }
         };
-        self.plan.take_if(|_| self.phase != Phase::Prepared);
+        if self.phase == Phase::Prepared {
+            let parts = if plan.is_spoilt() { &[] } else { plan.reads.parts() };
+            let guard = |(nth, part)| StageCommand::Guard { id: self.id, is_first: nth == 0, part };
+            self.outbox.extend(parts.iter().cloned().enumerate().map(guard).map(Outgoing::Guard));
+            self.plan = Some(plan);
+        }
     }
 
     /// Plans again. What has been staged stays, and only what then differs is staged again.
-    fn start_over(&mut self) {
-        self.hold = self.plan.take().map(|plan| plan.hold);
-        self.setbacks += 1;
+    fn start_over(&mut self) -> Option<Next> {
         self.phase = Phase::Unplanned;
+        // If time alone has overtaken the plan, holding others back would not help.
+        let mut hold = self.plan.take().and_then(|mut it| it.is_spoilt().then_some(it.hold))?;
+        self.setbacks += 1;
         if !self.has_stage && self.setbacks > UNSTAGED_SETBACKS {
             // Nobody waits for it while it waits for the stage.
             self.phase = Phase::AskingForStage;
-            self.setbacks = 0;
             self.hold = None;
+            return None;
         }
+        hold.is_wide = self.setbacks > NARROW_SETBACKS;
+        self.phase = Phase::Yielding;
+        let has_held = self.hold.replace(hold).is_some();
+        (has_held && self.setbacks <= LENIENT_SETBACKS).then_some(Next::Yield)
     }
 
-    fn last_entry(&mut self, state: &State) -> Bytes {
-        let as_of = state.ledger.position();
-        match self.plan.as_ref().map(|it| &it.course) {
-            Some(Course::Commit(_, it)) => self.step(Step::Commit(as_of, Box::new(it.clone()))),
-            Some(Course::Searched(verdict, findings)) => {
-                let verdict = verdict.clone();
-                let findings = findings.clone();
-                let search = Box::new(Search { as_of, verdict, findings });
-                [Command::Searched(search).encode(), self.entry.clone()].concat().into()
+    /// There is none if an entry up to `as_of` has spoilt the plan.
+    fn last_entry(&mut self, as_of: Position) -> Option<Bytes> {
+        let plan = self.plan.as_mut()?;
+        let standing = (!plan.is_spoilt()).then(|| plan.standing.clone())?;
+        let premise = Premise { job: self.id, digest: plan.reads.digest(), as_of, standing };
+        Some(match &plan.course {
+            Course::Commit(_, conclusion, _) => {
+                let commit = Box::new((premise, (**conclusion).clone()));
+                self.step(Step::Commit(commit))
+            }
+            Course::Searched(verdict, findings) => {
+                let search =
+                    Search { premise, verdict: verdict.clone(), findings: findings.clone() };
+                [Command::Searched(search.into()).encode(), self.entry.clone()].concat().into()
             }
             _ => unreachable!("only these courses are prepared"),
-        }
+        })
     }
 
     fn step(&mut self, step: Step) -> Bytes {

@@ -1,6 +1,8 @@
 //! A leader without a log, for the tests of stages. The oracle has the random ones.
 
 mod bounds;
+mod expiries;
+mod providers;
 mod rules;
 
 use std::io;
@@ -9,8 +11,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use inforce_api::{Administration, RightsChange, WriteRequest};
 use inforce_audit::{EventKind, InForceStamp, Trail, TrailInput};
+use inforce_index::Writer;
 use inforce_ledger::{Fact, Hazard, Objection, Outcome, Triple};
 use inforce_log::{Body, Committed, Founding, Stamp};
+use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::{Id, Kind, Operation, Revision};
 use serde_json::{Value, json};
@@ -30,20 +34,38 @@ type Audited = (Vec<bool>, Vec<(Fact<String>, bool)>);
 struct Leader {
     state: State,
     now_ms: u64,
+    /// How far the others' clocks seem to it to be behind that.
+    lead_ms: u64,
     /// The most assignments that one entry has had for the caches, and the fuel that the last spent.
     longest_delta: usize,
     work: u64,
+    longest_entry: usize,
     audited: Vec<Audited>,
+    /// The position and the time of the last of those.
+    audited_at: (Position, u64),
+    /// It gets every delta.
+    cache: Option<Writer>,
 }
 
 impl Leader {
     fn new() -> Self {
         let state = State::empty().unwrap();
-        Self { state, now_ms: 1_800_000_000_000, longest_delta: 0, work: 0, audited: Vec::new() }
+        Self {
+            state,
+            now_ms: 1_800_000_000_000,
+            lead_ms: 0,
+            longest_delta: 0,
+            work: 0,
+            longest_entry: 0,
+            audited: Vec::new(),
+            audited_at: (Position::ZERO, 0),
+            cache: None,
+        }
     }
 
     fn log(&mut self, entry: &Bytes) -> Bytes {
-        let stamp = Stamp { run_id: 1, unix_ms: self.now_ms, lead_ms: 0, steady_ms: self.now_ms };
+        let Self { now_ms, lead_ms, .. } = *self;
+        let stamp = Stamp { run_id: 1, unix_ms: now_ms, lead_ms, steady_ms: now_ms };
         self.log_body(Body::Proposed { stamp, command: Some(entry.clone()) })
     }
 
@@ -53,6 +75,9 @@ impl Leader {
         let reply = self.state.apply(&entry, &mut consequences).unwrap();
         self.longest_delta = self.longest_delta.max(consequences.delta.len());
         self.work = consequences.work;
+        if let Some(cache) = &mut self.cache {
+            cache.apply(&consequences.delta.encode(), entry.position).unwrap();
+        }
         for news in consequences.news {
             if let TrailInput::Event(event) = news
                 && let EventKind::Write(_, effects) = event.kind
@@ -62,6 +87,7 @@ impl Leader {
                 let mut facts = Vec::from_iter(facts.map(|(fact, added)| (fact.owned(), added)));
                 facts.sort();
                 self.audited.push((effects.effective().to_vec(), facts));
+                self.audited_at = (event.position, event.unix_ms);
             }
         }
         reply
@@ -75,17 +101,18 @@ impl Leader {
     /// Logs the job's next entry. Gives the request's reply if that entry has decided it.
     fn step(&mut self, job: &mut Job) -> Option<Bytes> {
         let (entry, is_last) = self.next_of(job).expect("the job is not done");
+        self.longest_entry = self.longest_entry.max(entry.len());
         let reply = self.log(&entry);
-        (is_last && !reply.is_empty()).then_some(reply).inspect(|_| job.finished())
+        (is_last && !reply.is_empty()).then(|| job.finished(reply))
     }
 
     fn next_of(&self, job: &mut Job) -> Option<(Bytes, bool)> {
         loop {
-            match job.next(&self.state) {
-                Next::Stage | Next::Wait | Next::Drain => {}
+            match job.next(|| &self.state) {
+                Next::Stage | Next::Wait | Next::Yield => {}
                 Next::Plan(planner) => job.planned(planner.run()),
                 Next::Propose(entry) => return Some((entry, false)),
-                Next::Finish(entry) => return Some((entry, true)),
+                Next::Finish(entry) | Next::FinishWhole(entry) => return Some((entry, true)),
                 Next::Done => return None,
             }
         }
@@ -101,7 +128,7 @@ impl Leader {
         }
     }
 
-    /// Stages `entry`, and has `meanwhile` overtake its commit.
+    /// Stages `entry`, and has `meanwhile` spoil its plan just before the commit.
     fn overtaken(&mut self, entry: Bytes, meanwhile: impl FnOnce(&mut Self)) -> Job {
         let mut job = Job::with_stage(entry, self.state.ledger.position().0 << 8);
         let commit = self.prepare(&mut job);
@@ -110,8 +137,22 @@ impl Leader {
         job
     }
 
+    /// The same, if that must not keep the commit from deciding the request. It gives the reply.
+    fn passed_by(&mut self, entry: Bytes, meanwhile: impl FnOnce(&mut Self)) -> Bytes {
+        let mut job = Job::with_stage(entry, self.state.ledger.position().0 << 8);
+        let commit = self.prepare(&mut job);
+        meanwhile(self);
+        let reply = self.log(&commit);
+        assert!(!reply.is_empty(), "a plan was spoilt by what it had not read");
+        job.finished(reply)
+    }
+
+    fn decide(&mut self, job: &mut Job) -> Bytes {
+        (0..10_000).find_map(|_| self.step(job)).expect("the job starves")
+    }
+
     fn finish(&mut self, job: &mut Job) -> Reply {
-        reply(&(0..10_000).find_map(|_| self.step(job)).expect("the job starves"))
+        reply(&self.decide(job))
     }
 
     fn run(&mut self, entry: Bytes) -> Reply {
@@ -126,10 +167,18 @@ impl Leader {
         }
     }
 
-    fn restart(&mut self, founding: Option<Founding>) {
+    fn restored(&self, founding: Option<Founding>) -> State {
         let mut snapshot = Vec::new();
         self.state.snapshot(|| io::Result::Ok(Trail::default()))(&mut snapshot).unwrap();
-        self.state = State::restore(&snapshot[..], founding).unwrap().0;
+        State::restore(&snapshot[..], founding).unwrap().0
+    }
+
+    fn restart(&mut self, founding: Option<Founding>) {
+        self.state = self.restored(founding);
+    }
+
+    fn twin(&self) -> Self {
+        Self { state: self.restored(None), now_ms: self.now_ms, ..Self::new() }
     }
 
     fn appoint(&mut self, name: &str, rights: Value) -> Actor {

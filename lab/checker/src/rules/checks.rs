@@ -7,7 +7,7 @@ use crate::{
     conditions::{EXPIRY_BOUND, Spans},
     history::{Handle, Manner, Position, Reply, Round, Span},
     model::Bounds,
-    rules::stores,
+    rules::{scopes::ScopeHistory, stores},
     store::Answer,
     timeline::{CLOCK_GRAIN, Version},
     ward::{Scope, Triple, Ward},
@@ -35,6 +35,7 @@ pub(crate) fn judge(
         stranded: checker.conditions.stranded(handle.server),
         in_a_cut_site: checker.conditions.in_a_cut_site(handle.server),
         detoured: checker.conditions.detoured(handle.server),
+        scopes: ScopeHistory::of(checker, handle.server),
         highest: 0,
         reason: String::new(),
         report: Report::default(),
@@ -64,6 +65,7 @@ struct Judge<'a> {
     stranded: Spans,
     in_a_cut_site: Spans,
     detoured: Spans,
+    scopes: ScopeHistory<'a>,
     /// The highest position that the handle has answered from.
     highest: Position,
     /// Why it last refused.
@@ -89,13 +91,17 @@ impl Judge<'_> {
             });
             self.report.add(Count::ByNeighbour, duty == Duty::FallBack);
             self.position(round, position, *first_position.get_or_insert(position));
+            if matches!(answer, Answer::Allow | Answer::Deny) {
+                self.within_scope(round, position);
+            }
             match round.ward.scope() {
                 None => self.decision(round, position, question, answer == Answer::Allow),
                 Some(scope) => self.under_model(round, scope, (position, question, answer)),
             }
         }
         // A neighbour's answer does not show that this server has recovered.
-        if first_position.is_some() && self.handle.neighbours == 0 {
+        let is_current = first_position.is_some() || round.replies.contains(&Reply::OutOfScope);
+        if is_current && self.handle.neighbours == 0 {
             self.report.last_answers.insert(self.handle.server, round.began);
         }
     }
@@ -116,6 +122,7 @@ impl Judge<'_> {
             Reply::NoModel => return self.place(round, Answer::NoModel),
             Reply::Refused(reason) => self.refusal(round, duty, reason.as_deref()),
             Reply::Overdue => self.overdue(round, duty, question),
+            Reply::OutOfScope => self.out_of_scope(round),
             Reply::Failed(error) => {
                 self.require(Rule::Retryable, false, round, || format!("failed: {error}"));
             }
@@ -123,8 +130,32 @@ impl Judge<'_> {
         None
     }
 
-    /// An error names no position. It gets the first that is fresh enough and would give it.
-    fn place(&mut self, round: &Round, error: Answer) -> Option<(Answer, Position)> {
+    /// A neighbour may hold more than the server does.
+    fn within_scope(&mut self, round: &Round, position: Position) {
+        if self.handle.neighbours > 0 {
+            return;
+        }
+        self.report.add(Count::WithinScope, self.scopes.is_scoped_at(position));
+        let is_held = self.scopes.holds(round.ward, position) != Some(false);
+        self.require(
+            Rule::Scope,
+            is_held && position >= self.scopes.in_force_for(round),
+            round,
+            || format!("answered for ward {} at {position}, outside its scope", round.ward.0),
+        );
+    }
+
+    fn out_of_scope(&mut self, round: &Round) {
+        self.report.add(Count::OutOfScope, true);
+        let (first, last) = self.possible_positions(round);
+        let first = first.max(self.scopes.in_force_for(round));
+        self.require(Rule::Scope, self.scopes.may_lack(round.ward, (first, last)), round, || {
+            format!("disowned ward {}, which it holds from {first} to {last}", round.ward.0)
+        });
+    }
+
+    /// The first position that is fresh enough for `round`, and the last that can have existed.
+    fn possible_positions(&self, round: &Round) -> (Position, Position) {
         let first = match round.manner {
             Manner::Http => round.told,
             Manner::AtLeast(lead) => self.highest.max(round.told + lead),
@@ -134,6 +165,12 @@ impl Judge<'_> {
             Some(_) => self.checker.requests.first_sent_after(round.end()) - 1,
             None => Position::MAX,
         };
+        (first, last)
+    }
+
+    /// An error names no position. It gets the first that is fresh enough and would give it.
+    fn place(&mut self, round: &Round, error: Answer) -> Option<(Answer, Position)> {
+        let (first, last) = self.possible_positions(round);
         let place = |scope| stores::first_erring(self.checker, scope, (first, last), error);
         let position = round.ward.scope().and_then(place);
         self.require(Rule::Prefix, position.is_some(), round, || {
@@ -156,7 +193,8 @@ impl Judge<'_> {
     /// time is more than that wait, and with a fixed lease nothing waits.
     fn lapse(&mut self, round: &Round) {
         let conditions = &self.checker.conditions;
-        let allowed = Span { from: round.began, to: round.began + LONGEST_LAPSE };
+        let allowed =
+            Span { from: round.began, to: round.began + LONGEST_LAPSE + self.detour(round) };
         let only_waits = round.manner != Manner::Http
             && self.handle.neighbours == 0
             && conditions.stage.is_some_and(|stage| stage.lease.is_none());
@@ -166,8 +204,7 @@ impl Judge<'_> {
             && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
         {
             let took = Duration::from_micros(round.took);
-            let is_excused =
-                took <= LONGEST_LAPSE + self.detour(round) + self.awaiting_expiries(round);
+            let is_excused = took <= allowed.length() + self.awaiting_expiries(round);
             self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
         }
     }

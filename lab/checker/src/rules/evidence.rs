@@ -27,6 +27,10 @@ pub(crate) fn judge(checker: &Checker, report: &mut Report) {
         "most answers could have gone either way".into()
     });
     stores(checker, report);
+    if checker.events.iter().any(|event| matches!(event, Event::Rescoping(_))) {
+        require_some(Count::WithinScope, report);
+        require_some(Count::OutOfScope, report);
+    }
     judge_any_run(checker, report);
 }
 

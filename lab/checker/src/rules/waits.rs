@@ -5,9 +5,9 @@ use std::{collections::HashSet, time::Duration};
 use crate::{
     Checker, Count, Report, Rule,
     conditions::Spans,
-    history::{Fault, Reach, Relay, Server, Span, Stage},
+    history::{Fault, Outcome, Reach, Relay, Server, Span, Stage},
     requests::{Fate, Story},
-    rules::stores,
+    rules::{holds, stores},
     store::Store,
     ward::Op,
 };
@@ -24,8 +24,11 @@ const BURST: usize = 1_000;
 const WITH_A_LONG_RECEIPT: Duration = Duration::from_millis(750);
 /// A request of more changes than this may make every cache slow.
 const LARGE: usize = 10_000;
-/// What a large request may add to its own wait and to those behind it, by holding the log.
-const HOLDING: Duration = Duration::from_secs(1);
+/// What a large request may add to its own wait and to a burst's, by having the stage. A small write
+/// gets nothing for it.
+const STAGING: Duration = Duration::from_secs(1);
+/// What a write may take on top, if it takes a hold away.
+const CLOSING: Duration = Duration::from_millis(1_250);
 /// For the report alone, to show how closely adaptive leases were judged.
 const SHORT_LEASE: Duration = Duration::from_millis(250);
 
@@ -50,6 +53,7 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
     let conditions = &checker.conditions;
     let hampered = conditions.during(|reach| matches!(reach, Reach::Hampered(_)));
     let copying = copying(checker);
+    let takings = holds::takings(checker);
     let over =
         |size| checker.requests.stories.iter().filter(move |it| it.request.changes.len() > size);
     let bursts: HashSet<_> = over(BURST).map(|story| story.request.id).collect();
@@ -65,14 +69,19 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
             delay = delay.max(conditions.relay_leases.longest(&relays, span));
         }
         let meets_large = !large.meeting(span).is_empty();
-        if meets_large || !hampered.meeting(span).is_empty() {
+        let is_burst = bursts.contains(&attempt.request);
+        let awaits_stage = meets_large && is_burst;
+        if awaits_stage || !hampered.meeting(span).is_empty() {
             delay = MAX_LEASE;
         }
+        if matches!(attempt.outcome, Outcome::InForce(position) if takings.contains_key(&position))
+        {
+            delay = MAX_LEASE.min(delay + CLOSING);
+        }
         let running = conditions.running_time(span);
-        let is_burst = bursts.contains(&attempt.request);
         let own = UNDELAYED
             + stage.travel
-            + HOLDING * u32::from(meets_large)
+            + STAGING * u32::from(awaits_stage)
             + COPYING * u32::from(copying.contains(&attempt.request));
         let bound = (delay + own).max(WITH_A_LONG_RECEIPT * u32::from(is_burst));
         report.require(Rule::Wait, running <= bound, || {
@@ -129,7 +138,7 @@ fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
         Reach::Minority => report.require(Rule::Progress, write().is_some(), || {
             format!("no write was acknowledged {}", during())
         }),
-        Reach::Leaderless | Reach::Split(_) | Reach::Outage => {
+        Reach::Leaderless | Reach::Outage => {
             report.require(Rule::Majority, write().is_none(), || {
                 format!("a write was sent and acknowledged {}", during())
             });

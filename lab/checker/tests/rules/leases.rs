@@ -129,21 +129,51 @@ fn a_server_whose_relays_are_dead_must_answer_and_only_its_checks_may_travel() {
 }
 
 #[test]
-fn when_the_nodes_are_split_only_servers_without_a_site_refuse() {
-    let split = || {
-        let mut history = adaptive(|_, _, _| 25);
-        history.fault(Reach::Split(vec![1]), span(10_000, 14_000));
-        history
-    };
-    must_refuse_from(split(), 10_220);
-    let mut history = split();
-    history.check(0, 11_000, 30, Reply::Refused(None));
-    history.breaks(&[Rule::Available]);
+fn nodes_that_die_without_a_word_leave_a_relay_only_what_a_fixed_lease_calls_for() {
+    let mut history = adaptive(|_, _, _| 500);
+    let lease = Some(std::time::Duration::from_millis(500));
+    history.events[0] = Event::Staged(Stage { lease, nodes: 3, servers: 2, ..Stage::default() });
+    for event in &mut history.events {
+        if let Event::RelayLeases(look) = event {
+            look.left_ms.take_if(|_| look.span.to >= at(10_000));
+        }
+    }
+    history.fault(Reach::Outage, span(10_000, 14_000));
+    must_refuse_from(history, 10_824);
 }
 
 #[test]
 fn a_lease_that_is_granted_later_excuses_no_earlier_answer() {
     must_refuse_from(silenced(|_, _, ms| if ms > 10_400 { 1_500 } else { 100 }), 10_120);
+}
+
+#[test]
+fn only_a_server_that_hears_may_use_a_late_grant_and_only_while_that_runs() {
+    let late = || silenced(|_, _, ms| if ms == 10_500 { 100 } else { 1 });
+    let muted = || {
+        let mut history = late();
+        history.fault(Reach::Leaderless, span(9_000, 10_400));
+        history.events.push(Event::Muted(vec![1], span(10_000, 14_000)));
+        history
+    };
+    must_refuse_from(muted(), 10_110);
+    must_refuse_from(muted(), 10_600);
+    let mut cut_off = late();
+    cut_off.check(1, 10_598, 30, Reply::Deny(0));
+    cut_off.breaks(&[Rule::Refuse]);
+}
+
+#[test]
+fn a_muted_server_gets_one_more_turn_or_2_s_if_its_relay_may_be_unable_to_grant() {
+    let muted = || {
+        let mut history = silenced(|_, _, _| 100);
+        history.events.push(Event::Muted(vec![1], span(10_000, 14_000)));
+        history
+    };
+    must_refuse_from(muted(), 10_220);
+    let mut history = muted();
+    history.fault(Reach::Leaderless, span(9_000, 10_400));
+    must_refuse_from(history, 12_120);
 }
 
 #[test]

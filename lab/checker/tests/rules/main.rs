@@ -2,9 +2,11 @@
 
 mod checks;
 mod history;
+mod holds;
 mod leases;
 mod meaning;
 mod restores;
 mod runs;
+mod scopes;
 mod stores;
 mod writes;

@@ -77,6 +77,15 @@ impl Data {
         })
     }
 
+    /// Every key, with one of each subject before the next of any.
+    pub(crate) fn keys_by_ward(&self) -> impl Iterator<Item = Key> + use<> {
+        let data = *self;
+        (0..GRANTS_PER_SUBJECT).flat_map(move |ward| {
+            let key = move |rank| Key(data.subject_of_rank(rank) * GRANTS_PER_SUBJECT + ward);
+            (0..data.subjects).rev().map(key)
+        })
+    }
+
     pub(crate) fn spell(&self, question: Question, names: &mut Names) {
         let (Key(key), shift) = match question {
             Question::About(key) => (key, 0),

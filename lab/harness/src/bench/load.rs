@@ -174,7 +174,7 @@ impl Load {
         picker: &mut Picker,
         begin: Instant,
     ) -> Result<Vec<Wait>> {
-        let gap = Duration::from_secs(1) / scenario.changes_per_second();
+        let gap = Duration::from_secs(1) / scenario.changes_per_second(&self.size);
         let schedule = (0..).map(|step| begin - WARM_UP + gap * step);
         let mut sent = Vec::new();
         for due in schedule.take_while(|&due| due < begin + scenario.length(&self.size)) {
@@ -193,7 +193,7 @@ impl Load {
     fn draft_bursts(&self, burst: Burst, picker: &mut Picker) -> Vec<Vec<Draft>> {
         let count = (self.size.length.div_duration_f64(BETWEEN_BURSTS) as usize).max(1);
         let draft = |part: &[Toggle]| Draft::new(&self.data, part.to_vec());
-        let bursts = picker.bursts(count, burst.revocations);
+        let bursts = picker.bursts(count, burst);
         bursts.iter().map(|all| all.chunks(burst.per_request).map(draft).collect()).collect()
     }
 

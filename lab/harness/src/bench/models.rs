@@ -6,6 +6,7 @@
 mod cluster;
 mod datasets;
 mod openfga;
+pub(super) mod scopes;
 
 use std::thread;
 use std::time::{Duration, Instant};

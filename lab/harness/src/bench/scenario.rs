@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::bench::size::{FULL_WORKERS, Size};
 
 const SECOND: Duration = Duration::from_secs(1);
-const CHANGES_PER_SECOND: u32 = 500;
+pub(crate) const CHANGES_PER_SECOND: u32 = 500;
 const FLOOD_CHANGES_PER_SECOND: u32 = 5_000;
 const FROZEN_WORKERS_PER_SECOND: usize = 160;
 const UPGRADE_WAVES: usize = 10;
@@ -102,6 +102,8 @@ pub(crate) enum Scenario {
     NodeSiteKilled,
     /// The same two are frozen for 3 s, as when their site loses its power
     NodeSiteFrozen,
+    /// Bursts of 20,000 revocations that take one grant from each subject, each as one request
+    BurstScattered,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -109,6 +111,8 @@ pub(crate) enum Scenario {
 pub(crate) struct Burst {
     pub revocations: usize,
     pub per_request: usize,
+    /// Whether it takes one grant from each subject in turn, and not all that each holds.
+    pub is_scattered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,8 +156,8 @@ pub(crate) enum Victim {
 }
 
 impl Scenario {
-    pub(crate) fn changes_per_second(self) -> u32 {
-        if self == Self::Flood { FLOOD_CHANGES_PER_SECOND } else { CHANGES_PER_SECOND }
+    pub(crate) fn changes_per_second(self, size: &Size) -> u32 {
+        if self == Self::Flood { FLOOD_CHANGES_PER_SECOND } else { size.changes_per_second }
     }
 
     /// The first span of a scenario, whose waits are reported apart. No node can foresee a
@@ -185,12 +189,13 @@ impl Scenario {
     }
 
     pub(crate) fn burst(self) -> Option<Burst> {
-        match self {
-            Self::Burst => Some(Burst { revocations: 20_000, per_request: 20_000 }),
-            Self::BurstSingles => Some(Burst { revocations: 20_000, per_request: 1 }),
-            Self::BurstLarge => Some(Burst { revocations: 200_000, per_request: 200_000 }),
-            _ => None,
-        }
+        let (revocations, per_request) = match self {
+            Self::Burst | Self::BurstScattered => (20_000, 20_000),
+            Self::BurstSingles => (20_000, 1),
+            Self::BurstLarge => (200_000, 200_000),
+            _ => return None,
+        };
+        Some(Burst { revocations, per_request, is_scattered: self == Self::BurstScattered })
     }
 
     /// Whether the fleet's nodes or bare processes must be on the driver's machine.

@@ -10,6 +10,7 @@ use procfs::{Current, Meminfo};
 use serde::{Deserialize, Serialize};
 
 use crate::bench::data::Data;
+use crate::bench::scenario::CHANGES_PER_SECOND;
 use crate::bench::sites::Geography;
 use crate::chance;
 
@@ -54,6 +55,10 @@ pub(crate) struct SizeFlags {
     /// Checks a second in the whole fleet [default: 2 million for each 9,600 workers]
     #[arg(long)]
     checks: Option<u64>,
+    /// Single changes a second, in every scenario but flood
+    #[arg(long, default_value_t = CHANGES_PER_SECOND)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    changes: u32,
     /// A worker's checks fall due in batches, this often: waking costs more than checking does
     #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
     tick: Duration,
@@ -87,6 +92,7 @@ pub(crate) struct Size {
     pub workers: usize,
     pub grants: u64,
     pub checks_per_second: u64,
+    pub changes_per_second: u32,
     pub tick: Duration,
     pub lease: Option<Duration>,
     pub fallback: bool,
@@ -116,6 +122,7 @@ impl SizeFlags {
             workers,
             grants: Data::new(seed, self.grants.unwrap_or(grants)).grants(),
             checks_per_second: self.checks.unwrap_or(checks),
+            changes_per_second: self.changes,
             tick: self.tick,
             lease: self.lease,
             fallback: self.fallback,
@@ -181,6 +188,7 @@ impl Size {
             workers: WORKERS_PER_SERVER,
             grants: FULL_GRANTS,
             checks_per_second: FULL_CHECKS_PER_SECOND,
+            changes_per_second: CHANGES_PER_SECOND,
             tick: Duration::from_millis(200),
             lease: None,
             fallback: false,

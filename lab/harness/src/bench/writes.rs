@@ -4,6 +4,7 @@ mod beside;
 mod sender;
 mod singles;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,12 +50,21 @@ pub(crate) struct Args {
     /// Put the servers this far from the nodes, there and back, with leases of 2 s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     round_trip: Option<Duration>,
+    /// Put the nodes this far from each other, there and back
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "round_trip")]
+    nodes_apart: Option<Duration>,
     /// How long idle, steady and rate last
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     length: Duration,
-    /// The requests in flight, for rate
-    #[arg(long, default_value_t = 2_000)]
-    clients: usize,
+    /// The requests in flight [default: 2000 for rate, and all of a burst]
+    #[arg(long)]
+    clients: Option<NonZeroUsize>,
+    /// The HTTP/2 connections that they share
+    #[arg(long, default_value = "12")]
+    connections: NonZeroUsize,
+    /// Send the writes over TLS
+    #[arg(long)]
+    https: bool,
     /// The revocations of burst
     #[arg(long, default_value_t = 20_000)]
     burst: usize,
@@ -114,13 +124,20 @@ async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()>
         config.server.lease = Some(LeaseLength::MAX);
         config.node_args = vec!["--trusted-lease=2s".into()];
     }
+    let _certificate = args.https.then(|| serve_https(&mut config)).transpose()?;
+    if args.nodes_apart.is_some() {
+        config.router = Some(network.clone());
+        config.proxied_nodes = true;
+    }
     let fleet = &Fleet::start(config).await?;
-    args.round_trip.inspect(|it| network.set_where(|_, _| true, Flow::Delayed(*it / 2)));
+    args.round_trip
+        .or(args.nodes_apart)
+        .inspect(|it| network.set_where(|_, _| true, Flow::Delayed(*it / 2)));
     tokio::time::sleep(SETTLING).await;
     let leader = fleet.leader().await?;
     let node = fleet.nodes().iter().find(|it| (it.name != leader.name) == args.through_follower);
     let node = node.context("a cluster of one node has no follower")?;
-    let sender = &Sender::connect(fleet, node).await?;
+    let sender = &Sender::connect(fleet, node, args.connections).await?;
     match case {
         Case::Idle => {
             report.add("one write on an idle cluster", singles::idle(sender, args).await?)
@@ -135,7 +152,7 @@ async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()>
         }
         Case::Large | Case::Offboarding => {
             // Small writes have connections of their own, as another client's would.
-            let bystander = &Sender::connect(fleet, node).await?;
+            let bystander = &Sender::connect(fleet, node, args.connections).await?;
             if case == Case::Large {
                 beside::large_requests([sender, bystander], args, report).await?;
             } else {
@@ -147,6 +164,19 @@ async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()>
         }
     }
     Ok(())
+}
+
+/// Gives the nodes a certificate for their HTTP ports, and returns the directory that holds it.
+fn serve_https(config: &mut Config) -> Result<tempfile::TempDir> {
+    let dir = tempfile::tempdir()?;
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    for (name, pem) in [("cert", made.cert.pem()), ("key", made.signing_key.serialize_pem())] {
+        let file = dir.path().join(name);
+        inforce_files::write(&file, pem)?;
+        config.node_args.push(format!("--http-{name}={}", file.display()));
+    }
+    config.http_certificate = Some(made.cert.pem());
+    Ok(dir)
 }
 
 async fn import(fleet: &Fleet, args: &Args) -> Result<[Figure; 2]> {

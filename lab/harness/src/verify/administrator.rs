@@ -15,11 +15,12 @@ use std::{
 
 use futures_util::future::join_all;
 use inforce_api::{
-    ProblemKind, WriteReply, WriteRequest,
+    ChangesReply, ProblemKind, WriteReply, WriteRequest,
     client::{Client, Error},
 };
 use inforce_checker::{
     history::{Attempt, Event, Moment, Outcome, Position, Request},
+    holds::HoldsReceipt,
     store::{StoreOp, Tuple},
     ward::{Op, TRIPLES, Triple, Ward},
 };
@@ -218,8 +219,18 @@ impl Administrator {
         let node = self.any_node();
         let told = self.publisher.latest().told();
         let from = self.clock.now();
-        let reply = node.write_once(0, &body).await;
+        let reply = node.write_once_with_receipt(0, &body).await;
         let span = self.clock.until_now(from);
+        if let Ok(ChangesReply { write, holds: Some(holds), .. }) = reply {
+            self.event_log.record(&Event::HoldsReceipt(HoldsReceipt {
+                position: write.position.0,
+                at: span.to,
+                closed: holds.closed,
+                unconfirmed: holds.unconfirmed,
+                unheard_end_within_ms: holds.unheard_end_within_ms,
+            }));
+        }
+        let reply = reply.map(|reply| reply.write);
         if let Ok(reply) = &reply {
             self.publisher.announce(|notice| {
                 if reply.position.0 > notice.told() {

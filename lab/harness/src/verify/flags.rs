@@ -46,9 +46,15 @@ pub(crate) struct Args {
     /// Instead of the nodes' usual faults, restart them all while one stays dead or cut off
     #[arg(long)]
     pub(crate) absences: bool,
+    /// Also keep changing the scopes of servers and relays
+    #[arg(long, conflicts_with = "restores")]
+    pub(crate) scopes: bool,
     /// Instead of the usual changes and faults, restore and rehearse, while old nodes come back
     #[arg(long, conflicts_with_all = ["absences", "layout", "sites", "node_distances"])]
     pub(crate) restores: bool,
+    /// Keep sessions open under holds, on the first 8 servers
+    #[arg(long, conflicts_with_all = ["restores", "layout"])]
+    pub(crate) holds: bool,
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,

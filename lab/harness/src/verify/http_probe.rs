@@ -96,6 +96,7 @@ async fn read(response: Response, told: Position) -> reqwest::Result<Reply> {
             match status {
                 StatusCode::NOT_FOUND if says(Unanswerable::NoStore) => Reply::NoStore,
                 StatusCode::NOT_FOUND if says(Unanswerable::NoModel) => Reply::NoModel,
+                StatusCode::MISDIRECTED_REQUEST => Reply::OutOfScope,
                 _ => Reply::Failed(format!("{status}: {text}")),
             }
         }

@@ -37,7 +37,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
     let testbed = Testbed::set(args, dir).await?;
     let play = async {
-        nemesis::run(&testbed, seed, args.duration, &args.only, args.absences).await?;
+        let stores = args.scopes.then_some(args.load.stores);
+        nemesis::run(&testbed, seed, args.duration, &args.only, args.absences, stores).await?;
         // Long enough for every server to owe answers again.
         sleep(RECOVERY_TIME + Duration::from_secs(1)).await;
         Ok(())

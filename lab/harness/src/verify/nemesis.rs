@@ -1,4 +1,4 @@
-//! The nemesis: four lanes of faults side by side, on nodes, on sites, on servers and on workers.
+//! The nemesis: lanes of faults side by side, on nodes, sites, servers, workers and scopes.
 //!
 //! Each lane draws its faults without replacement, so that every kind comes up once before any
 //! comes up again. A lane injects one at a time, which keeps the nodes within the fault assumption.
@@ -6,6 +6,7 @@
 mod active_fault;
 mod links;
 mod nodes;
+mod scopes;
 mod servers;
 mod sites;
 
@@ -13,6 +14,7 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use self::links::Links;
@@ -26,18 +28,21 @@ pub(crate) async fn run(
     duration: Duration,
     only: &str,
     absences: bool,
+    stores_to_scope: Option<u8>,
 ) -> Result<()> {
     let links = Links::new(&testbed.network);
     let until = Instant::now() + duration;
+    let rescoping = stores_to_scope.map(|_| Mutex::new(()));
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
-        Lane { testbed, links: &links, random, only, until }
+        Lane { testbed, links: &links, random, only, until, rescoping: rescoping.as_ref() }
     };
     tokio::try_join!(
         nodes::lane(lane(1), absences),
         servers::lane(lane(2)),
         servers::worker_lane(lane(3)),
-        sites::lane(lane(4))
+        sites::lane(lane(4)),
+        scopes::lane(lane(5), stores_to_scope)
     )?;
     tokio::time::sleep_until(until).await;
     Ok(())
@@ -49,12 +54,18 @@ struct Lane<'a> {
     random: StdRng,
     only: &'a str,
     until: Instant,
+    /// Held to change a server's scope, and by whoever relies on its checkpoint. None if scopes stay.
+    rescoping: Option<&'a Mutex<()>>,
 }
 
 /// A fault's name, and what to do.
 type Card<T> = (&'static str, T);
 
-impl Lane<'_> {
+impl<'a> Lane<'a> {
+    async fn lock_scopes(&self) -> Option<MutexGuard<'a, ()>> {
+        Some(self.rescoping?.lock().await)
+    }
+
     /// The next fault, or none when time is up. `hand` holds those not yet dealt from `deck`.
     fn deal<T: Copy>(&mut self, deck: &[Card<T>], hand: &mut Vec<Card<T>>) -> Option<Card<T>> {
         if hand.is_empty() {

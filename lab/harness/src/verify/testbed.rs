@@ -32,6 +32,7 @@ use crate::verify::{
     event_log::EventLog,
     flags::{Args, Layout},
     geography::{Geography, RELAYS_PER_SITE},
+    holder::{Holder, SESSIONS},
     http_probe::HttpProbe,
     lease_monitor::LeaseMonitor,
     notice::Publisher,
@@ -140,6 +141,9 @@ impl Testbed {
         testbed.event_log.record(&Event::Staged(setting));
         testbed.monitor_leases();
         testbed.open(&records).await?;
+        if args.holds {
+            testbed.start_holders();
+        }
         Ok(testbed)
     }
 
@@ -180,6 +184,17 @@ impl Testbed {
             }
         }
         Ok(())
+    }
+
+    fn start_holders(&self) {
+        self.event_log.record(&Event::Holding);
+        for (server, host) in self.hosts.iter().enumerate() {
+            let Some(url) = host.server.url.clone() else { continue };
+            let event_log = self.event_log.clone();
+            let administrator = self.administrator.clone();
+            let holder = Holder { server, url, clock: self.clock, event_log, administrator };
+            (0..SESSIONS).for_each(|_| _ = self.callers.lock().spawn(holder.clone().run()));
+        }
     }
 
     async fn all_current(&self) {

@@ -233,6 +233,15 @@ async fn every_case_of_writes_runs_and_finds_no_stale_answer() {
 }
 
 #[tokio::test]
+async fn every_case_of_holds_runs_and_finds_no_untrue_receipt() {
+    let lab = Lab::new().await;
+    let line = "bench holds --holds 50 --length 100ms --servers 2 --rounds 1 --scratch . --json";
+    let rows = lab.run(line).await.json();
+    let firsts = rows.as_array().unwrap().iter().map(|it| it["figures"][0]["value"].as_f64());
+    assert_eq!(firsts.filter(|&it| it > Some(0.0)).count(), 5, "{rows}");
+}
+
+#[tokio::test]
 async fn every_dataset_of_models_agrees_with_the_naive_evaluator() {
     let lab = Lab::new().await;
     let size = "--tuples 20000 --checks 2000 --rounds 1 --nodes 1 --servers 1 --seed 1 --scratch .";

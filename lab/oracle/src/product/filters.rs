@@ -26,7 +26,7 @@ impl Product {
     }
 
     /// A row of grants has its resource's whole name as its id.
-    fn plan_from(&self, reader: &Reader, check: Check) -> Planned {
+    pub(crate) fn plan_from(&self, reader: &Reader, check: Check) -> Planned {
         let mut filter = Filter::Nothing;
         let mut ask = |[subject, action, kind]: [&str; 3], scope: Option<Scope<'_>>| {
             let question =

@@ -89,9 +89,11 @@ impl Node {
                 staged = self.stage(staged.write);
                 continue;
             }
-            let changes = Request::new(&staged.write, &root.name).changes;
-            let accepted = outcome.map_err(Problem::from).and_then(|it| it.accept(&changes));
-            let receipt = || before.baseline(&changes).receipt(&changes, self.machine.now_ms);
+            let request = Request::new(&staged.write, &root.name);
+            let accepted =
+                outcome.map_err(Problem::from).and_then(|it| it.accept(&request.changes));
+            let receipt =
+                || before.baseline(&request).receipt(&request.changes, self.machine.now_ms);
             return (accepted.map(|()| receipt()), misses);
         }
     }

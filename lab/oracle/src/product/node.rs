@@ -9,7 +9,7 @@ use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteReques
 use inforce_audit::{Reader, SegmentStore, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Outcome, Pin, Request};
-use inforce_protocol::Position;
+use inforce_protocol::{Head, Position, Range};
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Operation, Resource};
 use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
@@ -24,6 +24,8 @@ pub(crate) struct Node {
     segments: SegmentStore,
     /// What the caches have yet to be sent.
     delta: Delta,
+    /// In place of that, once it [cuts ranges](Self::cut_ranges): the last head, and the range up to it.
+    ranges: Option<(Head, Option<Range>)>,
     /// What each request gets, if it is counted.
     pub(crate) fuel: Option<u32>,
     /// How many have run out of it.
@@ -46,6 +48,7 @@ impl Node {
             // A history is too short to fill a segment of the trail, so none is ever written.
             segments: SegmentStore::at(Path::new("/dev/null")),
             delta: Delta::default(),
+            ranges: None,
             fuel: None,
             jobs: 0,
             follower: None,
@@ -66,7 +69,7 @@ impl Node {
         inforce_ledger::type_check(&write.changes)?;
         let request = Request::new(write, &actor.name);
         loop {
-            let baseline = self.machine.baseline(&request.changes);
+            let baseline = self.machine.baseline(&request);
             let outcome = if write.dry_run {
                 self.machine.dry_run(actor, write)?
             } else {
@@ -147,13 +150,23 @@ impl Node {
         mem::take(&mut self.delta)
     }
 
+    /// Has the caches sent ranges from now on, as scopes need.
+    pub(crate) fn cut_ranges(&mut self) {
+        self.ranges = Some((self.machine.head().clone(), None));
+    }
+
+    /// The range of all entries since the last call.
+    pub(super) fn take_range(&mut self) -> Option<Range> {
+        self.ranges.as_mut()?.1.take()
+    }
+
     /// The state that answers an administrator's questions.
     pub(crate) fn pin(&self) -> Pin {
         self.machine.ledger().pin()
     }
 
     pub(crate) fn trail(&self) -> Reader {
-        Reader::new(self.trail.clone(), self.segments.clone())
+        Reader::new(self.trail.clone(), self.segments.clone()).unhurried()
     }
 
     fn commit<Reply: DeserializeOwned>(&mut self, entry: Entry<'_>) -> Reply {
@@ -173,8 +186,16 @@ impl Node {
 
     fn record(&mut self, entry: Option<&Bytes>, applied: Applied) -> Bytes {
         self.follower.iter_mut().for_each(|it| it.follow(entry, self.machine.now_ms, &applied));
-        let Applied { reply, delta, news, .. } = applied;
-        self.delta.merge(delta);
+        let Applied { reply, delta, parts, news, .. } = applied;
+        if let Some((head, uncut)) = &mut self.ranges {
+            let earlier = mem::replace(head, self.machine.head().clone());
+            let range = parts.ending_with(delta).encode(&earlier, head);
+            if !uncut.as_mut().is_some_and(|uncut| uncut.join(&range)) {
+                assert!(uncut.replace(range).is_none(), "ranges follow each other");
+            }
+        } else {
+            self.delta.merge(delta);
+        }
         let recorded = self.trail.advance(news, self.position(), &self.segments);
         recorded.expect("the trail can be written");
         reply

@@ -65,7 +65,7 @@ impl Scene<'_> {
                 self.coverage.note(Seen::TupleEffect);
             }
             let is_listed =
-                |it: &(Tuple, _)| Key::of(it.0) != Key::BOUND || !(store.is_bound || old.is_bound);
+                |it: &(Tuple, _)| Key::of(it.0) != Key::BOUND || store.is_bound == old.is_bound;
             let live = store.live_tuples().map(|(it, terms)| (it, terms.condition));
             same(followed.into_iter().filter(is_listed), live.filter(is_listed))?;
         }
@@ -75,10 +75,11 @@ impl Scene<'_> {
     /// The tuples that the step is said to have added to a store or removed from it, in order.
     fn effects_in(&self, store: StoreName) -> Result<Vec<(Tuple, bool)>> {
         let label_prefix = format!("{}:", self.product.pin.store(store.into())?.info().id);
+        let groups = self.after.world.stores[&store].is_bound.then(|| "group/".to_owned());
         let query = AuditQuery {
             after: Some(self.before.position),
             oldest_first: true,
-            only_tuples: Some(TupleEffects { label_prefix, skipped: 0, most: 1_000 }),
+            only_tuples: Some(TupleEffects { label_prefix, groups, skipped: 0, most: 1_000 }),
             ..read(&json!({"limit": 1_000}))
         };
         let entries = self.product.node.trail().search(&query)?.entries;

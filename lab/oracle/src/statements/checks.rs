@@ -1,6 +1,6 @@
 //! Every check, under every model, as a worker answers it from a cache.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use inforce_index::relate::Unanswerable;
 use strum::VariantArray;
 
@@ -31,6 +31,15 @@ impl Scene<'_> {
             self.is_right(check, Context::Empty, self.product.check(check, Context::Empty))?;
         }
         self.absent_stores()
+    }
+
+    /// L3: no hold outlives its check, and each allowed check can be held.
+    pub(super) fn holds(&self) -> Result<()> {
+        if let Some(check) = self.product.stale_hold() {
+            bail!("{check} is still held");
+        }
+        let allowed = self.after.allowed.iter().copied().filter(|it| !it.is_trivial());
+        self.product.hold(allowed).map_or(Ok(()), |check| bail!("{check} cannot be held"))
     }
 
     /// C8: a cache that lacks an expiry answers as if it had it, or refuses because that matters.

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::Scene;
 use crate::coverage::Seen;
-use crate::model::Rule;
+use crate::model::{Label, Rule};
 use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Change, NewTuple, Request};
 use crate::world::{Check, Context, Truth, Venue, World};
@@ -142,6 +142,12 @@ impl Scene<'_> {
             Change::UnsetParent(link) => has_typed_name(link, &world.parents),
             Change::Leave(link) => has_typed_name(link, &world.memberships) || in_any_store(),
             Change::Revoke(_) | Change::RevokeAll(_) => in_any_store(),
+            // A tombstone of a membership is cleared in every bound store.
+            Change::DeleteTuple(store, tuple)
+                if world.stores[&store].is_bound && Label::of(tuple).is_membership() =>
+            {
+                world.stores.iter().any(|it| it.1.is_bound && self.is_opaque(*it.0, Some(tuple)))
+            }
             Change::DeleteTuple(store, tuple)
             | Change::WriteTuple(NewTuple { store, tuple, .. }) => {
                 self.is_opaque(store, Some(tuple))

@@ -92,7 +92,11 @@ impl World {
             store.tuples.retain(|&tuple, terms| is_admitted(tuple, terms));
             store.denying = store.models.iter().flat_map(Model::denying_labels).collect();
             let tombstones = store.tuples.iter().filter(|it| it.1.is_tombstone);
-            store.denying.extend(tombstones.map(|it| Label::of(*it.0)));
+            let (shared, own): (BTreeSet<_>, _) = tombstones
+                .map(|it| Label::of(*it.0))
+                .partition(|it| store.is_bound && it.is_membership());
+            store.denying.extend(own);
+            store.denying_anywhere = shared;
             refuse_if(
                 before
                     .tuples
@@ -139,6 +143,13 @@ impl World {
                 return self.in_store(new.store, |store| store.write(new.tuple, terms));
             }
             Change::DeleteTuple(store, tuple) => {
+                let is_shared = Key::of(tuple) == Key::BOUND
+                    && self.stores.get(&store).is_some_and(|it| it.is_bound);
+                let others = self
+                    .stores
+                    .iter_mut()
+                    .filter(|it| is_shared && it.1.is_bound && *it.0 != store);
+                others.for_each(|(_, other)| _ = other.tuples.remove(&tuple));
                 return self.in_store(store, |it| it.delete(tuple));
             }
             Change::WriteModel(store, ref model) => {
@@ -263,6 +274,7 @@ impl Store {
     fn unbind(&mut self) -> Duty {
         self.forget_unused();
         if std::mem::take(&mut self.is_bound) {
+            self.denying_anywhere.clear();
             self.tuples.retain(|&tuple, _| Key::of(tuple) != Key::BOUND);
         }
         Duty::Accept

@@ -96,6 +96,7 @@ impl<L: Ledger> Process<L> {
         if env.regime.has_random_policy() {
             process.grantor.overrule(at_random);
         }
+        env.judge.holds.node_started(id);
         process.advance(env);
         process.set_timer(env, Duration::ZERO, NodeTimer::Vouch);
         process.set_timer(env, Duration::ZERO, NodeTimer::Probe);
@@ -290,6 +291,7 @@ impl<L: Ledger> Process<L> {
         let now = self.clock.read(env.now);
         let position = self.applied.position();
         self.grantor.advance(now, self.applied.head.history.clone());
+        self.grantor.note_state(now, &self.applied.rosters, false);
         self.unvouched.push_back((now, position));
         env.judge.applied(self.id, &self.applied);
         self.note_own_history(env);
@@ -320,7 +322,13 @@ impl<L: Ledger> Process<L> {
 
     fn vouch(&mut self, env: &mut Env) -> Verdict {
         let now = self.clock.read(env.now);
-        if let Some(vouch) = self.grantor.vouch(now) {
+        let vouch = self.grantor.vouch(now);
+        let news = self.grantor.holds_news().inspect(|news| env.judge.holds.hear(self.id, news));
+        if env.judge.holds.is_on && (vouch.is_some() || news.is_some()) {
+            let vouched = (self.id, vouch.unwrap_or(self.vouch).position());
+            env.judge.holds.check(env.now, &env.logs[0], vouched, &mut env.tally)?;
+        }
+        if let Some(vouch) = vouch {
             env.note(format_args!("    {} vouches for {}", self.id, vouch.position()));
             env.tally.count(Count::Vouches);
             env.judge.vouched(env.now, &env.logs[self.applied.history.0], self.id, vouch)?;

@@ -280,6 +280,7 @@ impl Process {
                 if link > cache.link {
                     *cache = CacheLink { link, ..CacheLink::default() };
                     table.open(server.0, server.name());
+                    table.permit_holds(server.0);
                 }
                 if let protocol::ToRelay::Request(request) = message {
                     cache.history = env.history_of(Some(request.origin));
@@ -373,6 +374,13 @@ impl Process {
             env.judge.check_relay(machine.at, head.history, *knows);
             let floor = head.back_at(lease.floor.position);
             env.judge.relay_granted(env.now, self.incarnation, grant.incarnation, floor);
+        }
+        if let (Some(lease), Some(head), RelayAt::Node(node)) = (grant.partial, head, machine.at) {
+            env.tally.count(Count::PartialLeases);
+            env.judge.check_relay(machine.at, head.history, *knows);
+            let floor = head.back_at(lease.floor.position);
+            let relay = (node, self.incarnation);
+            env.judge.relay_granted_alone(env.now, relay, grant.incarnation, floor);
         }
         let cache = &self.caches[to.0];
         let mut offered = cache.history.map(|it| knows.against(it)).unwrap_or_default();

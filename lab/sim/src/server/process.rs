@@ -8,6 +8,7 @@ use inforce_protocol::cache::{Effect, Reload, Replica, Settings};
 use inforce_protocol::{Incarnation, Moment, Position, SignedRecord};
 
 use super::Host;
+use super::holds::Holds;
 use super::region::Region;
 use super::rounds::Rounds;
 use crate::clock::{Time, ms};
@@ -39,6 +40,7 @@ pub(super) struct Process<I> {
     incarnation: Incarnation,
     replica: Replica,
     rounds: Rounds,
+    holds: Holds,
     index: I,
     region: Rc<Region>,
     pub(super) dials: Dials<RelayAt>,
@@ -75,6 +77,7 @@ impl<I: Index> Process<I> {
             replica: Replica::new(now, incarnation, settings, entry.head.clone()),
             incarnation,
             rounds: Rounds::default(),
+            holds: Holds::default(),
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry), host.knows)),
             dials: Dials::default(),
@@ -162,6 +165,7 @@ impl<I: Index> Process<I> {
         self.rounds.advance(env, host, &self.region, &mut self.replica);
         let mut ending = self.work(env, host)?;
         if ending.is_none() && env.now >= host.paused_until && !self.leaving {
+            self.holds.attend(env, host.clock, self.busy, &mut self.replica);
             self.replica.tick(now);
             ending = self.work(env, host)?;
             self.note_home(env);
@@ -229,6 +233,7 @@ impl<I: Index> Process<I> {
             }
             CacheTimer::Published => {
                 self.busy = false;
+                self.holds.sift(env, now, self.region.state().position(), &mut self.replica);
                 self.replica.published();
             }
             CacheTimer::Bell => self.rounds.is_awaited = true,
@@ -295,7 +300,7 @@ impl<I: Index> Process<I> {
         effect: Effect,
     ) -> Result<Option<Ending>, Violation> {
         match effect {
-            Effect::Apply { delta, position } => {
+            Effect::Apply { delta, position, .. } => {
                 self.busy = true;
                 self.applying = Some((delta, position));
                 let (slow_until, slowness) = host.slow;
@@ -304,7 +309,7 @@ impl<I: Index> Process<I> {
             }
             Effect::SetDeadline(deadline) => self.set_deadline(env, host, deadline)?,
             Effect::SetConfirmed(round) => self.rounds.confirm(env, host, &self.region, round)?,
-            Effect::Explain(_) | Effect::SetOverdue(_) => {}
+            Effect::Explain(_) | Effect::SetOverdue(_) | Effect::Moved(_) => {}
             Effect::Close => self.region.set_deadline(Moment::ZERO),
             Effect::Tell(relay, message) => {
                 let relay = RelayAt::of(relay);
@@ -317,6 +322,7 @@ impl<I: Index> Process<I> {
                 env.tally.count(match why {
                     Reload::Compacted => Count::ReloadsAfterCompaction,
                     Reload::Foreign => Count::ReloadsAfterRestore,
+                    Reload::Rescoped => unreachable!("no server here has a scope"),
                 });
                 return Ok(Some(Ending::Reload));
             }
@@ -344,7 +350,7 @@ impl<I: Index> Process<I> {
     }
 
     /// Effects from before a change of name rest on the old name's leases.
-    fn is_backed(&self, env: &Env, state: &Entry, until: Time) -> bool {
+    fn is_backed(&self, env: &Env, state: &Rc<Entry>, until: Time) -> bool {
         self.old_name.iter().chain([&self.incarnation]).any(|&it| env.judge.backs(it, state, until))
     }
 

@@ -117,11 +117,8 @@ impl<M: Model> World<M> {
         let refusals = self.servers[culprit.0].host.refusals.get();
         // Where each lease takes a detour, that is no more than the lag that a relay expects.
         let is_tolerated = !self.detour(&self.servers[culprit.0]).is_zero();
-        self.watch(
-            &[culprit],
-            WATCH,
-            if is_tolerated { lease + FALLS_DUE } else { Duration::ZERO },
-        )?;
+        let wait = if is_tolerated { lease + FALLS_DUE } else { Duration::ZERO };
+        self.watch(&[culprit], WATCH, wait)?;
         require!(
             is_tolerated || self.servers[culprit.0].host.refusals.get() == refusals,
             Stuck,

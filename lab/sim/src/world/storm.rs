@@ -170,6 +170,14 @@ impl<M: Model> World<M> {
 
     fn partition(&mut self, span: Duration) -> Count {
         let sides = self.env.dice.word();
+        // No party has so high a bit. Consensus goes on, which is harder on partial leases than life is.
+        if sides >> 62 == 0 {
+            for node in NodeId::all() {
+                let others = NodeId::all().filter(|&it| it != node).map(Party::Node);
+                self.cut(&[Party::Node(node)], &Vec::from_iter(others), BOTH_LANES, span);
+            }
+            return Count::Partitions;
+        }
         self.separate(|party| sides >> party.index() & 1 == 1, span)
     }
 
@@ -198,6 +206,7 @@ impl<M: Model> World<M> {
 
     pub(super) fn cut(&mut self, from: &[Party], to: &[Party], lanes: &[Lane], span: Duration) {
         let cut = self.env.dice.pick(&[Cut::Drops, Cut::Holds]);
+        let cut = if self.env.judge.holds.is_on { Cut::Holds } else { cut };
         self.env.note(format_args!("    {from:?} -> {to:?} {lanes:?}: {cut:?}"));
         for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
             for &lane in lanes {

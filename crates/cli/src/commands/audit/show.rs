@@ -91,5 +91,8 @@ fn effect(effect: &Effect) -> String {
         return phrase(&verb, &effect.names);
     };
     let names = [&user.to_string(), relation, &object.to_string()].map(harmless).join(" ");
+    if store == inforce_model::DIRECTORY {
+        return format!("{verb} {names}, in every bound store");
+    }
     format!("{verb} {names} --store {}", harmless(store))
 }

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use inforce_api::{EnrolmentRequest, MAX_SERVERS, Reason, RevokeServerRequest};
+use inforce_api::{EnrolmentRequest, MAX_SERVERS, Reason, RevokeServerRequest, ScopeRequest};
 use inforce_enrol::{Server, Token};
 use inforce_protocol::{CacheName, NodeAddress};
 use jiff::Timestamp;
 use serde_json::json;
 
+use super::scope::ScopeFlags;
 use crate::connection::{Connection, read};
 use crate::failure::BadInput;
 use crate::output::{Output, count};
@@ -45,6 +46,11 @@ pub(crate) struct Tokens {
     /// When they stop working: after a time such as 2h, or at one in RFC 3339. At most 7 days.
     #[arg(long, value_name = "WHEN", default_value = "24h", value_parser = times::future)]
     expires: Timestamp,
+    #[command(flatten)]
+    scope: ScopeFlags,
+    /// Let these servers have holds, for whose sessions a revocation waits.
+    #[arg(long)]
+    holds: bool,
     /// Why, for the audit trail.
     #[arg(long)]
     reason: Option<Reason>,
@@ -130,12 +136,18 @@ async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
 }
 
 async fn tokens(args: Tokens, output: Output) -> Result<()> {
-    let Tokens { names, out, expires: expires_at, reason, connection } = args;
+    let Tokens { names, out, expires: expires_at, scope, holds, reason, connection } = args;
+    let scope = scope.spec();
     let client = connection.client()?;
     let unwritable = || format!("cannot write to {}", out.display());
     inforce_files::create_dir(&out).with_context(unwritable)?;
     for servers in names.chunks(MAX_SERVERS).map(<[_]>::to_vec) {
-        let request = EnrolmentRequest { servers, expires_at, reason: reason.clone() };
+        // First, so that no token is ever good for more. Without one, any earlier scope stays.
+        if scope.is_some() {
+            let request = ScopeRequest::new(servers.clone(), scope.clone());
+            client.set_scope(&ScopeRequest { reason: reason.clone(), ..request }).await?;
+        }
+        let request = EnrolmentRequest { servers, expires_at, holds, reason: reason.clone() };
         for (name, token) in client.enrolment_tokens(&request).await?.tokens {
             let file = out.join(format!("{name}.token"));
             inforce_files::write(&file, token + "\n").with_context(unwritable)?;

@@ -1,6 +1,8 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
-use inforce_api::{Because, Change, ChangesReply, Finding, Grant, Miss, Receipt, WriteVerdict};
+use inforce_api::{
+    Because, Change, ChangesReply, Finding, Grant, HoldsReceipt, Miss, Receipt, WriteVerdict,
+};
 
 use crate::output::{count, harmless};
 use crate::wording::{self, chains, held_grant};
@@ -27,12 +29,36 @@ pub(super) fn summary(reply: &ChangesReply, changes: &[Change]) -> Option<String
     });
     let covered = reply.receipt.iter().flat_map(|it| &it.also_covered).take(SHOWN);
     let covered = covered.map(|it| format!("also covers {}", harmless(&it.subject)));
-    let parts: Vec<_> = counts.into_iter().chain(covered).chain(people).collect();
+    let closed = reply.holds.filter(|holds| holds.closed > 0);
+    let closed = closed.map(|holds| format!("closed {}", count(holds.closed, "open session")));
+    let parts: Vec<_> = counts.into_iter().chain(covered).chain(people).chain(closed).collect();
     (!parts.is_empty()).then(|| parts.join("; "))
 }
 
 /// All that the administrator may not have expected.
 pub(crate) fn warnings(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
+    let mut lines = of_changes(reply, changes);
+    lines.extend(reply.holds.into_iter().flat_map(of_holds));
+    lines
+}
+
+fn of_holds(holds: HoldsReceipt) -> impl Iterator<Item = String> {
+    let unconfirmed = (holds.unconfirmed > 0).then(|| {
+        let sessions = count(holds.unconfirmed, "session");
+        format!("{sessions} may still be open: told to close, but unconfirmed")
+    });
+    let unheard = holds.unheard_end_within_ms.map(|ms| {
+        format!(
+            "{} with open sessions did not answer: any that this takes away there will be told to \
+             close within {} s",
+            count(holds.servers_unheard, "server"),
+            ms.div_ceil(1_000)
+        )
+    });
+    unconfirmed.into_iter().chain(unheard)
+}
+
+fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     let Some(receipt) = &reply.receipt else {
         return Vec::from_iter(no_receipt(reply).map(str::to_owned));
     };

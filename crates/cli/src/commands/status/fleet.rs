@@ -5,9 +5,12 @@ use inforce_protocol::{ClockTrust, SiteName};
 
 use crate::commands::doctor::QUICKER_CLOCK;
 use crate::output::{count, table, word};
+use crate::wording;
 
 /// More caches or relays than this are listed only when something is wrong with them.
 const SCREENFUL: usize = 20;
+
+const NAMES_A_LINE: usize = 6;
 
 /// Nothing, while the servers use only the nodes' own relays and those are well.
 pub(super) fn relays(status: &Status, all: bool) -> Option<String> {
@@ -25,7 +28,8 @@ pub(super) fn relays(status: &Status, all: bool) -> Option<String> {
         sites => format!(", in the nodes and {}.", count(sites, "site")),
     };
     for site in sites {
-        if !status.relays.iter().filter(is_current).any(|relay| relay.site == Some(site)) {
+        let mut own = status.relays.iter().filter(|relay| relay.site == Some(site));
+        if own.all(|relay| relay.state == RelayState::Lapsed) {
             tally += &format!(
                 "\nNo relay of {site} is current. See \"A lost relay or site\" in docs/runbook.md."
             );
@@ -80,6 +84,20 @@ pub(super) fn caches(status: &Status, all: bool) -> String {
     });
     let heads = ["CACHE", "STATE", "APPLIED", "LEASE", "LEFT", "CLOCK", "RELAY"];
     format!("{}\n\n{tally}", table(heads, rows))
+}
+
+/// Nothing, unless somebody has a scope.
+pub(super) fn scopes(status: &Status, all: bool) -> Option<String> {
+    let rows = status.scopes.iter().map(|scope| {
+        let relays = scope.relays.iter().map(|it| format!("relay {it}"));
+        let mut names = Vec::from_iter(relays.chain(scope.servers.iter().map(ToString::to_string)));
+        if !all && names.len() > NAMES_A_LINE {
+            let others = names.split_off(NAMES_A_LINE - 1).len();
+            names.push(format!("and {others} more"));
+        }
+        [wording::scope(&scope.stores, scope.grants), names.join(", ")]
+    });
+    (!status.scopes.is_empty()).then(|| table(["SCOPE", "HELD BY"], rows))
 }
 
 /// A relay lags whenever one of its caches does, so it is named only if none of them is.

@@ -58,7 +58,8 @@ pub(super) fn new_store() -> Result<WriteRequest> {
 /// The requests that make the hospital, as its administrators might have sent them.
 pub(super) fn founding() -> Result<[WriteRequest; 9]> {
     let model = Change::WriteModel { store: store(), definition: MODEL.parse()?, id: None };
-    let binding = Change::BindGroups { store: store(), relation: Some(name("member")) };
+    let binding =
+        Change::BindGroups { store: store(), relation: Some(name("member")), groups: None };
     let block = tuple(&user(BLOCKED), "blocked_by", &patient(0));
     let ana_leads = Grant::new(&person(0), "lead", &ward(0))?.grant();
     Ok([

@@ -28,12 +28,17 @@ export function appoint(everyone, who) {
     name: "change_under",
     hint: "Instead of Change: grant and revoke on these resources alone. One to a line.",
   };
+  const stores = {
+    name: "own_stores",
+    hint: "See and change the tuples and models of these stores. Without Read, they see nothing else. One to a line.",
+  };
   const fields = [
     !who && field("Name", { name: "name", required: true, hint }),
     Object.entries(RIGHTS).map(([right, [label, hint]]) =>
       checkbox(label, { name: right, hint, checked: who?.rights[right] }),
     ),
     linesField("Change under", scopes, who?.rights.change_under),
+    linesField("Own stores", stores, who?.rights.own_stores),
     field("User in the directory", {
       name: "user",
       hint: "Their userName in SCIM, if their name here is neither that nor their externalId. Leave it empty to change nothing.",
@@ -47,7 +52,11 @@ export function appoint(everyone, who) {
     const rights = Object.fromEntries(Object.keys(RIGHTS).map((right) => [right, right in values]));
     return {
       name: who?.name ?? values.name,
-      rights: { ...rights, change_under: linesOf(values.change_under) },
+      rights: {
+        ...rights,
+        change_under: linesOf(values.change_under),
+        own_stores: linesOf(values.own_stores),
+      },
       directory: values.user ? { user: values.user } : "outside" in values ? "outside" : undefined,
     };
   };

@@ -16,6 +16,7 @@ export const RIGHTS = {
 export const describe = (rights) => [
   ...Object.entries(RIGHTS).flatMap(([right, [label]]) => (rights[right] ? [label] : [])),
   ...rights.change_under.map((scope) => `Change under ${scope}`),
+  ...(rights.own_stores ?? []).map((store) => `Own the store ${store}`),
 ];
 
 /** Who an administrator is among the identity provider's users. */

@@ -26,7 +26,8 @@ export function effects(entry, style) {
 function stored([user, label, object], style) {
   const [, store, type, relation, userType, userset = ""] = label.match(LABEL);
   const ends = { user: objectOf(userType, user) + userset, object: objectOf(type, object) };
-  return spelled({ store, relation, ...ends }, style);
+  // The tuples that bound stores share are in no store of their own.
+  return spelled({ store: store !== "directory" && store, relation, ...ends }, style);
 }
 
 const LABEL = /^(.*?):(.*?)#(.*?)@([^#:]*)(?::\*)?(#.*)?$/;
@@ -112,6 +113,18 @@ function administered(action, { text, resource, time }) {
   if (action.enrol) return ["Enrol with a token"];
   if (action.renew_certificate) return ["Renew the server's certificate"];
   if (action.set_ceiling) return [`Set the ceiling to ${action.set_ceiling.bytes / 1e6} MB`];
+  if (action.set_scope) {
+    const { servers, relays, scope } = action.set_scope;
+    const list = (names) =>
+      joined(
+        names.map((name) => [text(name)]),
+        ", ",
+      );
+    const held = scope
+      ? ["only ", list([...scope.stores, ...(scope.grants ? ["plain grants"] : [])])]
+      : "everything";
+    return ["Have ", list([...servers, ...relays]), " hold ", held];
+  }
   if (action.revoke_server) return ["Revoke the server ", text(action.revoke_server.server)];
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];
@@ -126,8 +139,9 @@ function administered(action, { text, resource, time }) {
   const names = ["read", "change", "operate", "provision"];
   const whole = names.filter((right) => appoint.rights[right]);
   const scoped = appoint.rights.change_under.map((scope) => ["change under ", resource(scope)]);
+  const owned = (appoint.rights.own_stores ?? []).map((store) => ["own the store ", text(store)]);
   const { directory } = appoint;
   const who = directory?.user ? ["the user ", text(directory.user)] : "outside the directory";
   const named = [text(appoint.name), directory ? [" (", who, ")"] : []];
-  return ["Appoint ", named, " to ", joined([...whole, ...scoped], ", ")];
+  return ["Appoint ", named, " to ", joined([...whole, ...scoped, ...owned], ", ")];
 }

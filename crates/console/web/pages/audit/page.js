@@ -2,6 +2,7 @@
 
 import { get } from "../../api.js";
 import { go } from "../../route.js";
+import { isConfined } from "../../session.js";
 import { fill, h, joined } from "../../ui/dom.js";
 import { button, checkbox, field, form, nameField } from "../../ui/form.js";
 import { count, instant, number, time, ZONE } from "../../ui/format.js";
@@ -58,10 +59,11 @@ export function audit({ subject, resource, actor, since, until, with_groups: wit
     field("Administrator", { name: "actor", value: actor }),
     field("From", { name: "since", type: "datetime-local", value: since }),
     field("Until", { name: "until", type: "datetime-local", value: until }),
-    checkbox("Include what happened to the groups that they are in now", {
-      name: "with_groups",
-      checked: Boolean(withGroups),
-    }),
+    !isConfined() &&
+      checkbox("Include what happened to the groups that they are in now", {
+        name: "with_groups",
+        checked: Boolean(withGroups),
+      }),
     button("Filter", null, { kind: "primary" }),
   ];
   const spellings = h("p.muted", { hidden: true });

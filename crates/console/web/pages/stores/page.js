@@ -26,6 +26,9 @@ const COLUMNS = {
       ? [
           "Followed as ",
           action(groups.relation),
+          groups.prefix &&
+            groups.prefix !== "group/" &&
+            h("small", "Only ", name(`${groups.prefix}…`)),
           groups.is_copying && h("small", "Still copying"),
           groups.is_ending && h("small", "Being removed"),
         ]

@@ -5,11 +5,13 @@ use std::ops::Index;
 use inforce_model::filter::{Column, ID};
 use inforce_model::{ColumnFault, Step};
 
+use super::tree::List;
 use super::{FilterQuestion, invalid};
-use crate::Id;
 use crate::relate::conditions::admits_bare;
+use crate::relate::hidden::HiddenGroups;
 use crate::relate::plan::{self, Chosen};
-use crate::relate::{Source, Stop};
+use crate::relate::{Source, Stop, Unanswerable};
+use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// The place of the row itself.
 pub(super) const ROW: usize = 0;
@@ -24,6 +26,55 @@ pub(super) struct Place<'a> {
     link: Option<(usize, Id)>,
     /// The labels of its relation, for every kind of user.
     relation: Vec<Id>,
+}
+
+impl Place<'_> {
+    /// Takes the hidden groups out of one of its lists, but for those that the store's own tuples
+    /// name here. No other can be in a column that mirrors those tuples. A supplied column could have
+    /// one, whose block would be lost, so that is an error.
+    pub(super) fn leave_out<S: Source>(
+        &self,
+        source: &S,
+        hidden: &HiddenGroups,
+        list: &mut List,
+    ) -> Result<(), Stop> {
+        let mut name = Vec::new();
+        for id in Vec::from_iter(
+            list.ids.iter().copied().filter(|it| self.kind == "group" && it.0 < Id::LIMIT),
+        ) {
+            let record = source.record(Space::Subject, id)?;
+            source.copy_name(record, &mut name);
+            if !hidden.include(str::from_utf8(&name).map_err(|_| Damaged)?) {
+                continue;
+            }
+            match self.link {
+                Some((_, label)) if is_named_by(source, (id, record), label)? => {
+                    // The directory's own tuples bring no names to a server.
+                    if plan::is_shared(source, label)? {
+                        return Err(Unanswerable::HiddenGroup.into());
+                    }
+                }
+                Some((_, label)) if !list.selects && plan::is_supplied(source, label)? => {
+                    return Err(Unanswerable::HiddenGroup.into());
+                }
+                None if !list.selects => return Err(Unanswerable::HiddenGroup.into()),
+                _ => _ = list.ids.remove(&id),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether a tuple of `label` has this subject, or one of its usersets, as its user.
+fn is_named_by<S: Source>(
+    source: &S,
+    (id, record): (Id, S::Record),
+    label: Id,
+) -> Result<bool, Damaged> {
+    let has = |relation| {
+        Ok(source.seek(record, Edge::link(relation, id, label))?.is_some_and(|it| it.to == label))
+    };
+    Ok(has(Relation::Objects)? || has(Relation::Shares)?)
 }
 
 /// Each comes after the one that it starts from.

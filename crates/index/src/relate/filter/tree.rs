@@ -68,6 +68,20 @@ impl Tree {
         }
     }
 
+    /// The same tree, once `revise` has changed each list.
+    pub(super) fn revised(
+        self,
+        revise: &dyn Fn(&mut List) -> Result<(), Stop>,
+    ) -> Result<Self, Stop> {
+        match self {
+            Self::List(mut list) => revise(&mut list).map(|()| list.into()),
+            Self::Operator { is_and, parts } => {
+                let parts = parts.into_iter().map(|it| it.revised(revise));
+                Ok(Self::join(is_and, parts.collect::<Result<_, _>>()?))
+            }
+        }
+    }
+
     /// The filter that it is.
     pub(super) fn spelled(self, spell: &Speller<'_, '_>) -> Result<Filter, Stop> {
         if self.id_count() > MAX_IDS {

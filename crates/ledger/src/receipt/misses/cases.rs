@@ -88,7 +88,7 @@ impl Search<'_> {
             Op::WriteTuple { tuple, tombstone: false, .. } => self.block_of(tuple, other)?,
             _ => return None,
         };
-        let id = self.state.before.id(Space::Subject, other)?;
+        let id = self.in_use(Space::Subject, other)?;
         let has_members = matches!(op, Op::Suspend { .. })
             && self.state.edges(Relation::Members, id).next().is_some();
         let has_access = (has_members || self.holds_more_than_blocks(id))
@@ -111,15 +111,19 @@ impl Search<'_> {
         let [user, relation, object] =
             [key.user, key.relation, key.object].map(|it| Name::new(it).ok());
         let names = [user?, relation?, object?];
-        (state.stores.labels[&label.0].is_block() && !state.contains(edge))
+        (state.stores.label_in(store, label).is_block() && !state.contains(edge))
             .then(|| Change::write_tuple(state.stores.name_for(store), names, None))
     }
 
     /// A block that missed has put its name in use, which must not spoil the one that corrects it.
     pub(super) fn holds_more_than_blocks(&self, subject: Id) -> bool {
         let state = self.state;
-        let has = |relation| state.edges(relation, subject).next().is_some();
-        let can_grant = |label: &Id| state.stores.labels[&label.0].can_grant;
+        let is_confined = state.stores.is_confined;
+        let has = |relation| !is_confined && state.edges(relation, subject).next().is_some();
+        let can_grant = |label: &Id| {
+            state.stores.labels[&label.0].can_grant
+                && (!is_confined || state.stores.readers(*label).next().is_some())
+        };
         let mut tuples = state.tuples_if(Relation::Objects, subject, can_grant);
         has(Relation::Grants)
             || has(Relation::Groups)

@@ -134,9 +134,9 @@ impl Search<'_> {
     /// The id that a name had before the request. A tuple spells a subject as `type:id`.
     fn id_of(&self, space: Space, name: &str, is_typed: bool) -> Option<Id> {
         if is_typed {
-            self.state.before.id(space, &Object::parse(name)?.subject())
+            self.in_use(space, &Object::parse(name)?.subject())
         } else {
-            self.state.before.id(space, name)
+            self.in_use(space, name)
         }
     }
 }

@@ -97,7 +97,9 @@ impl<'a> Judge<'a> {
         let names = [Name::new(subject).ok()?, Name::new(action).ok()?, Name::new(resource).ok()?];
         self.receipt
             .note_miss(change, Change::write_tuple(state.stores.name_for(store), names, None));
-        self.receipt.unverified.extend(state.stores.labels[&label.0].is_block().then_some(change));
+        self.receipt
+            .unverified
+            .extend(state.stores.label_in(store, label).is_block().then_some(change));
         Some(())
     }
 }

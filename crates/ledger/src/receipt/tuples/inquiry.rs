@@ -14,7 +14,7 @@ use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
 use crate::stores::proof::spelling;
-use crate::stores::{Label, Model};
+use crate::stores::{Label, Model, Store};
 
 /// The tuples that an inquiry follows before it looks for its user's [`Ways`]. That search may take
 /// this many reads for each, and if it fails, both budgets grow by this factor.
@@ -32,6 +32,7 @@ const BLOCK_STEPS: usize = 1_000;
 #[derive(Clone, Copy)]
 struct Inquiry<'a> {
     change: u32,
+    store: &'a Store,
     scope: Scope<'a>,
     model: &'a Model,
     fate: Fate,
@@ -90,7 +91,7 @@ impl Fate {
 }
 
 impl Judge<'_> {
-    /// Judges a tuple on its own object, and on others too if it `goes_on`.
+    /// Judges a tuple in each store that has it. If those are several, a finding names its own.
     pub(super) fn tuple(
         &mut self,
         change: u32,
@@ -98,14 +99,41 @@ impl Judge<'_> {
         is_written: bool,
         goes_on: bool,
     ) -> Result<(), Unchecked> {
+        let stores = self.state.stores;
+        let are_several = stores.readers(tuple.to).nth(1).is_some();
+        let mut judged = Ok(());
+        for store in stores.readers(tuple.to) {
+            unchecked_if(!self.state.step())?;
+            let had = self.findings().map(|it| it.len());
+            judged = self.tuple_in(store, change, tuple, is_written, goes_on).and(judged);
+            let new = self.findings().into_iter().zip(had).flat_map(|(all, had)| &mut all[had..]);
+            for finding in new.filter(|it| are_several && it.check.is_some()) {
+                finding.store = Some(stores.name_for(store));
+            }
+        }
+        judged
+    }
+
+    fn findings(&mut self) -> [&mut Vec<Finding>; 3] {
+        let receipt = &mut *self.receipt;
+        [&mut receipt.still_allowed, &mut receipt.still_denied, &mut receipt.now_allowed]
+    }
+
+    /// Judges a tuple on its own object, and on others too if it `goes_on`.
+    fn tuple_in(
+        &mut self,
+        store: &Store,
+        change: u32,
+        tuple: Edge,
+        is_written: bool,
+        goes_on: bool,
+    ) -> Result<(), Unchecked> {
         let state = self.state;
-        unchecked_if(!state.step())?;
-        let marks = &state.stores.labels[&tuple.to.0];
-        let Some(store) = state.stores.by_id.get(&marks.store) else { return Ok(()) };
+        let marks = state.stores.label_in(store, tuple.to);
         let Some(model) = store.model(None) else { return Ok(()) };
-        let spelling = spelling(state, tuple);
+        let spelling = spelling(state, store.as_own(tuple));
         let spelled = spelling.tuple();
-        let scope = Scope::new(&marks.store);
+        let scope = Scope::new(&store.id);
         let fate = Fate::of(state, tuple, is_written);
         let Some(readers) = self.readers(model, tuple.to, None)? else {
             if !is_written {
@@ -117,6 +145,7 @@ impl Judge<'_> {
         let is_only_subtracted = marks.can_deny && !marks.can_grant;
         let inquiry = Inquiry {
             change,
+            store,
             scope,
             model,
             fate,
@@ -131,7 +160,7 @@ impl Judge<'_> {
         let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
             let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
             let may_block =
-                || fate != Fate::Tombstone && (is_written || self.may_carry_block(tuple));
+                || fate != Fate::Tombstone && (is_written || self.may_carry_block(store, tuple));
             if progress.blocks_many || (is_many && progress.is_narrowed && may_block()) {
                 self.follow_members(inquiry, &readers, tuple, spelled)?;
             }
@@ -140,8 +169,9 @@ impl Judge<'_> {
             }
             Ok(progress)
         });
-        let frees_rows = fate == Fate::Removed && self.may_block_rows(tuple);
-        if frees_rows || (followed.is_err() && fate == Fate::Removed && self.may_carry_block(tuple))
+        let frees_rows = fate == Fate::Removed && self.may_block_rows(store, tuple);
+        if frees_rows
+            || (followed.is_err() && fate == Fate::Removed && self.may_carry_block(store, tuple))
         {
             self.receipt.now_allowed.push(Finding::bare(change));
         }
@@ -149,37 +179,37 @@ impl Judge<'_> {
     }
 
     /// Whether `tuple` could deny, on its own object or on one that usersets and links led to.
-    fn may_carry_block(&self, tuple: Edge) -> bool {
-        self.leads_to(tuple, |label| label.denies_at_home)
+    fn may_carry_block(&self, store: &Store, tuple: Edge) -> bool {
+        self.leads_to(store, tuple, |label| label.denies_at_home)
     }
 
     /// Whether it could deny on the application's rows, to which no stored link leads.
-    fn may_block_rows(&self, tuple: Edge) -> bool {
+    fn may_block_rows(&self, store: &Store, tuple: Edge) -> bool {
         let stores = self.state.stores;
-        let own = &stores.labels[&tuple.to.0];
+        let own = stores.label_in(store, tuple.to);
         let has_any = || {
-            let labels = &stores.by_id[&own.store].labels;
+            let labels = &store.labels;
             self.state.glance(labels.len() / 8);
             labels.iter().any(|id| stores.labels[id].may_block_rows)
         };
-        own.can_deny && has_any() && self.leads_to(tuple, |label| label.may_block_rows)
+        own.can_deny && has_any() && self.leads_to(store, tuple, |label| label.may_block_rows)
     }
 
     /// Whether tuples that can deny lead from `tuple` to one whose label `is_wanted`.
-    fn leads_to(&self, tuple: Edge, is_wanted: fn(&Label) -> bool) -> bool {
+    fn leads_to(&self, store: &Store, tuple: Edge, is_wanted: fn(&Label) -> bool) -> bool {
         let stores = self.state.stores;
         let before = Overlay::new(self.state.before, Some(self.state.reverse()), stores);
         before.allow_steps(BLOCK_STEPS);
         self.state.glance(16 * BLOCK_STEPS);
-        let own = &stores.labels[&tuple.to.0];
+        let own = stores.label_in(store, tuple.to);
         let can_deny = |label: &Id| {
-            let marks = &stores.labels[&label.0];
+            let marks = stores.label_in(store, *label);
             marks.can_deny && marks.store == own.store
         };
         let mut seen = HashSet::default();
         let mut unvisited = Vec::from_iter(own.can_deny.then(|| from_user(tuple)));
         while let Some(Edge { to: label, action: object, .. }) = unvisited.pop() {
-            if is_wanted(&stores.labels[&label.0]) {
+            if is_wanted(stores.label_in(store, label)) {
                 return true;
             }
             if seen.insert(object) {
@@ -201,7 +231,7 @@ impl Judge<'_> {
     ) -> Result<bool, Unchecked> {
         let Inquiry { scope, model, fate, .. } = inquiry;
         let readers = self.readers(model, tuple.to, Some(target))?.ok_or(Unchecked)?;
-        let marks = &self.state.stores.labels[&tuple.to.0];
+        let marks = self.state.stores.label_in(inquiry.store, tuple.to);
         let blocks = !marks.can_grant || readers.relations.iter().any(|it| it.subtracts);
         if fate == Fate::Written && !blocks {
             return Ok(false);
@@ -271,6 +301,8 @@ impl Judge<'_> {
             gains.extend(self.relation(inquiry, &mut progress, reader, tuple, spelled)?);
         }
         if !inquiry.is_member {
+            // The finding of a lock-out names no check, and so is taken to be about the tuple's own user.
+            gains.retain(|it| it.prover.suspended.is_none() || inquiry.user == spelled.user);
             self.report_denial(inquiry, gains, spelled.relation);
         }
         if inquiry.goes_on {
@@ -332,7 +364,8 @@ impl Judge<'_> {
     /// The tuples of the store whose user is `object`, or one of its usersets. For a removal, they
     /// include those that the same request removes. They are all, unless they are `most` or more.
     fn tuples_that_name(&self, inquiry: Inquiry<'_>, object: Id, most: usize) -> BTreeSet<Edge> {
-        let is_in_store = |it: &Id| self.state.stores.labels[&it.0].store == inquiry.scope.store;
+        let is_in_store =
+            |it: &Id| self.state.stores.label_in(inquiry.store, *it).store == inquiry.store.id;
         let states =
             [self.state].into_iter().chain((inquiry.fate != Fate::Written).then_some(self.before));
         let tuples = states.flat_map(|state| {
@@ -354,7 +387,7 @@ impl Judge<'_> {
     ) -> Result<(), Unchecked> {
         let readers = self.readers(inquiry.model, tuple.to, Some(moved.definition))?;
         let Some(readers) = readers.filter(|it| !it.relations.is_empty()) else { return Ok(()) };
-        let spelling = spelling(self.state, tuple);
+        let spelling = spelling(self.state, inquiry.store.as_own(tuple));
         let spelled = spelling.tuple();
         // As with `leave`, a larger group that the user still belongs to does not count.
         let is_nesting = spelled.user.object.kind == spelled.object.kind

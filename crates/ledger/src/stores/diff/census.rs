@@ -24,7 +24,10 @@ impl Census {
     pub(super) fn take(pin: &Pin, store: &Store, plans: [&Plan; 2]) -> Self {
         let in_plans = |id: &u32| {
             let name = &pin.stores.labels[id].name;
-            (Id(*id), plans.map(|plan| plan.label(name).map(|place| &plan.labels[place])))
+            (
+                Id(store.stored_label(*id)),
+                plans.map(|plan| plan.label(name).map(|place| &plan.labels[place])),
+            )
         };
         let labels = HashMap::from_iter(store.labels.iter().map(in_plans));
         let mut census = Self { users: HashMap::default(), orphans: BTreeMap::new() };
@@ -39,13 +42,24 @@ impl Census {
                 && admits(pin, plans[0], present, tuple)
             {
                 // A tuple whose only fault is its condition goes on blocking.
-                census.note_orphan(pin, label, label.can_deny && proposed.is_none(), tuple);
+                census.note_orphan(
+                    (pin, store),
+                    label,
+                    label.can_deny && proposed.is_none(),
+                    tuple,
+                );
             }
         }
         census
     }
 
-    fn note_orphan(&mut self, pin: &Pin, label: &Label, stops_blocking: bool, tuple: Edge) {
+    fn note_orphan(
+        &mut self,
+        (pin, store): (&Pin, &Store),
+        label: &Label,
+        stops_blocking: bool,
+        tuple: Edge,
+    ) {
         if !stops_blocking && pin.is_tombstone(tuple) {
             return;
         }
@@ -56,8 +70,8 @@ impl Census {
             examples: Vec::new(),
         });
         orphans.tuples += 1;
-        if orphans.examples.len() < EXAMPLES {
-            orphans.examples.extend(pin.stored(tuple).map(|it| pin.listed(it).tuple));
+        if orphans.examples.len() < EXAMPLES && !store.hides_tuple(pin.index.view(), tuple) {
+            orphans.examples.push(pin.listed(pin.stored_in(store, tuple)).tuple);
         }
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct Proposal<'a> {
     pub(super) plan: &'a Plan,
     /// The id of each of the plan's labels.
     pub(super) labels: Vec<u32>,
-    store: &'a Store,
+    pub(super) store: &'a Store,
     /// The store's relations whose tuples come with each question.
     supplied: BTreeSet<String>,
     /// The added records take the ids from this one on.
@@ -66,7 +66,11 @@ impl<'a> Proposal<'a> {
             this.fill(Id(id), Vec::from_iter(steps.map(|it| it.encode())));
         }
         let record = this.add(&plan::store_name(&store.id));
-        let uses = plan::Uses { conditions: true, supplied_links: !this.supplied.is_empty() };
+        let uses = plan::Uses {
+            conditions: true,
+            supplied_links: !this.supplied.is_empty(),
+            hidden_groups: store.narrow_prefix().is_some(),
+        };
         this.fill(record, [plan::store_entry(record, Some(number), uses)]);
         this
     }

@@ -145,6 +145,9 @@ impl<'a> Comparison<'a> {
         let mut is_counted = [false; 3];
         for &id in objects {
             let name = name_of(view, Space::Subject, id);
+            if self.sides[0].store.hides(&name) {
+                continue;
+            }
             let object = Object::of_subject(self.kind, &name);
             let question = Tuple { user, relation: self.relation, object };
             let answer = |nth: usize| {

@@ -54,7 +54,10 @@ impl<'a> Lister<'a> {
                 }
                 _ => as_object(kind, name),
             };
-            let Some(object) = object.as_deref().and_then(Object::parse) else { continue };
+            let object = object.as_deref().and_then(Object::parse);
+            let Some(object) = object.filter(|&it| self.graph.store.may_name(it).is_ok()) else {
+                continue;
+            };
             match about {
                 End::Subject => self.objects_of(object, definition, &mut found)?,
                 End::Resource => self.users_of(object, definition, &mut found)?,
@@ -133,7 +136,7 @@ impl<'a> Lister<'a> {
 
     fn names(&self, ids: impl Iterator<Item = Id>) -> impl Iterator<Item = String> {
         let ids = prefetched(self.pin.index.view(), ids, |&id| (Space::Subject, id));
-        ids.map(|id| self.graph.name(id))
+        ids.filter_map(|id| self.graph.name(id))
     }
 
     fn in_time(&self) -> Result<(), Late> {

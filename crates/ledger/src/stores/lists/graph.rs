@@ -11,7 +11,7 @@ use crate::Pin;
 use crate::reads::name_of;
 use crate::stores::queries::unanswerable;
 use crate::stores::supply::relation_of;
-use crate::stores::{Model, home_of};
+use crate::stores::{Model, Store, home_of};
 
 /// A label, one end of a tuple and the other.
 type Half = (u32, Id, Id);
@@ -19,6 +19,7 @@ type Half = (u32, Id, Id);
 /// Labels are given by their places in `plan`.
 pub(super) struct Graph<'a> {
     pin: &'a Pin,
+    pub(super) store: &'a Store,
     pub(super) model: &'a Model,
     pub(super) plan: &'a Plan,
     /// Where each label's tuples are at home, and its id.
@@ -40,6 +41,7 @@ impl<'a> Graph<'a> {
         let labels = labels.map(|(label, &id)| (home_of(&label.name), Id(id))).collect();
         let mut graph = Self {
             pin,
+            store,
             model,
             plan,
             labels,
@@ -87,12 +89,13 @@ impl<'a> Graph<'a> {
         })
     }
 
-    /// The subject that has this id.
-    pub(super) fn name(&self, id: Id) -> String {
-        match id.0.checked_sub(Id::LIMIT) {
+    /// The subject that has this id, unless it is a group that no check of the store may name.
+    pub(super) fn name(&self, id: Id) -> Option<String> {
+        let name = match id.0.checked_sub(Id::LIMIT) {
             Some(place) => self.strangers[place as usize].clone(),
             None => name_of(self.pin.index.view(), Space::Subject, id),
-        }
+        };
+        (!self.store.hides(&name)).then_some(name)
     }
 
     /// The objects of the tuples of `label` that have this user.

@@ -268,3 +268,18 @@ fn an_offboarding_beside_a_labels_first_tombstone_does_the_same_whatever_its_siz
     assert_eq!(exports[0], exports[1]);
     assert_eq!(exports[0].len(), 1 + DOCS.len());
 }
+
+#[test]
+fn a_departure_ends_a_hold_before_any_sweep() {
+    let [_, mut node] = Twins::new(0).nodes;
+    node.write(DOCS.map(|doc| format!("user:ana reads {doc}"))).unwrap();
+    node.settle();
+    let mut replica = Replica::of(&node.ledger.pin());
+
+    let offboarding = serde_json::from_value(json!({"op": "revoke_all", "subject": "user:ana"}));
+    let request = WriteRequest::new(vec![offboarding.unwrap()]);
+    let position = node.ledger.position().next();
+    let (_, delta) = node.ledger.apply(position, 0, &Request::new(&request, "root")).unwrap();
+    assert!(node.ledger.needs_sweep());
+    assert!(replica.apply_under_hold(["user:ana", "reads", "doc:1"], &delta, position));
+}

@@ -10,7 +10,7 @@ use inforce_api::{
     TupleEffects,
 };
 use inforce_audit::{ReadError, Reader};
-use inforce_model::Tuple;
+use inforce_model::{DIRECTORY, Tuple};
 use inforce_openfga::{Changes, Code, Failure, Operation, ReadChanges, TupleChange, TupleKey};
 use inforce_protocol::{Origin, Position};
 use parking_lot::Mutex;
@@ -35,8 +35,8 @@ pub(in crate::http) struct ReadAhead(Mutex<VecDeque<Arc<Stretch>>>);
 
 /// Consecutive changes of one entry.
 struct Stretch {
-    /// The store's id, and the scope of the tokens.
-    key: [String; 2],
+    /// The store's id, its binding, and the scope of the tokens.
+    key: [String; 3],
     start: Cursor,
     changes: Vec<TupleChange>,
     /// The cursor after the last of them.
@@ -67,7 +67,7 @@ impl Cursor {
 pub(super) async fn read(call: Call) -> Reply<Changes> {
     let query: ReadChanges = call.query()?;
     let pin = call.api.read(&call.caller).await?;
-    let store = call.path.find(&pin)?.info();
+    let store = pin.info(call.path.find(&pin)?);
     let through = pin.position();
     drop(pin);
     let origin = call.api.leases.origin();
@@ -132,7 +132,7 @@ impl Search<'_> {
 
     /// Some changes of the entry that `start` is within, among them the one that it points at.
     fn stretch_at(&self, start: Cursor, scope: &str) -> Result<Arc<Stretch>, Problem> {
-        let key = [self.store.id.to_string(), scope.to_owned()];
+        let key = [self.store.id.to_string(), format!("{:?}", self.store.groups), scope.to_owned()];
         let is_within = |it: &&Arc<Stretch>| {
             let listed = it.start.listed..it.start.listed + it.changes.len();
             it.key == key && it.start.position == start.position && listed.contains(&start.listed)
@@ -191,9 +191,12 @@ impl Search<'_> {
         let limit = PageSize::default();
         let kind = self.query.kind.as_ref().map(|kind| format!("{kind}#")).unwrap_or_default();
         let label_prefix = format!("{}:{kind}", self.store.id);
+        let has_groups = self.query.kind.as_deref().is_none_or(|kind| kind == "group");
+        let groups =
+            self.store.groups.as_ref().filter(|_| has_groups).and_then(|it| it.prefix.clone());
         // One more than a page holds shows whether the entry goes on.
         let most = size + 1;
-        let only_tuples = Some(TupleEffects { label_prefix, skipped: listed, most });
+        let only_tuples = Some(TupleEffects { label_prefix, groups, skipped: listed, most });
         AuditQuery { since, after, limit, only_tuples, oldest_first: true, ..AuditQuery::default() }
     }
 
@@ -245,8 +248,13 @@ impl Search<'_> {
     }
 
     /// The tuple of an effect, if it is in the store and has the type that was asked for.
-    fn tuple<'a>(&self, effect: &'a Effect) -> Option<Tuple<'a>> {
-        let (store, tuple) = effect.tuple().filter(|_| effect.fact == FactKind::Tuple)?;
+    fn tuple<'a>(&'a self, effect: &'a Effect) -> Option<Tuple<'a>> {
+        let (store, mut tuple) = effect.tuple().filter(|_| effect.fact == FactKind::Tuple)?;
+        if store == DIRECTORY {
+            tuple.relation = &self.store.groups.as_ref()?.relation;
+            tuple.user.relation = tuple.user.relation.and(Some(tuple.relation));
+            return Some(tuple);
+        }
         let is_wanted = self.query.kind.as_deref().is_none_or(|kind| kind == tuple.object.kind);
         (is_wanted && *store == *self.store.id).then_some(tuple)
     }

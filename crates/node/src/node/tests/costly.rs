@@ -60,7 +60,12 @@ async fn a_costly_lock_out_waits_for_no_other_callers_search() {
     });
     let mut searched = 0;
     for command in commands {
-        assert!(!matches!(command, Command::Write { .. } | Command::Stage(_)), "{command:?}");
+        let is_guard =
+            matches!(command, Command::Stage(inforce_state::stage::StageCommand::Guard { .. }));
+        assert!(
+            is_guard || !matches!(command, Command::Write { .. } | Command::Stage(_)),
+            "{command:?}"
+        );
         searched += usize::from(matches!(command, Command::Searched(_)));
     }
     assert!(searched >= people.len(), "{searched} were searched for beside the log");
@@ -98,10 +103,8 @@ async fn a_staged_request_does_not_starve_beside_writes_that_spoil_its_plan() {
     cluster.stop().await;
 }
 
-/// What a provider's request does to the directory cannot be staged yet.
 #[tokio::test]
-#[should_panic(expected = "is one entry that no fuel bounds")]
-async fn known_issue_a_providers_large_rename_is_one_entry() {
+async fn a_providers_large_rename_is_staged() {
     let cluster = Cluster::start(1).await;
     let node = &cluster.nodes[0];
     let id = Id::random(Kind::User);
@@ -111,6 +114,8 @@ async fn known_issue_a_providers_large_rename_is_one_entry() {
     node.write((0..10_000).map(|nth| join("ana", &format!("team-{nth}"))).collect()).await.unwrap();
     let rename = Revision::of_replacement(Kind::User, &named("anna")).unwrap();
     let entries = node.provision(&Operation::Revise(id, rename)).await;
+    let has_moved = node.reader.read(|it| it.ledger.is_member("anna", "team-7")).await;
+    assert!(has_moved.unwrap());
     cluster.stop().await;
     let is_bounded = entries.iter().all(|(way, _)| *way != Way::Unmetered);
     assert!(is_bounded, "the rename is one entry that no fuel bounds");

@@ -57,6 +57,7 @@ async fn so_does_the_breaking_of_the_glass() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, TOKEN).unwrap();
     let access = Access {
+        service_accounts: None,
         root: Secret::load(file.path()).unwrap(),
         provider: None,
         requests_per_second: NonZeroU32::MAX,
@@ -113,6 +114,8 @@ async fn a_node_hands_out_no_certificate_that_it_dated_before_its_first_lease() 
     .await;
     let generation = Generation::default();
     let proof = Certificate {
+        is_scoped: false,
+        may_hold: false,
         id: generation.id(server),
         holder: Identity::Enrolling(server),
         generation: Some(generation),

@@ -8,7 +8,7 @@ const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(100);
 
 fn demand(lane: Lane, caller: &str, work: usize) -> Demand {
-    Demand { lane, caller: caller.into(), entries: 1, work, paced_until: None }
+    Demand { lane, caller: caller.into(), entries: 1, work, pacing: None }
 }
 
 /// Works off what it is given in order, and delivers it a fixed time later.
@@ -42,6 +42,8 @@ struct World {
     scheduler: Scheduler<Entry>,
     log: Stretch,
     site: Stretch,
+    /// Whether most servers are elsewhere, and have each entry at once.
+    is_site_a_minority: bool,
     /// Each entry that is in force, and how long that took.
     done: Vec<(Entry, Duration)>,
     sent: usize,
@@ -59,7 +61,15 @@ impl World {
         };
         let log = stretch(800_000.0, MS);
         let site = stretch(changes_a_second, round_trip);
-        Self { now, scheduler: Scheduler::default(), log, site, done: Vec::new(), sent: 0 }
+        Self {
+            now,
+            scheduler: Scheduler::default(),
+            log,
+            site,
+            is_site_a_minority: false,
+            done: Vec::new(),
+            sent: 0,
+        }
     }
 
     fn send(&mut self, count: usize, lane: Lane, caller: &'static str, work: usize) {
@@ -76,8 +86,11 @@ impl World {
         while let Some((entry, slip)) = self.scheduler.pop(now) {
             self.log.send(now, entry, slip);
         }
-        while let Some((entry, slip)) = self.log.arrived(now) {
+        while let Some((entry, mut slip)) = self.log.arrived(now) {
             self.scheduler.applied(now, &slip);
+            if self.is_site_a_minority {
+                self.scheduler.reached_half(now, &mut slip);
+            }
             self.site.send(now, entry, slip);
         }
         while let Some((entry, slip)) = self.site.arrived(now) {
@@ -99,6 +112,25 @@ impl World {
             }
             self.pass(10 * MS);
         }
+    }
+
+    /// So many requests of 20 pieces arrive at once, and have the stage in turn. Returns how long that takes.
+    fn import(&mut self, requests: usize) -> Duration {
+        let arrived = self.now;
+        for _ in 0..requests {
+            let pacing = Some(Pacing::new(arrived, self.now));
+            for _ in 0..20 {
+                let entry = Entry { caller: "import", work: PIECE, sent: self.now };
+                let demand = Demand { pacing, ..demand(Lane::Bulk, "import", PIECE) };
+                self.scheduler.push(self.now, &demand, entry);
+                self.sent += 1;
+            }
+            while !self.scheduler.is_idle() {
+                self.send(1, Lane::LockOut, "root", 1);
+                self.pass(MS);
+            }
+        }
+        self.now - arrived
     }
 
     /// The longest wait of the caller's entries since this was last asked.
@@ -163,10 +195,10 @@ fn pieces_do_not_fill_a_thin_line_ahead_of_a_lock_out() {
 #[test]
 fn a_thin_line_holds_up_a_staged_request_and_the_next_only_for_a_while() {
     let mut world = World::new(MS, 30_000.0);
-    let paced_until = Some(world.now + PACING);
+    let pacing = Some(Pacing::new(world.now, world.now));
     for _ in 0..250 {
         let entry = Entry { caller: "stage", work: PIECE, sent: world.now };
-        let demand = Demand { paced_until, ..demand(Lane::Bulk, "stage", PIECE) };
+        let demand = Demand { pacing, ..demand(Lane::Bulk, "stage", PIECE) };
         world.scheduler.push(world.now, &demand, entry);
     }
     world.pass(PACING - MS);
@@ -176,6 +208,29 @@ fn a_thin_line_holds_up_a_staged_request_and_the_next_only_for_a_while() {
     world.send(1, Lane::Bulk, "import", PIECE);
     world.pass(10 * MS);
     assert!(!world.scheduler.is_idle(), "other bulk is no longer paced");
+}
+
+/// The lines carry about 1 MB a second. A lease waits on them as long as a lock-out does.
+#[test]
+fn a_queue_of_staged_requests_waits_for_the_lines_of_most_servers() {
+    for round_trip in [MS, 150 * MS] {
+        let mut world = World::new(round_trip, 40_000.0);
+        let took = world.import(10);
+        world.finish();
+        let waited = world.longest("root");
+        assert!(waited <= 1_000 * MS, "a lock-out waited {waited:?}");
+        assert!(took <= 5_500 * MS, "{took:?}, where the line alone takes 5.1 s");
+    }
+}
+
+#[test]
+fn neither_distance_nor_a_slow_minority_holds_up_a_queue_of_staged_requests() {
+    for (round_trip, rate, is_minority) in [(150 * MS, 1_500_000.0, false), (MS, 10_000.0, true)] {
+        let mut world = World::new(round_trip, rate);
+        world.is_site_a_minority = is_minority;
+        let took = world.import(100);
+        assert!(took <= PACING + 2_600 * MS, "{took:?}, where the log alone takes 2.6 s");
+    }
 }
 
 /// The server keeps each entry out of force for two thirds of what promise 5 allows it.

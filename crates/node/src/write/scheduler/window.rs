@@ -75,6 +75,10 @@ impl Window {
         self.taken < most.min((self.rate * self.with_queue(self.delay.max(waited))) as usize)
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.taken == 0
+    }
+
     pub(super) fn take(&mut self, now: Instant, work: usize) -> Share {
         if self.taken == 0 {
             self.first_sent = Some(now);

@@ -45,6 +45,9 @@ impl Table {
         let mut terms = Terms { length: Duration::ZERO, floor: Position::ZERO };
         if let Want::Lease { length, least, .. } = asked.want {
             let allowed = self.limits.length(length, least, asked.health.has_fixed_lease);
+            let is_curtailed =
+                self.hold_ups.are_too_many(now.raw, &self.caches.book[last.row].key.0);
+            let allowed = if is_curtailed { self.limits.curtailed(allowed) } else { allowed };
             let tolerated = self.limits.tolerated_lag(allowed, least);
             let is_adaptive = !asked.health.has_fixed_lease;
             let allowed =
@@ -55,7 +58,7 @@ impl Table {
             // Such a lease must also last for the time that its request is held, and cannot be added to.
             let is_held_within = !self.trusts_clock && is_adaptive;
             let held = if is_held_within {
-                self.limits.next_turn(allowed) + self.news.round_trip
+                self.limits.next_turn(allowed, false) + self.news.round_trip
             } else {
                 Duration::ZERO
             };
@@ -87,6 +90,7 @@ impl Table {
         let backing = self.news.backing;
         let end = self.history.position();
         let round = self.limits.cycle;
+        let beat = self.pacer.beat;
         let Some(link) = self.turns.link(index) else { return };
         let synced = || link.asked.iter().filter(|it| it.round != Asked::UNSYNCED);
         let backed = || synced().filter(|it| backing.backs(now.boot, it.round));
@@ -94,10 +98,13 @@ impl Table {
         let is_urgent = backed().any(Asked::is_urgent);
         let renewal_at = backed().any(Asked::is_renewal).then_some(link.renew_at);
         let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
-        let ranges_at = lacking.map(|it| it.flow.free_at(now.raw, round));
+        let ranges_at = lacking.map(|it| it.flow.free_at(now.raw, round, beat));
         let is_fed = link.subscription.is_some() && ranges_at.is_none();
         let turn_at = renewal_at.into_iter().chain(ranges_at).min();
         let is_ready = turn_at.is_some_and(|at| at <= now.raw);
+        if !link.is_in[Queue::Ready as usize] {
+            link.ready_at = now.raw;
+        }
         let queues = [
             (Queue::Unbacked, is_unbacked),
             (Queue::Urgent, is_urgent),
@@ -117,12 +124,17 @@ impl Table {
         let backing = self.news.backing;
         let end = self.history.position();
         let round = self.limits.cycle;
+        let beat = self.pacer.beat;
         let link = self.turns.link(index)?;
         let last = link.last?;
+        let fed_at = link.subscription.as_ref().map_or(Moment::ZERO, |it| it.flow.fed_at);
+        let ready_at = link.ready_at;
         let is_backed =
             |it: &Asked| it.round != Asked::UNSYNCED && backing.backs(now.boot, it.round);
-        let offered =
-            link.subscription.as_ref().filter(|it| it.flow.free_at(now.raw, round) <= now.raw);
+        let offered = link
+            .subscription
+            .as_ref()
+            .filter(|it| it.flow.free_at(now.raw, round, beat) <= now.raw);
         let offered = offered.map(|it| it.offered).filter(|&offered| offered < end);
         let is_due = out_of_order || offered.is_some() || link.renew_at <= now.raw;
         let asked =
@@ -133,8 +145,15 @@ impl Table {
         let ranges =
             offered.filter(|&it| !out_of_order || Some(it) < floor).map(|after| (after, end));
         let has_turn = grant.is_some() || ranges.is_some();
-        let is_paced = has_turn && !out_of_order && self.pacer.take_turn(now.raw);
+        let taken = (has_turn && !out_of_order).then(|| self.pacer.take_turn(now.raw, fed_at));
         let link = self.turns.link(index)?;
+        let is_timed = has_turn && last.applied >= self.news.bulk_upto;
+        let is_answered = ranges.is_some() || asked.is_some_and(|it| it.is_renewal());
+        if let Some(subscription) = link.subscription.as_ref().filter(|_| is_timed && is_answered) {
+            let due = taken.map_or(now.raw, |it| it.at.max(ready_at));
+            let upto = ranges.map_or(subscription.offered, |(_, upto)| upto);
+            link.stopwatch.start(due + link.line.unwrap_or(subscription.flow.distance), upto);
+        }
         if let Some(grant) = grant.filter(|grant| !grant.next_turn.is_zero()) {
             link.renew_at = now.raw + grant.next_turn;
         }
@@ -143,12 +162,13 @@ impl Table {
                 || subscription.offered < self.news.bulk_upto;
             let sending = if is_bulk {
                 Sending::Bulk
-            } else if is_paced {
+            } else if taken.is_some_and(|it| it.is_paced) {
                 Sending::Paced
             } else {
                 Sending::Free
             };
             subscription.flow.send(now.raw, end, sending);
+            subscription.flow.fed_at = taken.map_or(fed_at, |it| it.at);
             subscription.offered = end;
         }
         self.schedule(now, index);
@@ -177,11 +197,20 @@ impl Table {
             let length = recorded.min(backing.length);
             (length, length.min(self.caches.book[last.row].about.lease))
         };
-        self.caches.book[last.row].note_grant(now.raw, floor);
-        let next_turn =
-            if asked.is_renewal() { self.limits.next_turn(from_now) } else { Duration::ZERO };
+        if !(backing.is_partial && asked.health.refusing) {
+            self.caches.book[last.row].note_grant(now.raw, floor);
+        }
+        let next_turn = self.limits.next_turn(from_now, asked.health.has_fixed_lease);
+        let next_turn = if asked.is_renewal() { next_turn } else { Duration::ZERO };
         let lease = Lease { floor: self.history.mark_from(floor), length };
-        Grant { lease: Some(lease), next_turn, ..self.reply(now, last, asked.id, asked.arrived) }
+        let reply = self.reply(now, last, asked.id, asked.arrived);
+        if backing.is_partial {
+            return Grant { partial: Some(lease), next_turn, ..reply };
+        }
+        let round = if now.boot < backing.until { backing.timed_round } else { backing.round };
+        let covers_holds = asked.health.has_holds
+            && self.holders.cover(&last.incarnation, round, now.raw + length);
+        Grant { lease: Some(lease), covers_holds, next_turn, ..reply }
     }
 
     /// The floor that the policy wants, or the `least` if that is higher.
@@ -201,7 +230,10 @@ impl Table {
             incarnation: last.incarnation,
             id,
             lease: None,
+            covers_holds: false,
+            partial: None,
             readiness: self.news.readiness,
+            servers: self.servers,
             origin: self.history.origin(),
             latest: self.history.mark(),
             held,

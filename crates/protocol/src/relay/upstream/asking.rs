@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::{Life, Upstream};
 use crate::policy::length::asked_by_relay;
 use crate::policy::tuning::{RELAY_PROBES_EVERY, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
 use crate::policy::weighted_median;
 use crate::relay::Effect;
+use crate::relay::backing::Backing;
 use crate::relay::uplink::Uplink;
 use crate::time::usable;
 use crate::{Headcount, Moment, RelayRequest, Report, Round, Seen, Summary, ToNode};
@@ -31,6 +34,7 @@ impl Upstream {
     pub fn summary(&self, _now: Moment) -> Summary {
         let digests = || self.slots.iter().map(|slot| slot.digest);
         let mut asked = Vec::from_iter(digests().map(|it| (it.usual_lease, it.servers)));
+        let mut beats = Vec::from_iter(digests().map(|it| (it.needed_beat, it.servers)));
         Summary {
             incarnation: self.incarnation,
             servers: digests().map(|it| it.servers).sum(),
@@ -38,6 +42,7 @@ impl Upstream {
             linked: digests().map(|it| it.linked).sum(),
             usual_lease: weighted_median(&mut asked).unwrap_or_default(),
             round: digests().map(|it| it.round).max().unwrap_or_default(),
+            needed_beat: weighted_median(&mut beats).unwrap_or_default(),
             round_trip: self.news.round_trip,
             trusts_clock: self.settings.trusts_clock,
             oldest_version: self.oldest_version,
@@ -78,7 +83,10 @@ impl Upstream {
         let applied = mark.unwrap_or_default();
         let census: Headcount = self.slots.iter().map(|slot| slot.census).sum();
         let counted = (census.registered, census.at_home);
-        let report = |nonce| Report { incarnation: self.incarnation, nonce, applied, census };
+        let mut votes = SmallVec::<[_; 16]>::from_iter(self.slots.iter().map(|slot| slot.vote));
+        let Reverse(half_have) = weighted_median(&mut votes).unwrap_or_default();
+        let report =
+            |nonce| Report { incarnation: self.incarnation, nonce, applied, census, half_have };
         let Some((_, length)) = self.round_began else { return };
         let round = self.requests.round();
         for (&node, uplink) in self.nodes.iter_mut().filter(|(_, it)| it.is_connected) {
@@ -89,6 +97,10 @@ impl Upstream {
             });
             let message = match uplink.last.map(|id| id.round.nonce) {
                 last if is_due && uplink.is_free(now) => {
+                    // P2: a node that hears a relay and is not heard would wait for it in vain.
+                    let is_in_vain =
+                        self.news.backing.is_partial && self.settings.own_node != Some(node);
+                    let length = if is_in_vain { Duration::ZERO } else { length };
                     let id = self.requests.next(now);
                     uplink.ask(now, id, length);
                     let follows = last.unwrap_or(round.nonce);
@@ -126,7 +138,7 @@ impl Upstream {
         let length = match self.longest_needed() {
             Duration::ZERO => Duration::ZERO,
             // P2: a relay that could not use its last leases would only delay writes with more.
-            _ if !self.news.readiness.grants() => Duration::ZERO,
+            _ if !self.news.readiness.grants_anything() => Duration::ZERO,
             longest if self.settings.trusts_clock => {
                 asked_by_relay(longest, self.news.round_trip, lateness)
             }
@@ -155,8 +167,13 @@ impl Upstream {
     /// while those still run.
     pub(super) fn is_running_short(&self, now: Moment) -> bool {
         let backing = &self.news.backing;
-        let needed = self.longest_needed().min(usable(backing.length) * 3 / 4);
+        let needed = self.time_needed(backing);
         self.settings.trusts_clock && !needed.is_zero() && backing.until < now + needed
+    }
+
+    /// How much must be left of `backing`, for it to grant leases of their full length.
+    pub(super) fn time_needed(&self, backing: &Backing) -> Duration {
+        self.longest_needed().min(usable(backing.length) * 3 / 4)
     }
 
     fn next_round_at(&self, now: Moment) -> Option<Moment> {
@@ -165,7 +182,7 @@ impl Upstream {
         let longest = self.longest_needed();
         let is_renewing = !longest.is_zero();
         let lacks_time =
-            self.settings.trusts_clock && self.news.readiness.grants() && length < longest;
+            self.settings.trusts_clock && self.news.readiness.grants_anything() && length < longest;
         let overlap = (self.news.round_trip / OVERLAP).max(CLOSEST_OVERLAP);
         let is_urgent = self.slots.iter().any(|slot| slot.urgent > number) || lacks_time;
         let pause = if is_urgent {
@@ -180,8 +197,8 @@ impl Upstream {
             return Some(began + RELAY_PROBES_EVERY);
         };
         let is_free = |node: &_| self.nodes.get(node).is_some_and(|it| it.is_free(now));
-        let can_be_backed =
-            self.head().is_some_and(|it| it.membership.roster.reached_by_majority(is_free));
+        let can_be_backed = self.news.backing.is_partial
+            || self.head().is_some_and(|it| it.membership.roster.reached_by_majority(is_free));
         Some(began + if can_be_backed { pause } else { RELAY_PROBES_EVERY })
     }
 

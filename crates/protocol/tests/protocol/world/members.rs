@@ -305,6 +305,9 @@ impl World {
                 let link = *links.entry(number).or_insert(linked.len());
                 linked.resize(links.len(), number);
                 table.open(link, server(cache.server));
+                if cache.may_hold {
+                    table.permit_holds(link);
+                }
                 cache.replica.connected(now, *id);
             }
             Message::FromRelay(FromRelay::Grant(grant)) => {
@@ -387,7 +390,7 @@ impl World {
                 CacheEffect::SetOverdue(clock) => cache.overdue = clock,
                 CacheEffect::Close => cache.deadline = Moment::ZERO,
                 CacheEffect::Reload(why) => cache.reload = Some(why),
-                CacheEffect::Explain(_) => {}
+                CacheEffect::Explain(_) | CacheEffect::Moved(_) => {}
             }
         }
     }

@@ -24,8 +24,8 @@ fn an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in
         let mut leader = with_groups(100_000);
         leader.given(is_in_firm.then(|| join(99_999, "firm")));
         let mut job = job_for(&mut leader, write([of("revoke_all", "ana")]));
-        let (entry, is_last) = leader.next_of(&mut job).unwrap();
-        assert!(is_last && entry.len() < 200, "its search took a stage");
+        let entry = leader.prepare(&mut job);
+        assert!(!leader.state.has_open_stage() && entry.len() < 200, "its search took a stage");
         assert_eq!(reply(&leader.log(&entry)), APPLIED);
         assert!(!leader.state.ledger.is_member("ana", "7") && leader.longest_delta < 10);
         assert_eq!(leader.state.ledger.is_suspended("ana"), is_in_firm);
@@ -37,10 +37,10 @@ fn an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in
 fn the_log_takes_the_result_of_a_search_and_does_not_search() {
     let mut leader = with_groups(60_000);
     let mut job = job_for(&mut leader, write([of("revoke_all", "ana")]));
-    let (entry, _) = leader.next_of(&mut job).unwrap();
-    let last_change = leader.state.last_change;
+    let entry = leader.prepare(&mut job);
+    let guards = leader.state.guards.clone();
     leader.given([join(7, "firm")]);
-    leader.state.last_change = last_change;
+    leader.state.guards = guards;
     assert_eq!(reply(&leader.log(&entry)), APPLIED);
     assert!(!leader.state.ledger.is_suspended("ana"));
 }
@@ -50,7 +50,7 @@ fn a_search_is_done_again_if_a_write_or_a_commit_has_spoilt_it() {
     for is_staged in [false, true] {
         let mut leader = with_groups(60_000);
         let mut job = job_for(&mut leader, write([of("revoke_all", "ana")]));
-        let (entry, _) = leader.next_of(&mut job).unwrap();
+        let entry = leader.prepare(&mut job);
         let spoiler = write([join(7, "firm")]);
         assert_eq!(
             if is_staged { leader.run(spoiler) } else { reply(&leader.log(&spoiler)) },
@@ -97,7 +97,7 @@ fn a_burst_of_plain_revocations_is_one_entry_unless_its_scope_is_costly() {
     for entry in
         [write(revocations(25_001)), write(revocations(20_000).chain([of("revoke_all", 7)]))]
     {
-        assert!(matches!(Job::new(entry, 0).next(&leader.state), Next::Stage));
+        assert!(matches!(Job::new(entry, 0).next(|| &leader.state), Next::Stage));
     }
     let mut job = Job::new(write(revocations(25_000)), 0);
     assert_eq!(reply(&leader.step(&mut job).expect("it was staged")), APPLIED);
@@ -171,4 +171,20 @@ fn the_last_ids_and_bytes_are_kept_for_lock_outs_and_then_for_nobody() {
         leader.given((0..9).map(|n| on_ward("revoke", n)));
         leader.given([on_ward("grant", "ana")]);
     }
+}
+
+#[test]
+#[should_panic(expected = "assignments for each cache")]
+fn known_issue_a_very_large_model_is_one_entry() {
+    let mut leader = Leader::new();
+    leader.given([json!({"op": "create_store", "name": "docs"})]);
+    let mut types = Vec::from_iter((0..10).map(|n| json!({"type": format!("u{n}")})));
+    let each = |it: Value| Value::from_iter((0..1_000).map(|n| (format!("r{n}"), it.clone())));
+    let metadata = json!({"relations": each(json!({"directly_related_user_types": types}))});
+    types
+        .push(json!({"type": "doc", "relations": each(json!({"this": {}})), "metadata": metadata}));
+    let model = json!({"schema_version": "1.1", "type_definitions": types});
+    let entry = write([json!({"op": "write_model", "store": "docs", "definition": model})]);
+    assert_eq!(leader.run(entry), APPLIED);
+    assert!(leader.longest_delta <= 4_200, "{} assignments for each cache", leader.longest_delta);
 }

@@ -59,7 +59,12 @@ fn a_stage_that_loses_its_leader_or_a_piece_leaves_no_trace() {
         |leader, _| _ = leader.log_body(Body::Blank),
         |leader, _| _ = leader.log(&crate::stage::abort()),
         |leader, _| leader.restart(Some(Founding { id: 7, generation: 7, nodes: Vec::new() })),
-        |leader, job| _ = (leader.next_of(job), leader.step(job)),
+        |leader, job| {
+            leader.next_of(job);
+            while leader.state.has_open_stage() {
+                assert!(leader.step(job).is_none(), "it was committed without a piece");
+            }
+        },
     ];
     for lose in losses {
         let mut leader = furnished();
@@ -91,12 +96,12 @@ fn g1_a_staged_change_wins_over_a_write_before_its_commit() {
     let mut leader = Leader::new();
     leader.given([on_ward("grant", "ana"), of("suspend", "known"), join("bo", "staff")]);
     let entry = write([on_ward("grant", "ana"), on_ward("revoke", "bo"), on_ward("revoke", "cy")]);
-    let mut job = leader.overtaken(entry, |leader| {
+    let decided = leader.passed_by(entry, |leader| {
         leader.given([on_ward("revoke", "ana"), on_ward("grant", "bo")]);
         assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [false, true]);
     });
     // The plan had read neither.
-    assert_eq!(reply(&leader.step(&mut job).unwrap()), APPLIED);
+    assert_eq!(reply(&decided), APPLIED);
     assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [true, false]);
     assert_eq!(leader.audited.last().unwrap().0, [true, true, false]);
 
@@ -173,9 +178,9 @@ fn g4_preconditions_rights_and_keys_are_judged_at_the_commit() {
     let absent =
         json!({"must": "not_exist", "subject": "bo", "action": "read", "resource": "ward"});
     let request = json!({"preconditions": [absent], "changes": [on_ward("grant", "ana")]});
-    let mut job = leader
-        .overtaken(write_as(&Actor::root(), request), |it| it.given([on_ward("grant", "bo")]));
-    assert_eq!(leader.finish(&mut job), Ok(Outcome::PreconditionFailed { index: 0 }));
+    let decided = leader
+        .passed_by(write_as(&Actor::root(), request), |it| it.given([on_ward("grant", "bo")]));
+    assert_eq!(reply(&decided), Ok(Outcome::PreconditionFailed { index: 0 }));
 
     let maria = leader.appoint("maria", json!({"change": true}));
     let entry = || write_as(&maria, json!({"changes": [on_ward("grant", "ana")]}));
@@ -193,13 +198,13 @@ fn g4_preconditions_rights_and_keys_are_judged_at_the_commit() {
 
     let entry = write([on_ward("grant", "ana")]);
     let first = std::cell::Cell::new(None);
-    let mut job = leader.overtaken(entry.clone(), |leader| {
+    let decided = leader.passed_by(entry.clone(), |leader| {
         leader.log(&entry);
         first.set(Some(leader.state.ledger.position()));
         leader.given([on_ward("revoke", "ana")]);
     });
     let repeated = Ok(Outcome::Repeated { first: first.get().unwrap() });
-    assert_eq!([leader.finish(&mut job), leader.run(entry)], [repeated.clone(), repeated]);
+    assert_eq!([reply(&decided), leader.run(entry)], [repeated.clone(), repeated]);
     assert!(!leader.allows("ana"));
 }
 
@@ -234,14 +239,14 @@ fn g6_a_writer_who_keeps_undoing_a_removal_waits_and_no_removal_does() {
         let finished = (0..100).find_map(|_| {
             let (entry, _) = leader.next_of(&mut job).unwrap();
             let small = command::fueled(MAX_FUEL, &write(toggles.peek().cloned()));
-            if job.holds_back(&small) {
+            if job.hold().is_some_and(|it| it.holds_back(&small)) {
                 has_waited = true;
             } else {
                 leader.given(toggles.next());
             }
             for removal in [of("suspend", "ana"), of("revoke_all", "ana"), on_ward("revoke", "ana")]
             {
-                assert!(!job.holds_back(&write([removal])));
+                assert!(!job.hold().is_some_and(|it| it.holds_back(&write([removal]))));
             }
             Some(leader.log(&entry)).filter(|it| !it.is_empty())
         });
@@ -258,13 +263,13 @@ fn a_name_that_only_a_stage_has_is_unknown_until_somebody_uses_it() {
             json!({"refuse": ["unknown_subject"], "changes": [of("suspend", name)]}),
         )
     };
-    let mut job =
-        leader.overtaken(write([on_ward("grant", "ana"), on_ward("grant", "bo")]), |leader| {
+    let decided =
+        leader.passed_by(write([on_ward("grant", "ana"), on_ward("grant", "bo")]), |leader| {
             assert_eq!(reply(&leader.log(&lock_out("ana"))), refused(Hazard::UnknownSubject, 0));
             leader.given([join("bo", "staff")]);
             assert_eq!(reply(&leader.log(&lock_out("bo"))), APPLIED);
         });
-    assert_eq!(leader.finish(&mut job), APPLIED);
+    assert_eq!(reply(&decided), APPLIED);
     assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [true, false]);
 }
 
@@ -288,31 +293,88 @@ fn a_scope_pays_for_a_staged_request_as_for_one_entry() {
 }
 
 #[test]
-fn a_provider_waits_until_the_directory_has_heard_of_a_staged_request() {
+fn an_offboarding_spares_the_first_deactivation_that_there_has_ever_been() {
     let mut leader = Leader::new();
-    let [(ana, hire_ana), (bo, hire_bo)] = ["ana", "bo"].map(hire);
-    for operation in [hire_ana, hire_bo] {
-        assert!(is_done(&leader.log(&leader.provision(&operation))));
-    }
-    let last = [join("ana", inforce_api::DEACTIVATED), join("porter", "night")];
-    let entry = write((0..9_000).map(|n| join(n, "staff")).chain(last));
-    assert_eq!(leader.finish(&mut Job::new(entry, 0)), APPLIED);
-    let deletion = leader.provision(&Operation::Delete(bo));
-    assert!(
-        !is_done(&leader.log(&deletion)),
-        "it cannot know yet which of bo's spellings are groups"
-    );
-    leader.restart(None);
-    let namesake = leader.provision(&hire("night").1);
-    let mut answer = || postcard::from_bytes::<Answer>(&leader.log(&namesake)).unwrap().unwrap();
-    assert!(matches!(answer(), Ok(Progress::Partial)));
-    let decided = std::iter::repeat_with(answer).find(|it| !matches!(it, Ok(Progress::Partial)));
-    assert!(decided.unwrap().is_err(), "a user took the name of a group");
-    assert!(is_done(&leader.log(&deletion)));
-    let view = inforce_scim::View {
-        base: String::new(),
-        projection: Default::default(),
-        reserve: |_| Ok(()),
+    let entry = write([join("ana", inforce_api::DEACTIVATED), of("revoke_all", "ana")]);
+    assert_eq!(leader.run(entry), APPLIED);
+    assert!(leader.state.ledger.is_deactivated("ana"));
+}
+
+#[test]
+fn g2_a_guard_that_comes_again_after_it_was_met_lets_no_commit_through() {
+    let mut leader = Leader::new();
+    let mut job = Job::with_stage(write([of("revoke_all", "ana")]), 0);
+    let mut guard = Bytes::new();
+    let commit = loop {
+        match leader.next_of(&mut job).unwrap() {
+            (entry, true) => break entry,
+            (entry, false) => guard = entry,
+        }
+        leader.log(&guard);
     };
-    assert_eq!(view.get(&leader.state.directory, ana).unwrap()["active"], false);
+    leader.given([on_ward("grant", "ana")]);
+    assert!(leader.state.guards.is_empty());
+    leader.log(&guard);
+    assert!(!leader.state.guards.is_empty() && leader.log(&commit).is_empty());
+}
+
+#[test]
+fn a_guard_whose_job_has_gone_is_dropped() {
+    let mut leader = Leader::new();
+    leader.prepare(&mut Job::new(write([of("revoke_all", "ana")]), 0));
+    for second in 0..31 {
+        assert!(!leader.state.guards.is_empty());
+        leader.now_ms += 1_000;
+        leader.given([on_ward("grant", second)]);
+    }
+    assert!(leader.state.guards.is_empty());
+}
+
+#[test]
+fn g2_a_removal_spoils_an_offboarding_only_if_it_ends_a_lock_out_that_was_to_be_kept() {
+    let leave = |subject, group| json!({"op": "leave", "subject": subject, "group": group});
+    for [member, group] in [["ana", "agency"], ["agency", "firm"]] {
+        let mut leader = Leader::new();
+        leader.given([join("ana", "agency"), join("agency", "firm"), of("suspend", "firm")]);
+        leader.given([join("bo", "team"), join("team", "staff")]);
+        let harmless = [leave("bo", "team"), leave("team", "staff")];
+        leader.passed_by(write([of("revoke_all", "bo")]), |it| it.given(harmless));
+        let mut job = leader.overtaken(write([of("revoke_all", "ana")]), |it| {
+            _ = it.log(&write_as(
+                &Actor::root(),
+                json!({"waive": ["lifts_lockout"], "changes": [leave(member, group)]}),
+            ))
+        });
+        assert_eq!(leader.finish(&mut job), APPLIED);
+        assert!(!leader.state.ledger.is_suspended("ana"));
+    }
+}
+
+#[test]
+fn g6_a_write_waits_for_one_plan_at_a_time_until_many_have_been_spoilt() {
+    let mut leader = Leader::new();
+    let mut job = Job::with_stage(write([of("revoke_all", "ana")]), 0);
+    let yields = (0..10).map(|nth| {
+        let commit = leader.prepare(&mut job);
+        assert_eq!(job.hold().is_some(), nth > 0);
+        leader.given([join("ana", nth)]);
+        assert!(leader.log(&commit).is_empty());
+        matches!(job.next(|| &leader.state), Next::Yield) && job.hold().is_none()
+    });
+    assert_eq!(Vec::from_iter(yields.map(u8::from)), [0, 1, 1, 1, 1, 1, 1, 1, 0, 0]);
+}
+
+#[test]
+fn g6_a_spoilt_request_of_modest_size_is_one_entry_before_anybody_waits() {
+    let mut leader = Leader::new();
+    let mut job = Job::new(write(grants(0..3_999).chain([of("revoke_all", "ana")])), 0);
+    let last = leader.prepare(&mut job);
+    leader.given([on_ward("grant", "ana")]);
+    assert!(leader.log(&last).is_empty());
+    assert_eq!(reply(&leader.step(&mut job).unwrap()), APPLIED);
+    assert!(leader.work > 0 && leader.allows(7) && !leader.allows("ana"));
+    while let Some((entry, _)) = leader.next_of(&mut job) {
+        leader.log(&entry);
+    }
+    assert!(leader.state.staging.is_none());
 }

@@ -4,6 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use crate::bench::board::Toggle;
 use crate::bench::data::{Data, Key};
+use crate::bench::scenario::Burst;
 use crate::chance::random_range;
 
 /// A single revocation is undone after this many more, which keeps the number of grants level.
@@ -36,12 +37,16 @@ impl Picker {
         }
     }
 
-    /// Bursts that each revoke all that one subject after another holds, as when a clinic closes.
-    /// They are fewer or smaller than asked for if they would leave too few grants.
-    pub(super) fn bursts(&mut self, count: usize, revocations: usize) -> Vec<Vec<Toggle>> {
+    /// Bursts that each revoke all that one subject after another holds, as when a clinic closes,
+    /// unless they are scattered. They are fewer or smaller than asked for if they would leave too few grants.
+    pub(super) fn bursts(&mut self, count: usize, burst: Burst) -> Vec<Vec<Toggle>> {
         let room = (self.data.grants() * 4 / 5) as usize;
-        let revocations = revocations.min(room);
-        let keys = self.data.keys_by_subject().take(count.min(room / revocations) * revocations);
+        let revocations = burst.revocations.min(room);
+        let keys: Box<dyn Iterator<Item = Key>> = match burst.is_scattered {
+            true => Box::new(self.data.keys_by_ward()),
+            false => Box::new(self.data.keys_by_subject()),
+        };
+        let keys = keys.take(count.min(room / revocations) * revocations);
         let toggles: Vec<_> = keys.map(|key| Toggle { key, granted: false }).collect();
         self.revoked.extend(toggles.iter().map(|toggle| toggle.key));
         toggles.chunks(revocations).map(<[_]>::to_vec).collect()

@@ -14,6 +14,7 @@ use serde_json::json;
 use super::Args;
 use super::datasets::{Case, Dataset, Names};
 use super::openfga::Store;
+use crate::bench::Machine;
 use crate::bench::rows::Times;
 use crate::models;
 
@@ -21,7 +22,7 @@ const STORE: &str = "bench";
 const IMPORT_BATCH: usize = 100_000;
 const IMPORTS_AT_ONCE: usize = 3;
 /// For a write, and for the servers to load, while several clusters share the machine.
-const TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Cluster {
     pub(super) data: Box<dyn Dataset>,
@@ -30,22 +31,34 @@ pub(super) struct Cluster {
     /// None for grants.
     store: Option<&'static str>,
     client: Client,
-    fleet: Fleet,
+    pub(super) fleet: Fleet,
     _disk: Scratch,
 }
 
 impl Cluster {
     /// The servers start last, and so load a snapshot, as after a restart.
     pub(super) async fn fill(data: Box<dyn Dataset>, args: &Args) -> Result<Self> {
-        let _disk = Scratch::new(&args.machine.scratch)?;
+        let cluster = Self::start(data, &args.machine, args.nodes, args.openfga.as_deref()).await?;
+        cluster.fleet.add_servers(args.servers).await?;
+        Ok(cluster)
+    }
+
+    /// The same without servers. `openfga` is the address of one to give the data too.
+    pub(super) async fn start(
+        data: Box<dyn Dataset>,
+        machine: &Machine,
+        nodes: usize,
+        openfga: Option<&str>,
+    ) -> Result<Self> {
+        let _disk = Scratch::new(&machine.scratch)?;
         let model = data.model();
-        let config = Config::new(args.machine.build()?.inforce, _disk.path());
-        let fleet = Fleet::start(Config { nodes: args.nodes, timeout: TIMEOUT, ..config }).await?;
+        let config = Config::new(machine.build()?.inforce, _disk.path());
+        let fleet = Fleet::start(Config { nodes, timeout: TIMEOUT, ..config }).await?;
         let store = model.is_some().then_some(STORE);
         let client = fleet.client().with_timeout(TIMEOUT);
         let mut cluster = Self { data, tuples: 0, openfga: None, store, client, fleet, _disk };
         if let Some(definition) = model {
-            if let Some(url) = &args.openfga {
+            if let Some(url) = openfga {
                 let model = serde_json::from_str(&definition)?;
                 cluster.openfga = Some(Store::create(url, model).await?);
             }
@@ -57,7 +70,6 @@ impl Cluster {
             cluster.write(vec![Change::WriteModel { store, definition, id: None }]).await?;
         }
         cluster.tuples = cluster.import().await?;
-        cluster.fleet.add_servers(args.servers).await?;
         Ok(cluster)
     }
 

@@ -77,10 +77,21 @@ impl<'a> Phases<'a> {
     }
 
     pub(super) async fn import(&self) -> Result<()> {
+        self.interrupted_import(0.5, async { Ok(()) }).await
+    }
+
+    /// Awaits `meanwhile` once this `share` of the grants is in force, and then kills the import and
+    /// resumes it.
+    pub(super) async fn interrupted_import(
+        &self,
+        share: f64,
+        meanwhile: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let import = self.importer();
         import.start()?;
         let worker = Cache::open(&self.fleet.server(0).cache);
-        until(|| !import.is_running() || self.share_allowed(&worker) >= 0.5).await?;
+        until(|| !import.is_running() || self.share_allowed(&worker) >= share).await?;
+        meanwhile.await?;
         import.kill();
         if self.share_allowed(&worker) < 1.0 {
             import.edit_argv(|argv| argv.push("--resume".into()));

@@ -30,6 +30,9 @@ const USUAL_WAIT: Duration = Duration::from_millis(250);
 /// The cluster is back once no write has suffered for this long.
 const CALM: Duration = Duration::from_secs(3);
 
+/// The share of the grants after which an import is cut.
+const LATE_IN_IMPORT: f64 = 0.85;
+
 /// Measure how soon checks and writes are back after every process was killed
 ///
 /// Changes keep falling due, 500 a second, and are retried. The page cache survives the cut. At the
@@ -48,6 +51,9 @@ pub(crate) struct Args {
     /// Keep the cluster here, and skip the import and the requests if one is there already
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// Cut the power only once: late in the import, when its log is at its longest
+    #[arg(long, conflicts_with = "keep")]
+    during_import: bool,
     #[command(flatten)]
     machine: Machine,
 }
@@ -74,6 +80,8 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
     let phases = Phases::new(&fleet, Data::new(0, args.load.grants));
     if is_new {
         phases.write_file(args.load.shuffled)?;
+    }
+    if is_new && !args.during_import {
         phases.finish_import(&phases.importer()).await?;
         phases.singles(args.load.requests).await?;
     }
@@ -90,6 +98,13 @@ pub(crate) async fn run(args: &Args, format: Format) -> Result<()> {
         }
         anyhow::Ok(())
     };
+    if args.during_import {
+        let cut = async {
+            fill_log(&fleet, std::future::pending()).await?;
+            measure("longest, of an import").await
+        };
+        return phases.interrupted_import(LATE_IN_IMPORT, cut).await;
+    }
     fill_log(&fleet, phases.singles(u64::MAX)).await?;
     measure("longest, of single changes").await?;
     fill_log(&fleet, phases.bursts()).await?;

@@ -47,7 +47,7 @@ pub(super) async fn large_requests(
 
 /// Each `revoke_all` searches every group above its subject for a lock-out to keep.
 pub(super) async fn offboardings(
-    senders @ [sender, _]: [&Sender; 2],
+    senders @ [sender, bystander]: [&Sender; 2],
     args: &Args,
     report: &mut Report<'_>,
 ) -> Result<()> {
@@ -61,7 +61,8 @@ pub(super) async fn offboardings(
     let offboard =
         |it: Fact| request([format!(r#""op":"revoke_all","subject":"{}""#, it.subject())]);
     let figures = beside(senders, "offboardings", people().map(offboard).collect()).await?;
-    sender.verify(people(), false).await?;
+    // The agents may have closed the sender's connections by now, since it has never used them.
+    bystander.verify(people(), false).await?;
     report.add(format!("beside {OFFBOARDED} offboardings below {} groups", args.groups), figures);
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! The usual client costs as much CPU for each request as a node does, and they share their cores.
 
 use std::fmt::Write;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -14,10 +15,14 @@ use http::header::AUTHORIZATION;
 use http::request::Builder;
 use http::{HeaderValue, Method, StatusCode, Uri};
 use inforce_local::{Fleet, Node};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
 
-const CONNECTIONS: usize = 12;
 const WINDOW_BYTES: u32 = 1 << 30;
 
 /// This many grants of a set share a subject.
@@ -78,10 +83,26 @@ pub(super) fn request(changes: impl IntoIterator<Item = String>) -> Bytes {
     (body + "]}").into()
 }
 
+#[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
+fn trusting(certificate: &str) -> Result<TlsConnector> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(certificate.as_bytes())?)?;
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    let mut config = builder.with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
 impl Connection {
-    async fn open(url: &str, path: &str) -> Result<Self> {
-        let socket = TcpStream::connect(url.trim_start_matches("http://")).await?;
+    async fn open(url: &str, path: &str, tls: Option<&TlsConnector>) -> Result<Self> {
+        let socket = TcpStream::connect(url.split_once("://").map_or(url, |it| it.1)).await?;
         socket.set_nodelay(true)?;
+        let socket = match tls {
+            Some(tls) => Either::Left(tls.connect(socket.peer_addr()?.ip().into(), socket).await?),
+            None => Either::Right(socket),
+        };
         let mut builder = h2::client::Builder::new();
         let builder = builder.initial_connection_window_size(WINDOW_BYTES);
         let (requests, connection) = builder.handshake(socket).await?;
@@ -104,21 +125,29 @@ impl Connection {
 }
 
 impl Sender {
-    pub(super) async fn connect(fleet: &Fleet, node: &Node) -> Result<Self> {
-        let connections = (0..CONNECTIONS).map(|_| Connection::open(&node.url, "/v1/changes"));
+    pub(super) async fn connect(
+        fleet: &Fleet,
+        node: &Node,
+        connections: NonZeroUsize,
+    ) -> Result<Self> {
+        let tls = fleet.config().http_certificate.as_deref().map(trusting).transpose()?;
+        let connections = (0..connections.get())
+            .map(|_| Connection::open(&node.url, "/v1/changes", tls.as_ref()));
         let urls = Vec::from_iter(fleet.servers().iter().filter_map(|it| it.url.clone()));
         ensure!(!urls.is_empty(), "no agent answers over HTTP");
         Ok(Self(Arc::new(Shared {
             connections: try_join_all(connections).await?,
             bearer: format!("Bearer {}", fleet.token()).parse()?,
-            servers: try_join_all(urls.iter().map(|it| Connection::open(it, "/v1/check"))).await?,
+            servers: try_join_all(urls.iter().map(|it| Connection::open(it, "/v1/check", None)))
+                .await?,
         })))
     }
 
     /// Returns once the request is in force. Clients that are numbered in turn share the connections.
     pub(super) async fn send(&self, client: usize, body: Bytes) -> Result<()> {
         let head = Builder::new().header(AUTHORIZATION, &self.0.bearer);
-        let (status, reply) = self.0.connections[client % CONNECTIONS].post(head, body).await?;
+        let connection = &self.0.connections[client % self.0.connections.len()];
+        let (status, reply) = connection.post(head, body).await?;
         ensure!(status.is_success(), "a write failed: {}", String::from_utf8_lossy(&reply));
         Ok(())
     }

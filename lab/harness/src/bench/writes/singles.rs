@@ -1,5 +1,6 @@
 //! The cases of `bench writes` in which each request has one change.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,6 +17,8 @@ use crate::bench::rows::{Figure, Times};
 const IDLE_GAP: Duration = Duration::from_millis(5);
 
 const STEADY_GAP: Duration = Duration::from_millis(2);
+
+const RATE_CLIENTS: usize = 2_000;
 
 /// The servers are asked about one write in this many: at the highest rates, and in an open loop.
 const VERIFY_EVERY: usize = 101;
@@ -77,7 +80,8 @@ pub(super) async fn open_loop(
 pub(super) async fn rate(fleet: &Fleet, sender: &Sender, args: &Args) -> Result<[Figure; 2]> {
     let began = Instant::now();
     let before = nodes_cpu(fleet);
-    let Args { clients, length, .. } = *args;
+    let clients = args.clients.map_or(RATE_CLIENTS, usize::from);
+    let length = args.length;
     let client = |client: usize| {
         let sender = sender.clone();
         tokio::spawn(async move {
@@ -103,14 +107,21 @@ pub(super) async fn rate(fleet: &Fleet, sender: &Sender, args: &Args) -> Result<
 pub(super) async fn burst(sender: &Sender, args: &Args) -> Result<[Figure; 1]> {
     let facts = || (0..args.burst).map(|number| Fact("burst", number));
     sender.send(0, request(facts().map(|it| it.change(true)))).await?;
-    let bodies = Vec::from_iter(facts().map(|it| request([it.change(false)])));
+    let bodies: Arc<[_]> = facts().map(|it| request([it.change(false)])).collect();
+    let clients = args.clients.map_or(args.burst, usize::from);
     sleep(Duration::from_secs(1)).await;
     let began = Instant::now();
-    let revoke = |(client, body)| {
+    let revoke = |client| {
         let sender = sender.clone();
-        tokio::spawn(async move { sender.send(client, body).await })
+        let bodies = bodies.clone();
+        tokio::spawn(async move {
+            for body in bodies.iter().skip(client).step_by(clients) {
+                sender.send(client, body.clone()).await?;
+            }
+            Ok(())
+        })
     };
-    join(bodies.into_iter().enumerate().map(revoke).collect()).await?;
+    join((0..clients).map(revoke).collect()).await?;
     let took = began.elapsed();
     sender.verify(facts().rev().step_by(VERIFY_EVERY), false).await?;
     Ok([Figure::time("took", took)])

@@ -46,13 +46,13 @@ impl Partition {
 pub(super) struct Links<'a> {
     network: &'a Network,
     partitions: Mutex<Vec<Partition>>,
-    /// Held to cut the nodes from each other, and by whoever relies on that not happening.
-    pub(super) split: tokio::sync::Mutex<()>,
+    /// Held to harm a site, and by whoever relies on that not happening.
+    pub(super) sites: tokio::sync::Mutex<()>,
 }
 
 impl<'a> Links<'a> {
     pub(super) fn new(network: &'a Network) -> Self {
-        Self { network, partitions: Mutex::default(), split: Default::default() }
+        Self { network, partitions: Mutex::default(), sites: Default::default() }
     }
 
     pub(super) fn raise(&self, partition: &Partition) {

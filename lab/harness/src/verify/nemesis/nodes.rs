@@ -152,18 +152,12 @@ impl<'a> NodeLane<'a> {
         let testbed = self.lane.testbed;
         let all = self.roster.len();
         let (reach, count) = match (targets, harm) {
-            (Everyone, FaultKind::Silence) => (Reach::Leaderless, all),
-            (Everyone, FaultKind::Link(..)) => {
-                (Reach::Split(testbed.hosts_without_a_site().collect()), all)
-            }
+            (Everyone, FaultKind::Silence | FaultKind::Link(..)) => (Reach::Leaderless, all),
             (Everyone, _) => (Reach::Outage, all),
             (Majority, _) => (Reach::Outage, all / 2 + 1),
             _ => (Reach::Minority, self.lane.random.random_range(1..=all / 2)),
         };
         let victims = self.roster[..count].to_vec();
-        let links = self.lane.links;
-        let is_split = matches!(reach, Reach::Split(_));
-        let _sites_are_whole = if is_split { Some(links.split.lock().await) } else { None };
         let meanwhile = a_while(testbed, self.lane.some_time(700..3_000), reach == Reach::Minority);
         let begin = || ActiveFault::begin(testbed, kind, reach, &names(&victims).join(", "));
         let fault = match harm {

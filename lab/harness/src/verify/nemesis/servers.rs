@@ -85,6 +85,8 @@ pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
     let is_possible = |(_, harm): &Card<FaultKind>| match harm {
         // A private cache has no disk.
         FaultKind::Disk(_) => lane.testbed.layout == Layout::Shared,
+        // Only servers of one scope share.
+        FaultKind::Sharing(_) if lane.rescoping.is_some() => false,
         FaultKind::Sharing(_) => lane.testbed.wired_sharers().count() >= LEAST_WAVE,
         _ => true,
     };
@@ -155,7 +157,10 @@ impl Lane<'_> {
                 self.share_a_snapshot(begin(), &hosts, source_fault).await?
             }
             FaultKind::Link(fault) => {
-                self.obstruct(begin(), &Partition { fault, ..partition }).await;
+                let held = self.obstruct(begin(), &Partition { fault, ..partition }).await;
+                if fault == LinkFault::Mute {
+                    testbed.event_log.record(&Event::Muted(hosts, held));
+                }
             }
             FaultKind::OneNodeLeft => {
                 let left = self.random.random_range(0..testbed.fleet.nodes().len());

@@ -62,8 +62,7 @@ pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
     {
         lane.pause(1_500..3_500).await;
         let site = lane.random.random_range(0..fleet.config().sites);
-        // Servers that lose their relays turn to the nodes' own, which must then be of use.
-        let _nodes_are_joined = lane.links.split.lock().await;
+        let _alone = lane.links.sites.lock().await;
         let fault = lane.harm_site(kind, site, harm).await?;
         fleet.wait_for_relays(fleet.relays()).await?;
         fault.over();

@@ -64,7 +64,7 @@ impl<'a> NodeLane<'a> {
         let host = self.lane.random.random_range(1..testbed.hosts.len().min(WIRED_SERVERS));
         let server = &testbed.hosts[host].server.name;
         let (hosts, victims) = testbed.with_its_site(host);
-        let _site_is_whole = links.split.lock().await;
+        let _site_is_whole = links.sites.lock().await;
         let [first_cut, second_cut] = [spurned, relied_on].map(|nodes| Partition {
             victims: victims.clone(),
             others: names(nodes),

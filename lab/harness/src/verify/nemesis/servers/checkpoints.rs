@@ -35,6 +35,7 @@ impl<'a> Lane<'a> {
     ) -> Result<()> {
         let testbed = self.testbed;
         let server = &self.testbed.hosts[host].server;
+        let _scopes_stay = self.lock_scopes().await;
         for tries_left in (0..TRIES).rev() {
             let mut observation = Observation::awaited(server, &server.data).await?;
             let mut fault =

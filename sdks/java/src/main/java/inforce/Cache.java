@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,9 +34,13 @@ public final class Cache {
   private static final Gson JSON = new GsonBuilder().serializeNulls().create();
 
   private final long handle;
+  private final Keeper keeper;
+  private final Scope scope;
 
-  Cache(long handle) {
+  Cache(long handle, Keeper keeper, Scope scope) {
     this.handle = handle;
+    this.keeper = keeper;
+    this.scope = scope;
     Native.CLEANER.register(this, () -> Native.close(handle));
   }
 
@@ -51,7 +57,8 @@ public final class Cache {
     byte[] token = bytes(options.token());
     byte[] caFile = bytes(options.caFile());
     byte[] decisionLog = bytes(options.decisionLog());
-    return new Cache(Native.open(bytes(path), grace, urls, token, caFile, timeout, decisionLog));
+    long handle = Native.open(bytes(path), grace, urls, token, caFile, timeout, decisionLog);
+    return new Cache(handle, path == null ? null : Agent.of(path), Scope.GRANTS);
   }
 
   private static byte[] bytes(Object setting) {
@@ -84,7 +91,8 @@ public final class Cache {
       String store, String model, Map<String, ?> context, List<Tuple> contextualTuples) {
     byte[] given = json(Map.of("context", context, "contextual_tuples", contextualTuples));
     try {
-      return new Cache(Native.store(handle, store, model, given));
+      long made = Native.store(handle, store, model, given);
+      return new Cache(made, keeper, Scope.store(store, model, given));
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -108,8 +116,9 @@ public final class Cache {
   }
 
   private Cache about(String resource, Object row) {
+    byte[] json = json(row);
     try {
-      return new Cache(Native.about(handle, resource, json(row)));
+      return new Cache(Native.about(handle, resource, json), keeper, scope.about(resource, json));
     } finally {
       Reference.reachabilityFence(this);
     }
@@ -187,6 +196,44 @@ public final class Cache {
       String subject, String action, String resource, String atLeast, Duration wait)
       throws InterruptedException {
     return waiting(wait, (how, began) -> ask(subject, action, resource, atLeast, how, began));
+  }
+
+  /**
+   * Holds a permission for a session, or throws {@link DeniedException}, or what a check would. If
+   * the permission is taken away, {@code onRevoke} is closed on another thread, and must end the
+   * session before it returns. The revoking write waits up to 250 ms for that.
+   */
+  public Hold hold(String subject, String action, String resource, AutoCloseable onRevoke) {
+    return hold(subject, action, resource, onRevoke, null, Duration.ofMillis(250));
+  }
+
+  /** Like the above, but no older than {@code atLeast}, and the write waits up to 1 s, as given. */
+  public Hold hold(
+      String subject,
+      String action,
+      String resource,
+      AutoCloseable onRevoke,
+      String atLeast,
+      Duration closeWithin) {
+    Objects.requireNonNull(onRevoke, "onRevoke");
+    if (keeper == null) {
+      throw new BadArgumentException("bad_setting", "a hold needs the path of a local cache");
+    }
+    if (closeWithin.isNegative() || closeWithin.compareTo(Duration.ofSeconds(1)) > 0) {
+      throw new BadArgumentException("bad_setting", "closeWithin must be from 0 to 1 s");
+    }
+    BooleanSupplier check = () -> check(subject, action, resource, atLeast).allowed();
+    // The local check comes first, so that a hold fails exactly as a check does.
+    if (!check.getAsBoolean()) {
+      throw new DeniedException();
+    }
+    JsonObject request = scope.fields();
+    request.addProperty("subject", subject);
+    request.addProperty("action", action);
+    request.addProperty("resource", resource);
+    request.addProperty("at_least", atLeast);
+    request.addProperty("close_within_ms", closeWithin.toMillis());
+    return new Hold(keeper, check, closeWithin).take(request, onRevoke);
   }
 
   /** A decision for each question, all at one position. */

@@ -10,6 +10,7 @@ import java.time.Duration;
  * Thread-safe, and the garbage collector frees it.
  */
 public final class Fake {
+  final FakeKeeper keeper = new FakeKeeper();
   private final long handle;
   private final Cache cache;
 
@@ -17,7 +18,7 @@ public final class Fake {
   public Fake() {
     long made = Native.fakeNew();
     handle = made;
-    cache = new Cache(Native.fakeCache(made));
+    cache = new Cache(Native.fakeCache(made), keeper, Scope.GRANTS);
     Native.CLEANER.register(this, () -> Native.fakeFree(made));
   }
 
@@ -45,6 +46,7 @@ public final class Fake {
   /** Makes every check throw {@link NotCurrentException}, for a reason such as "no_majority". */
   public void refuse(String reason) {
     whileAlive(() -> Native.fakeRefuse(handle, reason));
+    keeper.settle();
   }
 
   /** Lets checks answer again. */
@@ -55,6 +57,7 @@ public final class Fake {
   /** Puts the fake's clock ahead, so that grants expire. */
   public void advance(Duration by) {
     whileAlive(() -> Native.fakeAdvance(handle, by.toMillis()));
+    keeper.settle();
   }
 
   String post(String request) {

@@ -1,6 +1,6 @@
 package inforce;
 
-/** The base of the SDK's exceptions. No exception is a denial. */
+/** The base of the SDK's exceptions. Only {@link DeniedException} is a denial. */
 public class InforceException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

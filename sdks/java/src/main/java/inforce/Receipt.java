@@ -19,6 +19,7 @@ import java.util.List;
  * @param unverified the removals and lock-outs that are unchecked, or reached nobody
  * @param redacted the receipt is unavailable because the caller lacks the right {@code read}
  * @param created the id of the store or the model that the write made, or null
+ * @param holds null in a dry run, and if the node cannot or may not tell
  */
 public record Receipt(
     long position,
@@ -38,7 +39,8 @@ public record Receipt(
     List<Integer> unchecked,
     List<Integer> unverified,
     boolean redacted,
-    String created) {
+    String created,
+    Holds holds) {
 
   /** A node leaves these lists out if they are empty. */
   public Receipt {
@@ -54,6 +56,15 @@ public record Receipt(
   public boolean verified() {
     return "verified".equals(verdict);
   }
+
+  /**
+   * What became of the open sessions that a write took away.
+   *
+   * @param unconfirmed those whose applications were told, and have not confirmed in time
+   * @param serversUnheard the servers with holds that have not said whether the write took any
+   * @param unheardEndWithinMs this long after the reply, those servers have revoked such holds too
+   */
+  public record Holds(int closed, int unconfirmed, int serversUnheard, int unheardEndWithinMs) {}
 
   /**
    * A change that did not have the effect that it suggests.

@@ -1,0 +1,326 @@
+//! A cache's holds: permissions that applications keep open, and are told the end of (L1 to L3).
+//!
+//! The cache's own thread keeps them, so a hold is checked and filed between two deltas, and misses none.
+//! Other threads leave their requests at a [`Desk`]. A revoked hold stays on the books until its
+//! application confirms, and the replica counts it against the write that took it away. A hold whose
+//! stream has ended stays for as long as its application may take to notice that, and end the session.
+
+mod desk;
+mod sift;
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::Duration;
+
+pub use inforce_index::Asks;
+use inforce_index::relate::Stop;
+use inforce_index::{Watchlist, WriteError, Writer, boottime};
+use inforce_protocol::cache::{Closing, Replica};
+use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position};
+
+pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
+use self::desk::{Request, Taking};
+pub(crate) use self::sift::Sifting;
+use crate::inbox::Door;
+
+/// The most holds on one server, and the most that their answers may rest on, at about 100 bytes each.
+pub const MAX_HOLDS: usize = 100_000;
+const MAX_WEIGHT: usize = 4_000_000;
+
+/// New holds take no more of a turn than this.
+const ADMITS_FOR: Duration = Duration::from_micros(500);
+
+/// A hold that waits for its cover has the relay asked this often.
+const HURRY_EVERY: Duration = Duration::from_millis(15);
+
+/// For this long after its last hold, a cache stays on the rolls, so that the next need not wait.
+const LINGERS_FOR: Duration = Duration::from_secs(10);
+
+/// For this long after its time, a confirmation still shows in the receipt of a retry.
+const AWAITED_FOR: Duration = Duration::from_secs(20);
+
+const EXPIRIES_EVERY: Duration = Duration::from_millis(100);
+
+struct Hold {
+    terms: HoldTerms,
+    /// When its next step is due, once it has been revoked or abandoned.
+    due: Option<Moment>,
+    blame: Option<Blame>,
+    is_overdue: bool,
+    /// Its stream has ended, and no write has taken it away since.
+    is_abandoned: bool,
+}
+
+/// One incarnation's holds. They end with it.
+pub(crate) struct Holds {
+    desk: Desk,
+    /// Whether there is anything to attend to. A cache without holds looks at nothing else.
+    is_active: bool,
+    holds: HashMap<u64, Hold>,
+    by_stream: BTreeSet<(u64, u64)>,
+    timers: BTreeSet<(Moment, u64)>,
+    waiting: VecDeque<Taking>,
+    /// Away with the writer, while a long delta is applied.
+    watchlist: Option<Box<Watchlist>>,
+    /// The holds that have ended, and may still be on that.
+    ended: Vec<u64>,
+    position: Position,
+    covered_until: Moment,
+    has_lapsed: bool,
+    has_writer: bool,
+    needed_at: Moment,
+    hurried_at: Moment,
+    expiries_at: Moment,
+}
+
+impl Holds {
+    pub(crate) fn new(desk: Desk, door: Door) -> Self {
+        desk.open(door);
+        Self {
+            desk,
+            is_active: false,
+            holds: HashMap::new(),
+            by_stream: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            waiting: VecDeque::new(),
+            watchlist: Some(Box::default()),
+            ended: Vec::new(),
+            position: Position::ZERO,
+            covered_until: Moment::ZERO,
+            has_lapsed: false,
+            has_writer: true,
+            needed_at: Moment::ZERO,
+            hurried_at: Moment::ZERO,
+            expiries_at: Moment::ZERO,
+        }
+    }
+
+    /// Takes what has been left at the desk. Call it whenever the inbox has been rung.
+    pub(crate) fn collect(&mut self, replica: &mut Replica) {
+        for request in self.desk.take_requests() {
+            self.is_active = true;
+            match request {
+                Request::Take(taking) => self.waiting.push_back(taking),
+                Request::End(ids, reply) => {
+                    let ended = ids.into_iter().filter(|&id| self.end(id, replica)).count();
+                    reply.send(ended).ok();
+                }
+                Request::Abandon(stream) => {
+                    let own = self.by_stream.range((stream, 0)..=(stream, u64::MAX));
+                    for id in Vec::from_iter(own.map(|&(_, id)| id)) {
+                        self.abandon(id);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does all that is due. Call it before each of the replica's ticks.
+    #[inline]
+    pub(crate) fn attend(
+        &mut self,
+        writer: Option<&Writer>,
+        replica: &mut Replica,
+    ) -> Result<(), WriteError> {
+        if self.is_active { self.attend_now(boottime(), writer, replica) } else { Ok(()) }
+    }
+
+    /// When [`Self::attend`] is due, unless something happens before.
+    #[inline]
+    pub(crate) fn next_wake(&self, now: Moment) -> Option<Moment> {
+        if !self.is_active {
+            return None;
+        }
+        let admission = match self.is_current(now) {
+            true => self.has_writer.then_some(now),
+            false => Some(self.hurried_at + HURRY_EVERY),
+        };
+        let lapse = (!self.has_lapsed).then(|| self.covered_until + GRACE_PERIOD);
+        let timer = self.timers.first().map(|&(due, _)| due);
+        [admission.filter(|_| !self.waiting.is_empty()), lapse, timer].into_iter().flatten().min()
+    }
+
+    /// The watchlist, if a delta must be [sifted](Sifting) through it.
+    #[inline]
+    pub(crate) fn lend_watchlist(&mut self) -> Option<Box<Watchlist>> {
+        self.watchlist.take_if(|watchlist| self.is_active && !watchlist.is_empty())
+    }
+
+    /// L3: takes the watchlist back, and revokes what has fallen, before the replica reports.
+    pub(crate) fn conclude(&mut self, sifting: Sifting, replica: &mut Replica) {
+        let (watchlist, fallen) = sifting.finish();
+        self.watchlist = Some(watchlist);
+        let now = boottime();
+        for (id, blame, reason) in fallen {
+            // The write waits for an abandoned hold only as long as for any other.
+            if let Some(hold) = self.holds.get_mut(&id)
+                && std::mem::take(&mut hold.is_abandoned)
+            {
+                hold.due.take().inspect(|&due| _ = self.timers.remove(&(due, id)));
+            }
+            self.revoke(now, id, blame.upto, reason);
+            if let Some(hold) = self.holds.get_mut(&id) {
+                assert!(hold.blame.replace(blame).is_none(), "L3: a hold is counted once");
+                replica.count_hold(now, blame, Closing::Begun);
+            }
+        }
+    }
+
+    fn is_current(&self, now: Moment) -> bool {
+        self.covered_until > Moment::ZERO && now < self.covered_until + HOLDS_CURRENT_FOR
+    }
+
+    fn attend_now(
+        &mut self,
+        now: Moment,
+        writer: Option<&Writer>,
+        replica: &mut Replica,
+    ) -> Result<(), WriteError> {
+        self.position = replica.head().history.position();
+        // L2: by the old cover, since a lease that comes after the grace period saves no hold.
+        if now >= self.covered_until + GRACE_PERIOD && !self.has_lapsed {
+            self.revoke_all(now);
+        }
+        self.covered_until = replica.holds_covered_until();
+        self.has_lapsed = now >= self.covered_until + GRACE_PERIOD;
+        self.run_timers(now, replica);
+        self.has_writer = writer.is_some();
+        if let Some((writer, mut watchlist)) =
+            writer.and_then(|it| Some(it).zip(self.watchlist.take()))
+        {
+            self.ended.drain(..).for_each(|id| watchlist.remove(id));
+            if now >= self.expiries_at {
+                self.expiries_at = now + EXPIRIES_EVERY;
+                for id in watchlist.overdue(writer, GRACE_PERIOD.as_millis() as u64)? {
+                    self.revoke(now, id, self.position, RevokeReason::ExpiryOverdue);
+                }
+            }
+            self.admit(now, writer, &mut watchlist)?;
+            self.watchlist = Some(watchlist);
+        }
+        if !self.is_current(now) && now >= self.hurried_at + HURRY_EVERY {
+            self.hurried_at = now;
+            self.waiting.retain(|taking| !taking.reply.is_closed());
+            if !self.waiting.is_empty() {
+                replica.hurry();
+            }
+        }
+        if !(self.holds.is_empty() && self.waiting.is_empty()) {
+            self.needed_at = now;
+        }
+        self.is_active = self.needed_at > Moment::ZERO && now < self.needed_at + LINGERS_FOR;
+        replica.declare_holds(now, self.is_active);
+        self.desk.publish(self.position, self.covered_until, self.by_stream.len());
+        Ok(())
+    }
+
+    /// L1: a hold is taken only under cover.
+    fn admit(
+        &mut self,
+        now: Moment,
+        writer: &Writer,
+        watchlist: &mut Watchlist,
+    ) -> Result<(), WriteError> {
+        while self.is_current(now)
+            && let Some(Taking { asker, terms, reply }) = self.waiting.pop_front()
+        {
+            let id = rand::random();
+            let outcome = if terms.is_abandoned() {
+                Err(HoldError::NotCurrent)
+            } else if self.holds.len() >= MAX_HOLDS || watchlist.weight() >= MAX_WEIGHT {
+                Err(HoldError::TooMany)
+            } else {
+                match watchlist.add(writer, id, asker) {
+                    Ok(is_allowed) => Ok(is_allowed),
+                    Err(Stop::Unanswerable(why)) => Err(HoldError::Unanswerable(why)),
+                    Err(Stop::Damaged) => return Err(WriteError::Damaged),
+                }
+            };
+            if outcome == Ok(true) {
+                self.by_stream.insert((terms.stream, id));
+                let hold =
+                    Hold { terms, due: None, blame: None, is_overdue: false, is_abandoned: false };
+                self.holds.insert(id, hold);
+            }
+            let taken = |is_allowed: bool| Taken {
+                hold: is_allowed.then_some(id),
+                position: writer.position(),
+            };
+            if reply.send(outcome.map(taken)).is_err() {
+                self.forget(id);
+            }
+            if boottime() >= now + ADMITS_FOR {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the application, unless it has been told. The hold stays on the watchlist while it closes, so
+    /// that a write which takes it away meanwhile still counts it.
+    fn revoke(&mut self, now: Moment, id: u64, position: Position, reason: RevokeReason) {
+        let Some(hold) = self.holds.get_mut(&id).filter(|hold| hold.due.is_none()) else { return };
+        let due = *hold.due.insert(now + hold.terms.close_within);
+        self.timers.insert((due, id));
+        self.by_stream.remove(&(hold.terms.stream, id));
+        self.desk.count_revoked(reason);
+        if let Some(events) = hold.terms.events.take() {
+            events.send(Revocation { hold: id, tag: hold.terms.tag, position, reason }).ok();
+        }
+    }
+
+    /// L2: the application may learn only by the silence that the stream of this standing hold has ended.
+    fn abandon(&mut self, id: u64) {
+        let hold = self.holds.get_mut(&id).expect("a stream lists only holds that stand");
+        hold.is_abandoned = true;
+        let due = *hold.due.insert(boottime() + GRACE_PERIOD + hold.terms.close_within);
+        self.timers.insert((due, id));
+        self.by_stream.remove(&(hold.terms.stream, id));
+    }
+
+    fn revoke_all(&mut self, now: Moment) {
+        for (_, id) in self.by_stream.clone() {
+            self.revoke(now, id, self.position, RevokeReason::NotCurrent);
+        }
+    }
+
+    fn run_timers(&mut self, now: Moment, replica: &mut Replica) {
+        while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.pop_first();
+            let hold = self.holds.get_mut(&id).expect("a timer ends with its hold");
+            let is_new = !std::mem::replace(&mut hold.is_overdue, true);
+            if is_new && !hold.is_abandoned {
+                self.desk.count_unconfirmed();
+            }
+            match hold.blame.filter(|_| is_new) {
+                Some(blame) => {
+                    replica.count_hold(now, blame, Closing::Overdue);
+                    self.timers.insert((*hold.due.insert(due + AWAITED_FOR), id));
+                }
+                None => drop(self.forget(id)),
+            }
+        }
+    }
+
+    /// The application says that the session has ended. Returns whether the hold was known.
+    fn end(&mut self, id: u64, replica: &mut Replica) -> bool {
+        let Some(Hold { blame, is_overdue, .. }) = self.forget(id) else { return false };
+        let step = if is_overdue { Closing::ConfirmedLate } else { Closing::Confirmed };
+        blame.inspect(|&blame| replica.count_hold(boottime(), blame, step));
+        true
+    }
+
+    fn forget(&mut self, id: u64) -> Option<Hold> {
+        let hold = self.holds.remove(&id)?;
+        self.by_stream.remove(&(hold.terms.stream, id));
+        hold.due.inspect(|&due| _ = self.timers.remove(&(due, id)));
+        self.ended.push(id);
+        Some(hold)
+    }
+}
+
+impl Drop for Holds {
+    fn drop(&mut self) {
+        self.revoke_all(boottime());
+        self.desk.close();
+    }
+}

@@ -1,0 +1,202 @@
+//! Where other threads take and end holds. It outlasts the cache's incarnations.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use inforce_index::relate::Unanswerable;
+use inforce_index::{Asks, boottime};
+use inforce_protocol::{HOLDS_CURRENT_FOR, Moment, Position};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::inbox::Door;
+
+/// Why a hold was revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RevokeReason {
+    /// Its check is denied.
+    Denied,
+    /// The cache has had no lease for the grace period, or has stopped.
+    NotCurrent,
+    /// It rests on an edge whose expiry is overdue (C8).
+    ExpiryOverdue,
+    /// Its check has become an error.
+    Unanswerable,
+    /// There was no time to check it again.
+    Overloaded,
+}
+
+impl RevokeReason {
+    /// Every reason.
+    pub const ALL: [Self; 5] =
+        [Self::Denied, Self::NotCurrent, Self::ExpiryOverdue, Self::Unanswerable, Self::Overloaded];
+}
+
+/// The application must end a session.
+#[derive(Clone, Copy, Debug)]
+pub struct Revocation {
+    /// Its hold.
+    pub hold: u64,
+    /// As in the hold's terms.
+    pub tag: Option<u64>,
+    /// The position of the write that took it away, or else the cache's.
+    pub position: Position,
+    /// Why.
+    pub reason: RevokeReason,
+}
+
+/// How a hold is to end.
+pub struct HoldTerms {
+    /// Names the holds that are [abandoned](Desk::abandon) together.
+    pub stream: u64,
+    /// Takes its revocation, and is dropped after that.
+    pub events: Option<mpsc::UnboundedSender<Revocation>>,
+    /// The application's own number for it.
+    pub tag: Option<u64>,
+    /// How long a write waits for the application to confirm.
+    pub close_within: Duration,
+}
+
+impl HoldTerms {
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.events.as_ref().is_none_or(mpsc::UnboundedSender::is_closed)
+    }
+}
+
+/// The answer to a request for a hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Taken {
+    /// There is none if the check is denied.
+    pub hold: Option<u64>,
+    /// Where it was checked.
+    pub position: Position,
+}
+
+/// Why a request for a hold has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldError {
+    /// The cache is loading, or has stopped.
+    NotCurrent,
+    /// The server has as many holds as it can keep.
+    TooMany,
+    /// The check is an error.
+    Unanswerable(Unanswerable),
+}
+
+pub(super) struct Taking {
+    pub(super) asker: Box<dyn Asks>,
+    pub(super) terms: HoldTerms,
+    pub(super) reply: oneshot::Sender<Result<Taken, HoldError>>,
+}
+
+pub(super) enum Request {
+    Take(Taking),
+    End(Vec<u64>, oneshot::Sender<usize>),
+    Abandon(u64),
+}
+
+#[derive(Default)]
+struct Shared {
+    /// There is none between two incarnations.
+    queue: Mutex<Option<(Door, Vec<Request>)>>,
+    position: AtomicU64,
+    covered_until: AtomicU64,
+    standing: AtomicU64,
+    revoked: [AtomicU64; RevokeReason::ALL.len()],
+    unconfirmed: AtomicU64,
+}
+
+/// A handle on a cache's holds.
+#[derive(Clone, Default)]
+pub struct Desk(Arc<Shared>);
+
+impl std::fmt::Debug for Desk {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Desk").field("standing", &self.standing()).finish()
+    }
+}
+
+impl Desk {
+    /// Checks a question and, if it is allowed, holds it. This waits without limit for a lease that
+    /// covers holds (L1).
+    pub async fn take(&self, asker: Box<dyn Asks>, terms: HoldTerms) -> Result<Taken, HoldError> {
+        let (reply, taken) = oneshot::channel();
+        self.leave(Request::Take(Taking { asker, terms, reply }));
+        taken.await.unwrap_or(Err(HoldError::NotCurrent))
+    }
+
+    /// The sessions of these holds have ended. Returns how many of them were known.
+    pub async fn end(&self, holds: Vec<u64>) -> usize {
+        let (reply, ended) = oneshot::channel();
+        self.leave(Request::End(holds, reply));
+        ended.await.unwrap_or(0)
+    }
+
+    /// Nobody listens to `stream` any longer, so its holds end. That confirms none of them.
+    pub fn abandon(&self, stream: u64) {
+        self.leave(Request::Abandon(stream));
+    }
+
+    /// L2: a position up to which every revocation has been sent, if holds may be said to stand now.
+    pub fn current(&self) -> Option<Position> {
+        let covered_until = Moment(self.0.covered_until.load(Acquire));
+        (covered_until > Moment::ZERO && boottime() < covered_until + HOLDS_CURRENT_FOR)
+            .then(|| Position(self.0.position.load(Acquire)))
+    }
+
+    /// The holds that stand.
+    pub fn standing(&self) -> u64 {
+        self.0.standing.load(Relaxed)
+    }
+
+    /// The holds that have been revoked for `reason`.
+    pub fn revoked(&self, reason: RevokeReason) -> u64 {
+        self.0.revoked[reason as usize].load(Relaxed)
+    }
+
+    /// The revoked holds that were not confirmed in time.
+    pub fn unconfirmed(&self) -> u64 {
+        self.0.unconfirmed.load(Relaxed)
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Option<(Door, Vec<Request>)>> {
+        self.0.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn leave(&self, request: Request) {
+        if let Some((door, requests)) = &mut *self.queue() {
+            requests.push(request);
+            if requests.len() == 1 {
+                door.ring();
+            }
+        }
+    }
+
+    pub(super) fn open(&self, door: Door) {
+        *self.queue() = Some((door, Vec::new()));
+    }
+
+    pub(super) fn close(&self) {
+        self.publish(Position(self.0.position.load(Relaxed)), Moment::ZERO, 0);
+        *self.queue() = None;
+    }
+
+    pub(super) fn take_requests(&self) -> Vec<Request> {
+        self.queue().as_mut().map(|(_, requests)| std::mem::take(requests)).unwrap_or_default()
+    }
+
+    pub(super) fn publish(&self, position: Position, covered_until: Moment, standing: usize) {
+        self.0.position.store(position.0, Release);
+        self.0.covered_until.store(covered_until.0, Release);
+        self.0.standing.store(standing as u64, Relaxed);
+    }
+
+    pub(super) fn count_revoked(&self, reason: RevokeReason) {
+        self.0.revoked[reason as usize].fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn count_unconfirmed(&self) {
+        self.0.unconfirmed.fetch_add(1, Relaxed);
+    }
+}

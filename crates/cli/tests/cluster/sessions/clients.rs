@@ -1,0 +1,76 @@
+//! The Rust client of holds, and `inforce hold`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use inforce_worker::{Hold, HoldError, Holds, Question, Revocation, Terms};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::oneshot;
+
+use super::{change, cluster, counts, run, write};
+use crate::harness::{Cluster, Ran, eventually, inforce};
+
+/// A server on which ana and bo may read ward/4.
+async fn server() -> Cluster {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "grant bo read ward/4"]).await;
+    let socket = inforce_api::holds_socket(&cluster.server(0).cache);
+    eventually("the socket is there", async || socket.exists()).await;
+    cluster
+}
+
+type Session = (Hold, oneshot::Receiver<Revocation>);
+
+fn hold(holds: &Holds, subject: &str) -> Result<Option<Session>, HoldError> {
+    let question = Question { subject, action: "read", resource: "ward/4", scope: None };
+    let terms = Terms { close_within: Some(Duration::from_secs(1)), ..Terms::default() };
+    let (revoke, revoked) = oneshot::channel();
+    let hold =
+        tokio::task::block_in_place(|| holds.hold(question, terms, |it| _ = revoke.send(it)));
+    Ok(hold?.map(|hold| (hold, revoked)))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_confirms_by_dropping_its_hold_and_ends_its_sessions_if_the_agent_falls_silent() {
+    let cluster = server().await;
+    let holds = Holds::open(&cluster.server(0).cache);
+    assert!(hold(&holds, "cy").unwrap().is_none());
+    assert!(hold(&holds, "").is_err_and(|it| !it.is_retryable()));
+    assert!(
+        hold(&Holds::open(cluster.dir().join("none")), "ana").is_err_and(|it| it.is_retryable())
+    );
+
+    hold(&holds, "ana").unwrap().unwrap().0.close().unwrap();
+    let [(obedient, revoked), _stuck, (_standing, orphaned)] =
+        ["ana", "ana", "bo"].map(|it| hold(&holds, it).unwrap().unwrap());
+    let obey = async { revoked.await.inspect(|_| drop(obedient)).unwrap() };
+    let (receipt, revocation) =
+        tokio::join!(write(&cluster, 0, "fired", change("revoke", "ana")), obey);
+    assert_eq!(receipt["holds"], counts(1, 1));
+    assert_eq!(revocation.to_string(), format!("denied at position {}", receipt["position"]));
+
+    cluster.server(0).freeze();
+    assert_eq!(orphaned.await.unwrap().to_string(), "the agent has fallen silent");
+    cluster.server(0).thaw();
+    eventually("a new stream opens", async || matches!(hold(&holds, "bo"), Ok(Some(_)))).await;
+}
+
+#[tokio::test]
+async fn a_command_and_all_that_it_started_are_gone_when_the_revocation_returns() {
+    let cluster = server().await;
+    let hold = |subject: &str, script: &str| {
+        let command = inforce(&format!("hold {subject} read ward/4 --close-within 1s --cache"));
+        command.arg(&cluster.server(0).cache).arg("--").arg("sh").arg("-c").arg(script)
+    };
+    hold("cy", "exit 5").run().await.ended(77, "denied");
+    hold("ana", "echo ran; exit 5").run().await.ended(5, "ran");
+
+    let mut stubborn = hold("ana", "trap '' TERM; setsid sleep 60 & echo $!; wait").spawn();
+    let mut sleeper = String::new();
+    BufReader::new(stubborn.stdout.as_mut().unwrap()).read_line(&mut sleeper).await.unwrap();
+    let sleeper = Path::new("/proc").join(sleeper.trim());
+    assert!(sleeper.join("stat").exists());
+    assert_eq!(write(&cluster, 0, "fired", change("revoke", "ana")).await["holds"], counts(1, 0));
+    assert!(!sleeper.exists());
+    Ran::wait(stubborn).await.ended(77, "revoked: denied at position");
+}

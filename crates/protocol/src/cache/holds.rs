@@ -1,0 +1,135 @@
+//! A cache's part in the rules for holds: its cover, and its tallies (L1 to L3).
+
+use std::collections::VecDeque;
+
+use super::Effect;
+use crate::bulletin::Bulletin;
+use crate::holding::{Held, Unusable};
+use crate::time::usable;
+use crate::{
+    Blame, Grant, HoldCount, HoldTally, Incarnation, LogPrefix, Moment, Origin, RelayId,
+    TALLIES_KEPT_FOR, ToRelay,
+};
+
+/// A step in the life of a hold that a write has taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// The write has been applied. Say so before its position is published to the replica (L3).
+    Begun,
+    /// The application has confirmed in time.
+    Confirmed,
+    /// Its time has run out.
+    Overdue,
+    /// It has confirmed after that.
+    ConfirmedLate,
+}
+
+/// What one incarnation has to tell its relays of holds, and what they have answered.
+#[derive(Clone, Debug)]
+pub(super) struct Holds {
+    cache: Incarnation,
+    origin: Origin,
+    /// Since when its requests have said that it has holds.
+    declared_at: Option<Moment>,
+    unusable: Unusable,
+    pub(super) covered_until: Moment,
+    tallies: Bulletin<Blame, HoldCount>,
+    /// The version of those that each link has carried.
+    told: Vec<(RelayId, u64)>,
+    /// Whether a write may be waiting for what the home has not been told.
+    pub(super) is_pressing: bool,
+}
+
+impl Holds {
+    pub(super) fn new(cache: Incarnation, origin: Origin) -> Self {
+        Self {
+            cache,
+            origin,
+            declared_at: None,
+            unusable: Unusable::default(),
+            covered_until: Moment::ZERO,
+            tallies: Bulletin::default(),
+            told: Vec::new(),
+            is_pressing: false,
+        }
+    }
+
+    pub(super) fn is_declared(&self) -> bool {
+        self.declared_at.is_some()
+    }
+
+    pub(super) fn declare(&mut self, now: Moment, has_holds: bool) {
+        if has_holds != self.is_declared() {
+            self.declared_at = has_holds.then_some(now);
+            self.unusable = Unusable::default();
+            self.covered_until = Moment::ZERO;
+        }
+    }
+
+    /// L1: an earlier declaration's cover does not count, since the relay may have struck the cache off.
+    #[inline]
+    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &Grant) {
+        if let Some(lease) = grant.lease.filter(|_| grant.covers_holds)
+            && self.declared_at.is_some_and(|at| at < sent)
+        {
+            self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_log(&mut self, history: &LogPrefix) {
+        if self.is_declared() {
+            for Held { lease, sent, .. } in self.unusable.take_usable(history) {
+                self.covered_until = self.covered_until.max(sent + usable(lease.length));
+            }
+        }
+    }
+
+    pub(super) fn count(&mut self, now: Moment, blame: Blame, step: Closing) {
+        let known = self.tallies.get(&blame).copied();
+        let Some(mut count) = known.or((step == Closing::Begun).then(HoldCount::default)) else {
+            return;
+        };
+        let HoldCount { closing, closed, unconfirmed } = &mut count;
+        let (from, to) = match step {
+            Closing::Begun => (None, closing),
+            Closing::Confirmed => (Some(closing), closed),
+            Closing::Overdue => (Some(closing), unconfirmed),
+            Closing::ConfirmedLate => (Some(unconfirmed), closed),
+        };
+        if let Some(from) = from {
+            *from = from.checked_sub(1).expect("a hold takes each step once");
+        }
+        *to += 1;
+        self.is_pressing |= count.closing == 0;
+        self.tallies.post(now, blame, count);
+        self.tallies.forget(now, TALLIES_KEPT_FOR, usize::MAX);
+    }
+
+    /// A new link has carried nothing.
+    pub(super) fn connected(&mut self, now: Moment, relay: RelayId) {
+        self.told.retain(|(to, _)| *to != relay);
+        self.tallies.forget(now, TALLIES_KEPT_FOR, usize::MAX);
+    }
+
+    /// L3: call it before each report to `relay`.
+    #[inline]
+    pub(super) fn tell(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
+        if self.tallies.version() > 0 {
+            self.tell_news(relay, effects);
+        }
+    }
+
+    fn tell_news(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
+        let place = self.told.iter().position(|(to, _)| *to == relay).unwrap_or_else(|| {
+            self.told.push((relay, 0));
+            self.told.len() - 1
+        });
+        let seen = std::mem::replace(&mut self.told[place].1, self.tallies.version());
+        let Self { cache, origin, .. } = *self;
+        for (blame, &count) in self.tallies.since(seen) {
+            let tally = HoldTally { cache, origin, blame, count };
+            effects.push_back(Effect::Tell(relay, ToRelay::Holds(tally)));
+        }
+    }
+}

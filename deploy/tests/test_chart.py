@@ -1,0 +1,184 @@
+"""The chart's page works as printed. Run this with kubernetes.sh."""
+
+import json
+import os
+import re
+import ssl
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+from kubelet import Pod, get, kubectl
+
+KUBERNETES = Path(__file__).parents[1] / "kubernetes"
+CHART = KUBERNETES / "chart"
+BINARY = Path(os.environ["INFORCE_BINARY"]).resolve()
+BLOCKS = re.findall(r"```sh\n(.*?)```", (KUBERNETES / "README.md").read_text(), re.S)
+KEYS, INSTALL, LIST_A_TEAM, ADD_A_SITE = BLOCKS
+
+
+def create_restricted(namespace):
+    kubectl("create", "namespace", namespace)
+    kubectl("label", "namespace", namespace, "pod-security.kubernetes.io/enforce=restricted")
+
+
+def eventually(what, find):
+    deadline = time.monotonic() + 120
+    while not (found := find()):
+        assert time.monotonic() < deadline, what
+        time.sleep(0.2)
+    return found
+
+
+class Installation:
+    def __init__(self, home):
+        self.home, self.processes = home, []
+
+    def shell(self, script):
+        path = f"{BINARY.parent}:{os.environ['PATH']}"
+        env = os.environ | {"CHART": str(CHART), "IMAGE": "inforce:test", "PATH": path}
+        subprocess.run(["bash", "-ec", script], cwd=self.home, env=env, check=True)
+
+    def start(self, namespace, app, count):
+        """Starts that many of an app's new pods, which exist only if Pod Security admits them."""
+
+        def new():
+            pods = get(namespace, "pods", "-l", f"app={app}")["items"]
+            pods = [it for it in pods if not (self.home / it["metadata"]["name"]).exists()]
+            return pods[:count] if len(pods) >= count else None
+
+        found = enumerate(eventually(f"there are pods of {app}", new), len(self.processes) + 1)
+        pods = [Pod(pod, f"127.0.1.{nth}", self.home, BINARY) for nth, pod in found]
+        self.processes += [pod.start() for pod in pods]
+        return pods
+
+    def request(self, url, token=None, body=None):
+        """The status and the body. Without a token it is a probe, which trusts any certificate."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(self.home / "cluster/operator/ca.pem")
+        context.check_hostname = token is not None
+        data = None if token is None else json.dumps(body).encode()
+        request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}".strip()})
+        try:
+            reply = urllib.request.urlopen(request, context=context, timeout=60)
+        except urllib.error.HTTPError as refusal:
+            reply = refusal
+        except urllib.error.URLError as error:
+            return None, str(error)
+        return reply.status, reply.read().decode()
+
+    def await_ready(self, pod):
+        probe = pod.containers[0]["readinessProbe"]["httpGet"]
+        url = f"https://{pod.address}:{pod.port(probe['port'])}{probe['path']}"
+
+        def is_ready():
+            assert all(it.poll() is None for it in self.processes), "a container has ended"
+            return self.request(url)[0] == 200
+
+        eventually(f"{pod.name} is ready", is_ready)
+
+    def operate(self, *args):
+        ran = self.nodes[0].inforce(*args)
+        assert ran.returncode == 0, ran
+        return ran.stdout
+
+
+@pytest.fixture(scope="module")
+def installed(tmp_path_factory):
+    it = Installation(tmp_path_factory.mktemp("chart"))
+    try:
+        it.shell(KEYS + INSTALL)
+        it.nodes = it.start("inforce", "inforce-node", 5)
+        it.operate("init")
+        for node in it.nodes:
+            it.await_ready(node)
+        it.nodes[1].serve("api")
+        yield it
+    finally:
+        for log in it.home.glob("*/log"):
+            print(log, log.read_text()[-1500:], sep="\n")
+
+
+def test_the_pool_enrols_and_a_revocation_is_in_force_there(installed):
+    (agent,) = installed.start("inforce", "inforce-pool", 1)
+    installed.await_ready(agent)
+    agent.serve("checks")
+    token = (installed.home / "cluster/servers/checks.token").read_text()
+    check = {"subject": "ana", "action": "read", "resource": "ward/4", "wait_ms": 30_000}
+    for change, decision in [("grant", "allow"), ("revoke", "deny")]:
+        installed.operate(change, "ana", "read", "ward/4")
+        _, reply = installed.request("https://checks.inforce.svc/v1/check", token, check)
+        assert json.loads(reply)["decision"] == decision
+
+
+def test_a_sidecar_enrols_once_its_account_is_listed_and_holds_only_its_scope(installed):
+    create_restricted("cafe")
+    kubectl("-n", "cafe", "apply", "-f", KUBERNETES / "sidecar.yaml")
+    installed.operate("store", "create", "cafe")
+    teams = (KUBERNETES.parents[1] / "docs/teams.md").read_text()
+    model = re.search(r"<<'END'\n(.*?)END", teams, re.S)[1]
+    (installed.nodes[0].home / "settings/cafe.json").write_text(model)
+    installed.operate("model", "write", "cafe", "/etc/inforce/settings/cafe.json")
+    cashier = ["user:ana", "cashier", "till:1", "--store=cafe"]
+    installed.operate("grant", *cashier)
+
+    def trade(*flags):
+        token = kubectl("-n", "cafe", "create", "token", "till", *flags)
+        url = "https://api.inforce.svc/v1/servers/account-tokens/1"
+        return installed.request(url, token)[0]
+
+    assert trade("--audience=inforce") == 403
+    installed.shell(LIST_A_TEAM)
+    accounts = get("inforce", "configmap", "nodes")["data"]["service-accounts.json"]
+    file = installed.nodes[1].home / "settings/service-accounts.json"
+    for text, status in [("[", 503), (accounts, 200)]:
+        file.write_text(text)
+        eventually("the node reads it", lambda status=status: trade("--audience=inforce") == status)
+    (scope,) = json.loads(installed.operate("status", "--json"))["scopes"]
+    assert len(scope["servers"]) == 32, "a key of an earlier pod could keep a wider scope"
+    assert trade() == 401, "a token that is meant for the API server"
+
+    (till,) = installed.start("cafe", "till", 1)
+    check = ["check", "--cache=/run/inforce/region/cache", "--wait=60s"]
+    agent = till.containers[0]
+    probe = till.command(agent, agent["startupProbe"]["exec"]["command"][1:])
+    eventually("the agent has started", lambda: subprocess.run(probe).returncode == 0)
+    assert (ran := till.inforce(*check, *cashier)).returncode == 0, ran
+    ran = till.inforce(*check, "ana", "read", "ward/4")
+    assert ran.returncode == 2 and "outside this server's scope" in ran.stdout, ran
+    assert "cafe-pod-" in installed.operate("audit", "--actor=system:serviceaccount:cafe:till")
+
+
+def test_a_new_agent_follows_the_relays_of_its_site(installed):
+    installed.shell(ADD_A_SITE)
+    for relay in installed.start("inforce", "inforce-relay", 2):
+        installed.await_ready(relay)
+    installed.await_ready(*installed.start("inforce", "inforce-pool", 1))
+
+    def sites():
+        return [it["site"] for it in json.loads(installed.operate("status", "--json"))["caches"]]
+
+    eventually("a cache follows a relay", lambda: "east" in sites())
+
+
+@pytest.mark.parametrize("option", ["machines.enabled", "hostClock"])
+def test_an_option_that_needs_privileges_is_valid_but_not_restricted(option):
+    namespace = option.lower().replace(".", "-")
+    create_restricted(namespace)
+    flags = ["-n", namespace, "--set", f"authority=none,site.name=east,{option}=true"]
+    manifests = subprocess.check_output(["helm", "template", "inforce", CHART, *flags], text=True)
+    apply = [
+        "kubectl",
+        "-n",
+        namespace,
+        "apply",
+        "--dry-run=server",
+        "--validate=strict",
+        "-f",
+        "-",
+    ]
+    ran = subprocess.run(apply, input=manifests, capture_output=True, text=True)
+    assert ran.returncode == 0 and 'would violate PodSecurity "restricted' in ran.stderr, ran
