@@ -28,11 +28,13 @@ pub enum Edition {
     First,
     /// The rules of release 0.2.
     Second,
+    /// The rules of release 0.3.
+    Third,
 }
 
 impl Edition {
     /// The edition of the entries that this release writes.
-    pub const CURRENT: Self = Self::Second;
+    pub const CURRENT: Self = Self::Third;
 
     /// The edition that an encoded entry names.
     pub fn of(entry: &[u8]) -> postcard::Result<Self> {
