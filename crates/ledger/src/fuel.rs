@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use inforce_index::{Observer, Read};
 
-use crate::Ledger;
+use crate::{Edition, Ledger};
 
 /// What a change of a request costs, and each edge that it comes to. A step of a scan costs 1.
 pub(crate) const FUEL_PER_CHANGE: usize = 10;
@@ -67,6 +67,12 @@ impl Ledger {
     /// Spends the fuel for so many `changes`, and says whether there was enough.
     pub fn pay_for(&self, changes: usize) -> bool {
         self.fuel.as_ref().is_none_or(|fuel| fuel.spend(changes * FUEL_PER_CHANGE))
+    }
+
+    /// The same for the work of a provider's request, as it goes. Release 0.2 paid only for the
+    /// changes that it came to.
+    pub fn pay_for_provider(&self, changes: usize) -> bool {
+        self.edition < Edition::Third || self.pay_for(changes)
     }
 
     /// Stops counting, and returns how much was spent.

@@ -28,7 +28,7 @@ use crate::size::MOST;
 use crate::snapshot::OwnPart;
 use crate::stage::{Findings, Stage, Watches};
 use crate::stores::Stores;
-use crate::{Effects, Hazard, Objection, Pin, Snapshot};
+use crate::{Edition, Effects, Hazard, Objection, Pin, Snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -50,6 +50,7 @@ pub struct Ledger {
     pub(crate) watches: Watches,
     /// That of the entry which is being applied.
     pub(crate) fuel: Option<Arc<Fuel>>,
+    pub(crate) edition: Edition,
     /// [`MOST`], except in tests.
     pub(crate) most: [(u32, u64); 2],
 }
@@ -113,6 +114,7 @@ impl Ledger {
             stage: None,
             watches: Watches::default(),
             fuel: None,
+            edition: Edition::CURRENT,
             most: MOST,
         })
     }
@@ -139,6 +141,7 @@ impl Ledger {
             stage: self.stage.clone(),
             watches: Watches::default(),
             fuel: None,
+            edition: Edition::CURRENT,
             most: self.most,
         }
     }
@@ -193,6 +196,7 @@ impl Ledger {
                 stage,
                 watches: Watches::default(),
                 fuel: None,
+                edition: Edition::CURRENT,
                 most: MOST,
             })
         })

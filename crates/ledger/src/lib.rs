@@ -11,6 +11,7 @@ mod case;
 mod clock;
 mod copy;
 mod counts;
+mod edition;
 mod effects;
 mod emergency;
 mod expiries;
@@ -49,6 +50,7 @@ mod suspensions;
 mod sweep;
 
 pub use case::{fold_case, fold_subject};
+pub use edition::Edition;
 pub use effects::{Effects, Implied};
 pub use emergency::{Obstacle, Opening};
 pub use fact::Fact;
@@ -64,8 +66,8 @@ pub use request::{BadRequest, Heading, Op, Precondition, Request, Triple, TupleK
 pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;
 pub use stage::{
-    EarlierStores, Ending, Findings, Piece, Plan, ReadSet, ReadSetPart, Reading, Topic, Touched,
-    Watch,
+    EarlierStores, Ending, Findings, Piece, Plan, ReadSet, ReadSetPart, Reading, SecondEnding,
+    Topic, Touched, Watch,
 };
 pub use stores::{
     ListError, Lister, MAX_CONDITION_BYTES, MAX_COPIED_AHEAD, MAX_LABELS, MAX_LISTED, MAX_MODELS,

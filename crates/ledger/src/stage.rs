@@ -18,7 +18,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use self::piece::Content;
-pub use self::piece::{Ending, Piece};
+pub use self::piece::{Ending, Piece, SecondEnding};
 pub(crate) use self::piece::{Staged, StoredEdge};
 pub use self::plan::{Findings, Plan};
 pub use self::read_set::{ReadSet, ReadSetPart, Reading, Topic};

@@ -10,7 +10,7 @@ use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Credential, Refusal};
 use inforce_state::command::{Command, Edition};
 use inforce_state::provision::Answer;
-use inforce_state::snapshot::{Additions, Snapshot};
+use inforce_state::snapshot::{Additions, Snapshot, ThirdAdditions};
 use inforce_state::{Consequences, State};
 use serde_json::{Value, json};
 
@@ -25,7 +25,7 @@ fn shapes() {
         .shape::<gossip::Answer>("the answer to gossip")
         .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
-        .shape::<(Snapshot, Additions)>("the end of a snapshot")
+        .shape::<(Snapshot, Additions, ThirdAdditions)>("the end of a snapshot")
         .shape::<inforce_protocol::node::OwnHistory>("a node's founding records")
         .check("node");
 }

@@ -71,7 +71,7 @@ impl<'a> Access<'a> {
     /// Spends the fuel of one change. Each loop that the request does not bound ends once this fails.
     /// Its result is then wrong, and the entry applies nothing.
     pub(crate) fn pay(&self) -> bool {
-        self.ledger.pay_for(1)
+        self.ledger.pay_for_provider(1)
     }
 
     pub(crate) fn is_deactivated(&self, user: &Name) -> bool {
@@ -335,7 +335,7 @@ impl<'a> Access<'a> {
         if let Op::WriteTuple { condition: Some((_, context)), .. } = op {
             self.counted_bytes +=
                 condition_bytes(context) * (MAX_REQUEST_BYTES / MAX_CONDITION_BYTES);
-            self.ledger.pay_for(context.len() / CONTEXT_BYTES_A_CHANGE);
+            self.ledger.pay_for_provider(context.len() / CONTEXT_BYTES_A_CHANGE);
         }
         self.changes.push(change);
         if self.counted_changes > MAX_CHANGES

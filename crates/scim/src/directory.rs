@@ -218,7 +218,7 @@ impl Directory {
         let groups = self.groups.clone();
         let below = paired(&members, id).map(|member| (id, member));
         let links = below.chain(paired(&groups, id).map(|group| (group, id)));
-        for (group, member) in links.take_while(|_| ledger.pay_for(1)) {
+        for (group, member) in links.take_while(|_| ledger.pay_for_provider(1)) {
             self.set_member(group, member, false);
         }
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
+pub use inforce_ledger::Edition;
 use inforce_ledger::{KEPT_SECONDS, Request};
 use inforce_protocol::{Origin, Position, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::FoundingKind;
 pub use crate::first_edition::Cost;
+use crate::second_edition::SecondSearch;
 use crate::stage::{Search, StageCommand};
 
 /// The most fuel that an entry gets: 2,000 changes, or a few milliseconds of searching. A change
@@ -19,28 +21,6 @@ pub const MAX_FUEL: u32 = 50_000;
 
 /// A longer entry goes to a [job](crate::stage::Job) at once.
 pub const MAX_UNSTAGED_BYTES: usize = 128 << 10;
-
-/// The rules by which an entry is judged, which every entry names first. A node that replays its log
-/// must reach the outcomes that clients were told, so after a release a new rule needs a new edition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Edition {
-    /// The rules of release 0.1.
-    First,
-    /// The rules of release 0.2.
-    Second,
-    /// The rules of release 0.3.
-    Third,
-}
-
-impl Edition {
-    /// The edition of the entries that this release writes.
-    pub const CURRENT: Self = Self::Third;
-
-    /// The edition that an encoded entry names.
-    pub fn of(entry: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(entry)
-    }
-}
 
 /// The content of a log entry, after its [`Edition`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,11 +59,13 @@ pub enum Command {
     /// The command that follows this, unless that needs more than this fuel. Then nothing is applied,
     /// and the reply is empty.
     Fueled(u32),
+    /// [`Searched`](Self::Searched), as release 0.2 wrote it.
+    SearchedInSecond(Box<SecondSearch>),
+    /// A part of a request that is too large for one entry.
+    Stage(StageCommand),
     /// The write that follows this, whose search the leader has done. If that may be out of date,
     /// nothing is applied, and the reply is empty.
     Searched(Box<Search>),
-    /// A part of a request that is too large for one entry.
-    Stage(StageCommand),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -155,6 +137,7 @@ impl Command {
             | Self::Within(_)
             | Self::Fueled(_)
             | Self::Searched(_)
+            | Self::SearchedInSecond(_)
             | Self::Stage(_) => None,
         }
     }

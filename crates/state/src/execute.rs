@@ -6,14 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
-use inforce_ledger::{Baseline, Heading, Ledger, Op, Outcome, Request};
+use inforce_ledger::{Baseline, Findings, Heading, Ledger, Op, Outcome, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use super::command::{Command, Edition, FirstSent, Write};
-use super::stage::{Search, Verdict};
+use super::second_edition::spoils_plans;
+use super::stage::Verdict;
 use super::{At, Consequences, State};
+
+/// What the leader's search for a write has come to.
+type Found<'a> = (&'a Verdict, &'a Findings);
 
 impl State {
     /// Carries out a command, charges its sender whatever the
@@ -22,7 +26,7 @@ impl State {
         &mut self,
         at: At,
         command: &Bytes,
-        search: Option<&Search>,
+        search: Option<Found<'_>>,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let (decoded, rest) =
@@ -32,7 +36,11 @@ impl State {
         let before = self.usage();
         let news_before = consequences.news.len();
         let rest = command.slice_ref(rest);
+        let spoils_plans = spoils_plans(&decoded);
         let reply = self.carry_out(at, decoded, rest, search, consequences)?;
+        if at.edition < Edition::Third && spoils_plans(&reply) {
+            self.last_change = at.position;
+        }
         if let Some(sender) = sender {
             let recorded = consequences.news[news_before..].iter().map(recorded_bytes).sum();
             self.charge(&sender, command.len().max(recorded), before, at.unix_ms);
@@ -74,7 +82,7 @@ impl State {
         at @ At { position, unix_ms, .. }: At,
         decoded: Command,
         rest: Bytes,
-        search: Option<&Search>,
+        search: Option<Found<'_>>,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         // Before the command, which may end the very token.
@@ -120,9 +128,22 @@ impl State {
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
             Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),
             Command::Searched(search) if self.confirm(&search.premise) => {
-                return self.execute(at, &rest, Some(&search), consequences);
+                return self.execute(
+                    at,
+                    &rest,
+                    Some((&search.verdict, &search.findings)),
+                    consequences,
+                );
             }
-            Command::Searched(_) => return Ok(Bytes::new()),
+            Command::SearchedInSecond(search) if self.is_unchanged_since(search.as_of) => {
+                return self.execute(
+                    at,
+                    &rest,
+                    Some((&search.verdict, &search.findings)),
+                    consequences,
+                );
+            }
+            Command::Searched(_) | Command::SearchedInSecond(_) => return Ok(Bytes::new()),
             Command::Stage(command) => return self.execute_stage(at, command, rest, consequences),
             Command::Settle(_)
             | Command::Replace(_)
@@ -224,7 +245,7 @@ impl State {
         credential: Credential,
         timely: Result<(), Refusal>,
         encoded: &Bytes,
-        search: Option<&Search>,
+        search: Option<Found<'_>>,
         Consequences { delta, receipts, .. }: &mut Consequences,
     ) -> io::Result<Option<Result<Outcome, Refusal>>> {
         let write =
@@ -234,11 +255,11 @@ impl State {
             return Ok(None);
         }
         let verdict = timely.and_then(|()| match search {
-            Some(search) => (self.admit_again(credential, request.actor, unix_ms))
-                .and(search.verdict.clone())
-                .map(|objection| {
-                    objection.or_else(|| self.repeats.objection(request, &self.ledger))
-                }),
+            Some((verdict, _)) => {
+                (self.admit_again(credential, request.actor, unix_ms)).and(verdict.clone()).map(
+                    |objection| objection.or_else(|| self.repeats.objection(request, &self.ledger)),
+                )
+            }
             None => self.screen(at.edition, unix_ms, credential, write),
         });
         match verdict {
@@ -271,7 +292,7 @@ impl State {
                 || ledger.baseline(changes).with_people(changes, is_person).confined_to(owned());
             receipts.iter().for_each(|it| it.begin(position, unix_ms, encoded, changes, &baseline));
         };
-        let findings = search.map(|it| &it.findings);
+        let findings = search.map(|(_, findings)| findings);
         let applied = self.ledger.apply_with(position, unix_ms, request, findings, begin_receipt);
         let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {

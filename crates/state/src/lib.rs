@@ -18,6 +18,7 @@ mod old_leavers;
 pub mod provision;
 mod repeats;
 mod scopes;
+mod second_edition;
 mod skip;
 pub mod snapshot;
 pub mod stage;
@@ -89,6 +90,8 @@ pub struct State {
     /// The parts of its entry, joined as they come.
     staged_entry: BytesMut,
     guards: Guards,
+    /// The last entry that can have spoilt a plan of release 0.2.
+    last_change: Position,
     /// The last entry that a leader has stamped. Only plans go by it.
     latest: At,
 }
@@ -186,6 +189,7 @@ impl State {
             staging: None,
             staged_entry: BytesMut::new(),
             guards: Guards::new(),
+            last_change: Position::ZERO,
             latest: At {
                 position: Position::ZERO,
                 unix_ms: 0,
@@ -270,7 +274,9 @@ impl State {
                         At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms, edition };
                     self.latest = At { edition: Edition::CURRENT, ..at };
                     let earlier = self.before_entry();
+                    self.ledger.judge_by(edition);
                     reply = self.execute(at, command, None, consequences)?;
+                    self.ledger.judge_by(Edition::CURRENT);
                     earlier.inspect(|it| self.after_entry(it));
                 }
             }

@@ -135,12 +135,20 @@ impl State {
         operation: &Operation,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
+        if self.is_directory_behind() {
+            consequences.work += self.ledger.take_fuel();
+            self.sweep_stage(at, consequences)?;
+            return Ok(encode_answer(&Ok(Ok(Progress::Partial))));
+        }
         let judged = self.judge_provision(at, provision, operation);
         if self.ledger.is_out_of_fuel() {
             return Ok(Bytes::new());
         }
         let request = judged.request();
         if let Some(directory) = judged.directory() {
+            if at.edition < Edition::Third && !self.ledger.pay_for(request.changes.len()) {
+                return Ok(Bytes::new());
+            }
             // A rename writes grants and blocks again, with their expiries.
             let applied =
                 self.ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ());

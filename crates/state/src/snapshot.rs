@@ -8,10 +8,12 @@ use inforce_audit::Trail;
 use inforce_ledger::{KeyAges, Ledger};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
-    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Roster, Rosters, Scopes, Version,
+    CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
+    Scopes, Version,
 };
 use inforce_rights::Administrators;
 use inforce_scim::{Amendment, Directory};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Accounts;
@@ -27,7 +29,7 @@ use super::{At, FoundingKind, State};
 /// quarter of the speed.
 const COMPRESSION_LEVEL: i32 = -3;
 
-/// Starts a frame of zstd. Release 0.1 did not compress.
+/// Starts a frame of zstd. Releases 0.1 and 0.2 did not compress.
 const COMPRESSED: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 /// All of the state but the ledger and the audit trail, which are large, and are streamed before it.
@@ -57,6 +59,12 @@ pub struct Additions {
     repeats: SavedRepeats,
     sealed_keys: Option<KeyAges>,
     staging: Option<Staging>,
+    last_change: Position,
+}
+
+/// Follows the [`Additions`], except in a snapshot that release 0.1 or 0.2 wrote.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ThirdAdditions {
     staged_amendments: Vec<Amendment>,
     guards: Guards,
     latest: Option<At>,
@@ -92,6 +100,9 @@ impl State {
             repeats: self.repeats.save(),
             sealed_keys: self.ledger.sealed_key_ages(),
             staging: self.staging.clone(),
+            last_change: self.last_change,
+        };
+        let third = ThirdAdditions {
             staged_amendments: Vec::new(),
             guards: self.guards.clone(),
             latest: Some(self.latest),
@@ -102,8 +113,8 @@ impl State {
             let mut out = BufWriter::new(zstd::Encoder::new(out, COMPRESSION_LEVEL)?);
             ledger.write(&mut out)?;
             trail()?.write(&mut out)?;
-            let additions = Additions { staged_amendments: staged_amendments(), ..additions };
-            postcard::to_io(&(snapshot, additions), &mut out).map_err(io::Error::other)?;
+            let third = ThirdAdditions { staged_amendments: staged_amendments(), ..third };
+            postcard::to_io(&(snapshot, additions, third), &mut out).map_err(io::Error::other)?;
             out.into_inner()?.finish().map(drop)
         })
     }
@@ -133,10 +144,13 @@ impl State {
         from.read_to_end(&mut rest)?;
         let (snapshot, rest) =
             postcard::take_from_bytes::<Snapshot>(&rest).map_err(io::Error::other)?;
-        let additions = match rest {
-            [] => Additions::default(),
-            rest => postcard::from_bytes(rest).map_err(io::Error::other)?,
-        };
+        let (additions, rest) = take_or_default::<Additions>(rest)?;
+        let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
+        if !rest.is_empty() {
+            return Err(io::Error::other(
+                "the snapshot goes on, so a newer release has written it",
+            ));
+        }
 
         let mut state = Self {
             head: Head { history: snapshot.history, ..Head::default() },
@@ -155,18 +169,27 @@ impl State {
             repeats: Repeats::restore(additions.repeats),
             staged_entry: additions.staging.as_ref().map(Staging::joined).unwrap_or_default(),
             staging: additions.staging,
-            guards: additions.guards,
+            last_change: additions.last_change,
+            guards: third.guards,
             ..Self::with(ledger)
         };
-        state.latest = additions.latest.unwrap_or(state.latest);
-        state.stage_amendments(&additions.staged_amendments);
+        state.latest = third.latest.unwrap_or(state.latest);
+        state.stage_amendments(&third.staged_amendments);
         state.adopt(additions.sealed_keys, attachments)?;
         state.set_membership(snapshot.nodes, snapshot.roster);
         state.replace(snapshot.replaced);
-        state.set_scopes(additions.scopes);
+        state.set_scopes(third.scopes);
         if let Some(founding) = founding {
             state.begin_anew(founding);
         }
         Ok((state, trail))
+    }
+}
+
+/// Reads a part that an earlier release's snapshot ends before.
+fn take_or_default<T: Default + DeserializeOwned>(bytes: &[u8]) -> io::Result<(T, &[u8])> {
+    match bytes {
+        [] => Ok((T::default(), bytes)),
+        _ => postcard::take_from_bytes(bytes).map_err(io::Error::other),
     }
 }

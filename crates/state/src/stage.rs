@@ -33,6 +33,7 @@ use inforce_scim::{Amendment, Directory};
 use serde::{Deserialize, Serialize};
 
 pub use self::commit::Conclusion;
+pub(crate) use self::commit::Judgement;
 use self::follow::Following;
 pub use self::fork::Fork;
 pub(crate) use self::guard::Guards;
@@ -41,6 +42,7 @@ pub use self::hold::Hold;
 pub use self::job::{Job, Next};
 pub use self::planner::{Plan, Planner};
 use crate::command::Command;
+use crate::second_edition::SecondConclusion;
 use crate::{At, Consequences, State};
 
 /// What judging a write has come to, apart from its key and its preconditions.
@@ -97,6 +99,8 @@ pub enum Step {
     Bytes,
     /// A piece of its plan.
     Piece(Piece),
+    /// [`Commit`](Self::Commit), as release 0.2 wrote it: unless something has changed after this position.
+    CommitInSecond(Position, Box<SecondConclusion>),
     /// A piece of what it does to the directory.
     Amend(Vec<Amendment>),
     /// Drops the bytes so far. So many others will come, since a provider's request has a new plan.
@@ -116,7 +120,8 @@ pub(crate) struct Staging {
     id: u64,
     next_step: u32,
     sender: Option<Name>,
-    opened: Position,
+    /// Release 0.2 had a time here. Only the job that opened the stage reads it.
+    pub(crate) opened: Position,
     /// What the sender has been charged for.
     bytes: u32,
     /// The staged entry so far.
@@ -247,9 +252,13 @@ impl State {
                         if self.confirm(&premise)
                             && !conclusion.ending.is_outdated(at.witnessed_ms())
                         {
-                            return self.commit(at, &conclusion, consequences);
+                            return self.commit(at, &conclusion, false, consequences);
                         }
                     }
+                    Step::CommitInSecond(as_of, it) if self.is_unchanged_since(as_of) => {
+                        return self.commit_in_second(at, *it, consequences);
+                    }
+                    Step::CommitInSecond(..) => {}
                 }
             }
         }

@@ -34,6 +34,20 @@ pub struct Ending {
     pub(super) outdated_ms: Option<u64>,
 }
 
+/// An [`Ending`] as release 0.2 logged it. Its commits took nothing back.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SecondEnding {
+    changes: u32,
+    sets: Vec<StoredEdge>,
+    steps: Vec<(StoredEdge, Staged)>,
+}
+
+impl From<SecondEnding> for Ending {
+    fn from(SecondEnding { changes, sets, steps }: SecondEnding) -> Self {
+        Self { changes, sets, steps, lapsing: Vec::new(), outdated_ms: None }
+    }
+}
+
 /// A relation, and the ids `from`, `to` and `action`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct StoredEdge(u8, [u32; 3]);

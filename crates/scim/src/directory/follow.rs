@@ -11,21 +11,37 @@ impl Directory {
     /// Takes note of an administrator's `changes`, which apply: of the groups that they give members,
     /// and of whom they deactivate or let back in.
     pub fn follow(&mut self, changes: &[Op<'_>], is_root: bool, ledger: &Ledger) {
+        // The last word on each counts, since no `revoke_all` ends a deactivation.
+        let deactivated =
+            HashMap::<_, _>::from_iter(changes.iter().filter_map(|change| match *change {
+                Op::Join { subject, group: DEACTIVATED } => Some((subject, true)),
+                Op::Leave { subject, group: DEACTIVATED } => Some((subject, false)),
+                _ => None,
+            }));
+        let of_root = if is_root { changes } else { &[] };
+        self.follow_with(changes, of_root, ledger, &|it| deactivated[it]);
+    }
+
+    /// The same for some changes of a request that applied earlier, as release 0.2 staged it. `ahead`
+    /// starts with them if they are root's, and is otherwise empty.
+    pub fn follow_late(&mut self, changes: &[Op<'_>], ahead: &[Op<'_>], ledger: &Ledger) {
+        self.follow_with(changes, ahead, ledger, &|it| ledger.is_member(it, DEACTIVATED));
+    }
+
+    fn follow_with(
+        &mut self,
+        changes: &[Op<'_>],
+        of_root: &[Op<'_>],
+        ledger: &Ledger,
+        is_deactivated: &dyn Fn(&str) -> bool,
+    ) {
         self.add_plain_groups(changes.iter().filter_map(|change| match *change {
             Op::Join { group, .. } => Some(group),
             _ => None,
         }));
-        if is_root {
-            self.forget_vacated(changes, ledger);
-        }
-        // The last word on each counts, since no `revoke_all` ends a deactivation.
-        let deactivated = HashMap::from_iter(changes.iter().filter_map(|change| match *change {
-            Op::Join { subject, group: DEACTIVATED } => Some((subject, true)),
-            Op::Leave { subject, group: DEACTIVATED } => Some((subject, false)),
-            _ => None,
-        }));
-        self.note_deactivations(changes, &deactivated);
-        self.note_reactivations(changes, &deactivated);
+        self.forget_vacated(of_root, ledger);
+        self.note_deactivations(changes, is_deactivated);
+        self.note_reactivations(changes, is_deactivated);
     }
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
@@ -52,7 +68,7 @@ impl Directory {
 
     /// Shows as inactive the users whom `changes` have deactivated. A provider that sends back what
     /// it read then lets nobody in.
-    fn note_deactivations(&mut self, changes: &[Op<'_>], deactivated: &HashMap<&str, bool>) {
+    fn note_deactivations(&mut self, changes: &[Op<'_>], is_deactivated: &dyn Fn(&str) -> bool) {
         let mut seen = HashSet::new();
         for change in changes {
             let Op::Join { subject, group: DEACTIVATED } = *change else { continue };
@@ -63,7 +79,7 @@ impl Directory {
             if seen.insert(subject)
                 && let Some((id, _)) = self.user(subject)
                 && let Some(record) = self.record(id)
-                && deactivated[subject]
+                && is_deactivated(subject)
                 && !record.attributes.contains(active_text(false))
             {
                 let record = record.with_active(false);
@@ -76,13 +92,13 @@ impl Directory {
 
     /// Undoes that for those whom `changes` have let back in. Or a provider that sends only what
     /// differs would never deactivate them.
-    fn note_reactivations(&mut self, changes: &[Op<'_>], deactivated: &HashMap<&str, bool>) {
+    fn note_reactivations(&mut self, changes: &[Op<'_>], is_deactivated: &dyn Fn(&str) -> bool) {
         for change in changes {
             if let Op::Leave { subject, group: DEACTIVATED } = *change
                 && let Some((id, _)) = self.user(subject)
                 && let Some(record) = self.record(id)
                 && self.deactivated_by_hand.contains(&id)
-                && !deactivated[subject]
+                && !is_deactivated(subject)
             {
                 let record = record.with_active(true);
                 self.store(id, record);

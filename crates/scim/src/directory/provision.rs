@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use inforce_api::{Change, DEACTIVATED, Name, TypedId};
-use inforce_ledger::{Ledger, Op, fold_subject};
+use inforce_ledger::{Edition, Ledger, Op, fold_subject};
 use serde_json::Value;
 
 use super::{Directory, Record, Resource};
@@ -272,8 +272,9 @@ impl Directory {
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
         let earlier = self.clone();
-        let may_be_overtaken = !entry.ignores_case
-            || earlier.may_restore(Entitlement::AnyMembership(group), entry).is_err();
+        let notes_any = access.ledger.edition() >= Edition::Third;
+        let may_be_overtaken =
+            !notes_any || earlier.may_restore(Entitlement::AnyMembership(group), entry).is_err();
         if revision.clears_members {
             self.record_removal(Entitlement::Group(group), entry);
         }
@@ -309,7 +310,7 @@ impl Directory {
                 self.set_member(group, member, is_in);
             }
         }
-        if entry.ignores_case && !leaving.is_empty() {
+        if notes_any && !leaving.is_empty() {
             self.record_removal(Entitlement::AnyMembership(group), entry);
         }
         for [before, now] in self.successions(Kind::Group, [before, now], access)? {

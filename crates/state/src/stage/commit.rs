@@ -10,6 +10,7 @@ use inforce_rights::{Actor, Context, Credential, Need, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::Verdict;
+use super::follow::Late;
 use crate::command::{Command, FirstSent};
 use crate::execute::{audited, unreadable};
 use crate::provision::encode_answer;
@@ -18,16 +19,16 @@ use crate::{At, Consequences, State};
 /// What a commit needs to know of its plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conclusion {
-    pub(super) fingerprint: u64,
+    pub(crate) fingerprint: u64,
     /// The time by which the plan took grants to have ended.
-    pub(super) planned_ms: u64,
-    pub(super) ending: Ending,
-    pub(super) judgement: Judgement,
+    pub(crate) planned_ms: u64,
+    pub(crate) ending: Ending,
+    pub(crate) judgement: Judgement,
 }
 
 /// The order of the variants is part of the disk format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Judgement {
+pub(crate) enum Judgement {
     Write {
         /// There is none if the request's key had been used, and so nothing was planned.
         verdict: Option<Verdict>,
@@ -44,6 +45,7 @@ pub(super) enum Judgement {
 struct Commit<'a> {
     at: At,
     conclusion: &'a Conclusion,
+    hears_late: bool,
     encoded: &'a Bytes,
     /// Without its changes.
     request: Request<'a>,
@@ -57,18 +59,21 @@ struct Decision {
 }
 
 impl State {
-    /// The reply is empty if the job must start again.
-    pub(super) fn commit(
+    /// The reply is empty if the job must start again. The directory `hears_late` of the memberships in
+    /// a request that release 0.2 staged.
+    pub(crate) fn commit(
         &mut self,
         at @ At { position, unix_ms, .. }: At,
         conclusion: &Conclusion,
+        hears_late: bool,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
         let entry = std::mem::take(&mut self.staged_entry).freeze();
         let (command, rest) = Command::decode(&entry).map_err(|it| unreadable(position, it))?;
         let (request, ..) =
             Request::without_changes(rest).map_err(|it| unreadable(position, it))?;
-        let commit = Commit { at, conclusion, encoded: &entry.slice_ref(rest), request };
+        let commit =
+            Commit { at, conclusion, hears_late, encoded: &entry.slice_ref(rest), request };
         let before = self.usage();
         let api_token = command.credential().and_then(|it| self.administrators.token(it));
         let (decision, in_force) = match (command, &conclusion.judgement) {
@@ -87,6 +92,9 @@ impl State {
         };
         self.ledger.abort_stage();
         self.drop_staged_entry();
+        if decision.reply.is_empty() {
+            return Ok(decision.reply);
+        }
         // A provider's short request can be a long write.
         let charged = self.staging.as_ref().map_or(0, |it| it.bytes as usize);
         self.charge_for_stage(rest.len().saturating_sub(charged), before, unix_ms);
@@ -101,7 +109,7 @@ impl State {
 
     fn commit_write(
         &mut self,
-        commit @ Commit { at, conclusion, encoded, request }: &Commit<'_>,
+        commit @ Commit { at, conclusion, hears_late, encoded, request }: &Commit<'_>,
         (credential, first_sent): (Credential, Option<FirstSent>),
         verdict: Option<Verdict>,
         consequences: &mut Consequences,
@@ -127,7 +135,9 @@ impl State {
         if outcome == Ok(Outcome::Applied) {
             let has_tuples =
                 matches!(conclusion.judgement, Judgement::Write { has_tuples: true, .. });
-            self.begin_following(encoded, has_tuples, at.position)?;
+            let late =
+                Late { is_root: credential == Credential::Root, has_memberships: *hears_late };
+            self.begin_following(encoded, late, has_tuples, at.position)?;
         }
         let reply = postcard::to_stdvec(&outcome).map_err(io::Error::other)?.into();
         Ok(Decision { reply, record: audited(&outcome).map(|it| (it, Bytes::clone(encoded))) })
@@ -159,7 +169,7 @@ impl State {
     /// preconditions forbid that.
     fn apply_staged(
         &mut self,
-        Commit { at, conclusion, encoded, request }: &Commit<'_>,
+        Commit { at, conclusion, encoded, request, .. }: &Commit<'_>,
         consequences: &mut Consequences,
     ) -> io::Result<Outcome> {
         let Conclusion { fingerprint, planned_ms, ending, judgement } = conclusion;

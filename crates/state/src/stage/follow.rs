@@ -1,5 +1,6 @@
 //! Tells the table of repeats of a staged request's changes, a few in each sweep. No request waits
-//! for that.
+//! for that. If release 0.2 staged the request, the directory hears of its memberships in the same way,
+//! and a provider's operation does wait.
 
 use std::io;
 
@@ -14,11 +15,22 @@ use crate::execute::unreadable;
 /// The changes that one entry follows.
 const FOLLOWED: usize = 2_000;
 
+/// A name is vacated by three changes in a row, so this many more are looked at.
+const LOOKED_AHEAD: usize = 2;
+
+/// What the directory has yet to hear.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Late {
+    pub(super) is_root: bool,
+    pub(super) has_memberships: bool,
+}
+
 /// The changes that are still to be followed.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Following {
     committed: Position,
     actor: String,
+    late: Late,
     left: usize,
     encoded: Bytes,
 }
@@ -41,24 +53,30 @@ impl State {
         self.repeats.objection(&if_short(encoded)?, &self.ledger)
     }
 
+    /// Whether the directory has yet to hear of memberships that are in force.
+    pub(crate) fn is_directory_behind(&self) -> bool {
+        self.staging.iter().flat_map(|it| &it.following).any(|it| it.late.has_memberships)
+    }
+
     /// The request, which is `encoded`, has just been `committed`.
     pub(super) fn begin_following(
         &mut self,
         encoded: &Bytes,
+        late: Late,
         has_tuples: bool,
         committed: Position,
     ) -> io::Result<()> {
         if let Some(request) = if_short(encoded) {
-            self.repeats.note(&request, committed, &self.ledger);
+            self.follow(&request, &request.changes, late, committed);
             return Ok(());
         }
         let (request, left, changes) =
             Request::without_changes(encoded).map_err(|it| unreadable(committed, it))?;
-        if has_tuples && self.repeats.follows(request.actor) {
+        if late.has_memberships || (has_tuples && self.repeats.follows(request.actor)) {
             let actor = request.actor.to_owned();
             let encoded = encoded.slice_ref(changes);
             let staging = self.staging.as_mut().expect("it has been committed");
-            staging.following = Some(Following { committed, actor, left, encoded });
+            staging.following = Some(Following { committed, actor, late, left, encoded });
         }
         Ok(())
     }
@@ -66,20 +84,35 @@ impl State {
     pub(super) fn follow_some(&mut self, position: Position) -> io::Result<()> {
         let Some(staging) = &mut self.staging else { return Ok(()) };
         let Some(following) = staging.following.take() else { return Ok(()) };
-        let mut changes = Vec::new();
+        let count = following.left.min(FOLLOWED);
+        let mut ahead = Vec::new();
         let mut unread = &following.encoded[..];
-        while changes.len() < following.left.min(FOLLOWED) {
+        let mut unfollowed = &[][..];
+        while ahead.len() < following.left.min(FOLLOWED + LOOKED_AHEAD) {
             let change: Op<'_>;
             (change, unread) =
                 postcard::take_from_bytes(unread).map_err(|it| unreadable(position, it))?;
-            changes.push(change);
+            ahead.push(change);
+            if ahead.len() == count {
+                unfollowed = unread;
+            }
         }
-        let left = following.left - changes.len();
-        let actor = &following.actor;
-        let request = Request { id: "", actor, reason: None, preconditions: Vec::new(), changes };
-        self.repeats.note(&request, following.committed, &self.ledger);
-        let encoded = following.encoded.slice_ref(unread);
+        let left = following.left - count;
+        let encoded = following.encoded.slice_ref(unfollowed);
         staging.following = (left > 0).then(|| Following { left, encoded, ..following.clone() });
+        let actor = &following.actor;
+        let changes = ahead[..count].to_vec();
+        let request = Request { id: "", actor, reason: None, preconditions: Vec::new(), changes };
+        self.follow(&request, &ahead, following.late, following.committed);
         Ok(())
+    }
+
+    /// Takes note of the changes of `request`, with which `ahead` starts.
+    fn follow(&mut self, request: &Request<'_>, ahead: &[Op<'_>], late: Late, committed: Position) {
+        if late.has_memberships {
+            let of_root = if late.is_root { ahead } else { &[] };
+            self.directory.follow_late(&request.changes, of_root, &self.ledger);
+        }
+        self.repeats.note(request, committed, &self.ledger);
     }
 }
