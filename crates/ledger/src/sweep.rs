@@ -53,6 +53,16 @@ impl Ledger {
         self.publish(finished)
     }
 
+    /// Does all the sweeps of a stage that is over at once, however long that takes.
+    pub fn clear_stage(&mut self, position: Position) -> Result<Delta, Error> {
+        self.pass(position);
+        let mut delta = Delta::default();
+        while self.sweeps_for_stage() > 0 {
+            delta.merge(self.sweep_stage()?);
+        }
+        Ok(delta)
+    }
+
     /// Starts the copy that a model or a binding has been told to wait for.
     pub(crate) fn start_copying(&mut self, changes: &[Op<'_>]) {
         let [op] = changes else { return };

@@ -126,6 +126,13 @@ impl State {
                 return self.provision(at, &provision, &operation, consequences);
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
+            Command::Fueled(_) if self.lifts_fuel(at, &rest) => {
+                return self.execute(at, &rest, None, consequences);
+            }
+            Command::Searched(_) if self.decides_anew(at) => {
+                return self.execute(at, &rest, None, consequences);
+            }
+            Command::Searched(_) if self.after_skip.is_some() => return Ok(Bytes::new()),
             Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),
             Command::Searched(search) if self.confirm(&search.premise) => {
                 return self.execute(
@@ -136,12 +143,9 @@ impl State {
                 );
             }
             Command::SearchedInSecond(search) if self.is_unchanged_since(search.as_of) => {
-                return self.execute(
-                    at,
-                    &rest,
-                    Some((&search.verdict, &search.findings)),
-                    consequences,
-                );
+                let found =
+                    self.after_skip.is_none().then_some((&search.verdict, &search.findings));
+                return self.execute(at, &rest, found, consequences);
             }
             Command::Searched(_) | Command::SearchedInSecond(_) => return Ok(Bytes::new()),
             Command::Stage(command) => return self.execute_stage(at, command, rest, consequences),

@@ -53,7 +53,7 @@ use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
-use self::stage::{Fork, Guards, Staging};
+use self::stage::{Fork, Guards, Staging, Undecided};
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {
@@ -90,6 +90,8 @@ pub struct State {
     /// The parts of its entry, joined as they come.
     staged_entry: BytesMut,
     guards: Guards,
+    /// Set from a skipped entry on, until the snapshot that founds the next history.
+    after_skip: Option<Undecided>,
     /// The last entry that can have spoilt a plan of release 0.2.
     last_change: Position,
     /// The last entry that a leader has stamped. Only plans go by it.
@@ -189,6 +191,7 @@ impl State {
             staging: None,
             staged_entry: BytesMut::new(),
             guards: Guards::new(),
+            after_skip: None,
             last_change: Position::ZERO,
             latest: At {
                 position: Position::ZERO,

@@ -19,6 +19,7 @@ mod guard;
 mod hold;
 mod job;
 mod planner;
+mod replan;
 #[cfg(test)]
 mod tests;
 
@@ -41,6 +42,7 @@ pub use self::guard::Premise;
 pub use self::hold::Hold;
 pub use self::job::{Job, Next};
 pub use self::planner::{Plan, Planner};
+pub(crate) use self::replan::Undecided;
 use crate::command::Command;
 use crate::second_edition::SecondConclusion;
 use crate::{At, Consequences, State};
@@ -198,6 +200,11 @@ impl State {
         rest: Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
+        let is_after_skip = self.after_skip.is_some();
+        let decides_anew = self.decides_anew(at);
+        if is_after_skip && matches!(command, StageCommand::Open { .. }) {
+            self.clear_last_stage(at, consequences)?;
+        }
         match command {
             StageCommand::Open { id, bytes, sender } if self.staging.is_none() => {
                 sender
@@ -238,6 +245,14 @@ impl State {
                         staging.parts.push_back(rest.clone());
                         self.staged_entry.extend_from_slice(&rest);
                     }
+                    Step::Commit(commit) if decides_anew => {
+                        return self.commit_anew(at, Some(&commit.1.judgement), consequences);
+                    }
+                    Step::CommitInSecond(..) if decides_anew => {
+                        return self.commit_anew(at, None, consequences);
+                    }
+                    Step::Piece(_) | Step::Commit(_) | Step::CommitInSecond(..)
+                        if is_after_skip => {}
                     Step::Piece(piece) => {
                         let delta = self.ledger.stage(at.position, &piece);
                         consequences.delta.merge(delta.map_err(io::Error::other)?);

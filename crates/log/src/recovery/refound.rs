@@ -78,14 +78,16 @@ fn replay(
     }
     let entries: Vec<_> =
         disk.contents().entries(header.last.next_index()..u64::MAX).cloned().collect();
-    for entry in entries {
-        header.advance(&entry);
-        let mut entry = committed(entry);
+    for (nth, entry) in entries.iter().enumerate() {
+        header.advance(entry);
+        let mut entry = committed(entry.clone());
         if let Some(skipped) = skipped.iter().find(|it| it.position == entry.position)
             && let Body::Proposed { stamp, command: Some(command) } = &entry.body
         {
             inforce_files::write(&skipped.file, command)?;
             entry.body = Body::Skipped { stamp: *stamp, skipped: skipped.clone() };
+            machine
+                .prepare_skip(&Vec::from_iter(entries[nth + 1..].iter().cloned().map(committed)));
         }
         marker.replay(machine, entry)?;
     }

@@ -1,0 +1,203 @@
+//! S1: the entries after a skipped one were planned for a state that will never be.
+//!
+//! A plan knows names by their ids, and holds verdicts. Both may be wrong once an earlier entry is
+//! left out. So none of it is used: each request is judged again, and applied whole, at the position
+//! where it was decided. The node serves nobody meanwhile, so no entry needs to be short.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+
+use bytes::Bytes;
+use inforce_api::AuditOutcome;
+use inforce_audit::{Event, EventKind};
+use inforce_ledger::{Op, Request};
+use inforce_log::{Body, Committed};
+use inforce_protocol::Position;
+use inforce_scim::Operation;
+
+use super::{Judgement, StageCommand, Step};
+use crate::command::{Command, Provision};
+use crate::execute::unreadable;
+use crate::{At, Consequences, State};
+
+/// The attempts that decided nothing, as the entries after them show.
+pub(crate) type Undecided = BTreeSet<Position>;
+
+/// What an entry's success would have ended.
+#[derive(PartialEq, Eq, Hash)]
+enum Effort {
+    Stage(u64),
+    Job(u64),
+    /// By its sender and its key.
+    Request(String, String),
+}
+
+/// The request that `entry` starts with.
+fn request_in(entry: &[u8]) -> Option<Effort> {
+    let (id, actor) = match Command::decode(entry).ok()? {
+        (Command::Write { .. }, rest) => postcard::from_bytes(rest).ok()?,
+        (Command::Provision(it), _) => (it.id.to_string(), it.actor.name.to_string()),
+        _ => return None,
+    };
+    Some(Effort::Request(actor, id))
+}
+
+/// The last attempt so far of each effort, with its rank: its fuel, or its number among a stage's steps.
+#[derive(Default)]
+struct Attempts {
+    latest: HashMap<Effort, (Position, u32)>,
+    open_stage: Option<u64>,
+    undecided: Undecided,
+}
+
+impl Attempts {
+    /// The leader goes on with `effort`. A repeat of an attempt that succeeded has no higher `rank`.
+    fn go_on(&mut self, effort: Option<Effort>, rank: u32) {
+        let earlier = effort.and_then(|it| self.latest.remove(&it));
+        self.undecided.extend(earlier.filter(|it| it.1 < rank).map(|it| it.0));
+    }
+
+    fn note(&mut self, position: Position, command: Command, rest: &[u8]) {
+        let mut attempt = None;
+        match command {
+            Command::Fueled(fuel) => {
+                self.go_on(request_in(rest), fuel);
+                attempt = request_in(rest).map(|it| (it, fuel));
+            }
+            Command::SearchedInSecond(_) => self.go_on(request_in(rest), u32::MAX),
+            Command::Searched(search) => {
+                self.go_on(request_in(rest), u32::MAX);
+                self.go_on(Some(Effort::Job(search.premise.job)), u32::MAX);
+                attempt = Some((Effort::Job(search.premise.job), 0));
+            }
+            Command::Stage(StageCommand::Step { id, nth, step }) => {
+                self.open_stage = Some(id);
+                self.go_on(Some(Effort::Stage(id)), nth);
+                match step {
+                    Step::Bytes => self.go_on(request_in(rest), u32::MAX),
+                    Step::Commit(_) | Step::CommitInSecond(..) => {
+                        attempt = Some((Effort::Stage(id), nth));
+                    }
+                    _ => {}
+                }
+            }
+            Command::Stage(StageCommand::Abort) => {
+                self.go_on(self.open_stage.map(Effort::Stage), u32::MAX);
+            }
+            Command::Stage(StageCommand::Open { id, .. }) => self.open_stage = Some(id),
+            _ => {}
+        }
+        self.latest.extend(attempt.map(|(effort, rank)| (effort, (position, rank))));
+    }
+}
+
+impl State {
+    /// Takes note that an entry is about to be skipped, and that these come `later`.
+    pub fn prepare_skip(&mut self, later: &[Committed]) {
+        let mut attempts = Attempts::default();
+        for entry in later {
+            if let Body::Proposed { command: Some(command), .. } = &entry.body
+                && let Ok((command, rest)) = Command::decode(command)
+            {
+                attempts.note(entry.position, command, rest);
+            } else if entry.body == Body::Blank {
+                // A new leader may abort a stage whose commit it has not applied yet.
+                attempts.open_stage = None;
+            }
+        }
+        self.after_skip.get_or_insert(attempts.undecided);
+    }
+
+    /// Whether an entry has been skipped, and this one decided its request.
+    pub(crate) fn decides_anew(&self, at: At) -> bool {
+        self.after_skip.as_ref().is_some_and(|it| !it.contains(&at.position))
+    }
+
+    /// Whether the fueled `entry` must not run out. What the skipped one would have taken away may
+    /// now be left for it.
+    pub(crate) fn lifts_fuel(&self, at: At, entry: &[u8]) -> bool {
+        self.decides_anew(at)
+            && match Command::decode(entry) {
+                Ok((Command::Write { .. }, rest)) => Request::decode(rest)
+                    .is_ok_and(|it| it.changes.iter().any(|it| self.ledger.only_takes(it))),
+                Ok((Command::Provision(_), rest)) => {
+                    Operation::decode(rest).is_ok_and(|it| it.is_protective())
+                }
+                _ => true,
+            }
+    }
+
+    /// The log has only as many sweeps as the last stage needed before the skip.
+    pub(super) fn clear_last_stage(
+        &mut self,
+        at: At,
+        consequences: &mut Consequences,
+    ) -> io::Result<()> {
+        if self.sweeps_for_stage() == 0 {
+            return Ok(());
+        }
+        while self.staging.as_ref().is_some_and(|it| it.following.is_some()) {
+            self.follow_some(at.position)?;
+        }
+        let delta = self.ledger.clear_stage(at.position).map_err(io::Error::other)?;
+        consequences.delta.merge(delta);
+        self.staging = None;
+        Ok(())
+    }
+
+    /// Stands in for a commit. Release 0.2 staged only writes, and they need no `judgement`.
+    pub(super) fn commit_anew(
+        &mut self,
+        at: At,
+        judgement: Option<&Judgement>,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let entry = std::mem::take(&mut self.staged_entry).freeze();
+        let directory = self.staged_directory().cloned();
+        self.abort_stage();
+        let (command, rest) = Command::decode(&entry).map_err(|it| unreadable(at.position, it))?;
+        let (Command::Provision(provision), Some(Judgement::Provision { outcome, answer })) =
+            (command, judgement)
+        else {
+            return self.execute(at, &entry, None, consequences);
+        };
+        let request = Request::decode(rest).map_err(|it| unreadable(at.position, it))?;
+        if let Some(directory) = directory.filter(|_| *outcome == AuditOutcome::Applied) {
+            self.directory = directory;
+        }
+        self.provide_anew(at, &provision, request, *outcome, consequences)?;
+        Ok(answer.clone())
+    }
+
+    /// The log has a provider's staged request only as the write that it came to. That goes by names,
+    /// and applies but for the tuples that no longer fit their store.
+    fn provide_anew(
+        &mut self,
+        at @ At { position, unix_ms, .. }: At,
+        &Provision { ref actor, in_force, .. }: &Provision,
+        mut request: Request<'_>,
+        outcome: AuditOutcome,
+        consequences: &mut Consequences,
+    ) -> io::Result<()> {
+        let fits = |op: &Op<'_>| {
+            op.tuple().is_none()
+                || self
+                    .ledger
+                    .objection(std::slice::from_ref(op), &[], |_| false, |_| true)
+                    .is_none()
+        };
+        request.changes.retain(fits);
+        if outcome == AuditOutcome::Applied {
+            let applied = self.ledger.apply(position, at.witnessed_ms(), &request);
+            consequences.delta.merge(applied.map_err(io::Error::other)?.1);
+        } else {
+            self.ledger.pass(position);
+        }
+        let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
+        let api_token = self.administrators.token(actor.credential);
+        consequences
+            .news
+            .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
+        Ok(())
+    }
+}
