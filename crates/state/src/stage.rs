@@ -200,9 +200,7 @@ impl State {
         rest: Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        let is_after_skip = self.after_skip.is_some();
-        let decides_anew = self.decides_anew(at);
-        if is_after_skip && matches!(command, StageCommand::Open { .. }) {
+        if self.after_skip.is_some() && matches!(command, StageCommand::Open { .. }) {
             self.clear_last_stage(at, consequences)?;
         }
         match command {
@@ -240,42 +238,51 @@ impl State {
                     return Ok(Bytes::new());
                 }
                 staging.next_step += 1;
-                match step {
-                    Step::Bytes => {
-                        staging.parts.push_back(rest.clone());
-                        self.staged_entry.extend_from_slice(&rest);
-                    }
-                    Step::Commit(commit) if decides_anew => {
-                        return self.commit_anew(at, Some(&commit.1.judgement), consequences);
-                    }
-                    Step::CommitInSecond(..) if decides_anew => {
-                        return self.commit_anew(at, None, consequences);
-                    }
-                    Step::Piece(_) | Step::Commit(_) | Step::CommitInSecond(..)
-                        if is_after_skip => {}
-                    Step::Piece(piece) => {
-                        let delta = self.ledger.stage(at.position, &piece);
-                        consequences.delta.merge(delta.map_err(io::Error::other)?);
-                    }
-                    Step::Amend(amendments) => self.stage_amendments(&amendments),
-                    Step::Rewind(bytes) => {
-                        staging.parts.clear();
-                        self.staged_entry = BytesMut::with_capacity(bytes as usize);
-                    }
-                    Step::Commit(commit) => {
-                        let (premise, conclusion) = *commit;
-                        if self.confirm(&premise)
-                            && !conclusion.ending.is_outdated(at.witnessed_ms())
-                        {
-                            return self.commit(at, &conclusion, false, consequences);
-                        }
-                    }
-                    Step::CommitInSecond(as_of, it) if self.is_unchanged_since(as_of) => {
-                        return self.commit_in_second(at, *it, consequences);
-                    }
-                    Step::CommitInSecond(..) => {}
+                return self.take_step(at, step, &rest, consequences);
+            }
+        }
+        Ok(Bytes::new())
+    }
+
+    fn take_step(
+        &mut self,
+        at: At,
+        step: Step,
+        rest: &Bytes,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let is_after_skip = self.after_skip.is_some();
+        match step {
+            Step::Bytes => {
+                self.staging.iter_mut().for_each(|it| it.parts.push_back(rest.clone()));
+                self.staged_entry.extend_from_slice(rest);
+            }
+            Step::Amend(amendments) => self.stage_amendments(&amendments),
+            Step::Rewind(bytes) => {
+                self.drop_staged_entry();
+                self.staged_entry.reserve(bytes as usize);
+            }
+            Step::Commit(commit) if self.decides_anew(at) => {
+                return self.commit_anew(at, Some(&commit.1.judgement), consequences);
+            }
+            Step::CommitInSecond(..) if self.decides_anew(at) => {
+                return self.commit_anew(at, None, consequences);
+            }
+            Step::Piece(_) | Step::Commit(_) | Step::CommitInSecond(..) if is_after_skip => {}
+            Step::Piece(piece) => {
+                let delta = self.ledger.stage(at.position, &piece);
+                consequences.delta.merge(delta.map_err(io::Error::other)?);
+            }
+            Step::Commit(commit) => {
+                let (premise, conclusion) = *commit;
+                if self.confirm(&premise) && !conclusion.ending.is_outdated(at.witnessed_ms()) {
+                    return self.commit(at, &conclusion, false, consequences);
                 }
             }
+            Step::CommitInSecond(as_of, it) if self.is_unchanged_since(as_of) => {
+                return self.commit_in_second(at, *it, consequences);
+            }
+            Step::CommitInSecond(..) => {}
         }
         Ok(Bytes::new())
     }
