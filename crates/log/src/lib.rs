@@ -37,7 +37,7 @@ pub use clock::{ClockReport, WallClock};
 pub use config::{Config, MAX_COMMAND_BYTES};
 pub use disk::{Attachment, check_version};
 pub use error::{BackupError, ChangeError, OperateError, ProposeError, Stopped};
-pub use leader::{Change, Proposed, Submission, Submitted};
+pub use leader::{Change, Proposed, Route, Submission, Submitted};
 pub use lifecycle::forget_boot;
 pub use log::Log;
 pub use machine::{

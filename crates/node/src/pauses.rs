@@ -14,6 +14,7 @@ mod offset;
 mod outside;
 mod peer_clocks;
 pub(crate) mod requests;
+mod silences;
 mod timeline;
 
 use std::io;
@@ -32,6 +33,8 @@ use tokio_util::sync::CancellationToken;
 use self::offset::Hidden;
 use self::outside::{LONG_PAUSE, Outside};
 pub(crate) use self::peer_clocks::{PeerClocks, Ping, Pong};
+pub(crate) use self::silences::Look;
+use self::silences::Silences;
 pub(crate) use self::timeline::{Pause, Timeline};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -50,6 +53,7 @@ pub(crate) struct Pauses {
     /// When a pause was noticed that no old link is yet known to have outlasted.
     suspect_since: Mutex<Option<Moment>>,
     pub(crate) peer_clocks: PeerClocks,
+    silences: Mutex<Silences>,
     /// Cancelled once a revert cannot be ruled out any more.
     pub(crate) reverted: CancellationToken,
     wall_clock: WallClock,
@@ -64,6 +68,7 @@ impl Pauses {
             timeline: Mutex::new(Timeline::new(FREEZE, boottime())),
             outside: Mutex::new(outside),
             peer_clocks: PeerClocks::new(!matches!(clock, MachineClock::Steady)),
+            silences: Mutex::default(),
             suspect_since: Mutex::default(),
             reverted: CancellationToken::new(),
             wall_clock,
@@ -112,6 +117,22 @@ impl Pauses {
         timeline.has_ended_after(moment)
     }
 
+    /// Dates a look for pauses that the node `name`, which is this one, is about to take.
+    pub(crate) fn begin_look(&self, name: NodeName) -> Look {
+        Look { node: name, started: self.peer_clocks.started.0, nanos: boottime().0 }
+    }
+
+    /// Whether both this node, which is `name`, and the one that took the `look` have run ever since.
+    pub(crate) fn is_unbroken_since(&self, name: NodeName, look: Look) -> bool {
+        self.look();
+        let since = if look.node == name {
+            Some(Moment(look.nanos))
+        } else {
+            self.silences.lock().heard_since(look, boottime())
+        };
+        since.is_some_and(|it| !self.since(it)) && !self.reverted.is_cancelled()
+    }
+
     /// Notes a `peer`'s answer to a [`Ping`].
     pub(crate) fn hear(&self, peer: NodeName, pong: Pong) {
         self.peer_clocks.hear(peer, pong, boottime(), |hidden| {
@@ -121,6 +142,9 @@ impl Pauses {
                 self.reverted.cancel();
             }
         });
+        if self.silences.lock().hear(peer, pong, boottime()) {
+            self.peer_clocks.ping_now();
+        }
     }
 
     /// Reads the clocks of this machine. Returns whether they would show even a short pause.

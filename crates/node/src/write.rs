@@ -4,6 +4,7 @@
 //! to the leader's [`intake`], whose [`scheduler`] decides when it goes into the log. No entry does
 //! more than a bounded amount of work, so the [`stager`] logs a larger request in pieces.
 
+mod attempt;
 pub(crate) mod dry_run;
 pub(crate) mod founding_wait;
 pub(crate) mod housekeeping;

@@ -1,7 +1,11 @@
 //! A request waits for a paused node. Its sender gives up, and takes the access away through another.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_api::WriteRequest;
+use inforce_api::client::Client;
+use inforce_faults::Flow;
 use inforce_local::Node;
 use inforce_protocol::ClockSetting;
 use reqwest::Method;
@@ -122,4 +126,168 @@ async fn nodes_that_trust_no_clock_take_no_peers_freeze_for_a_pause_of_their_own
         connection.send(cluster.token(), "POST /v1/changes", &grant_to(&nth.to_string())).await;
         assert_eq!(connection.status().await, 200);
     }
+}
+
+/// Longer than any freeze that passes for mere load.
+const FROZEN: Duration = Duration::from_millis(600);
+
+/// Time for a node to take a request as far as it can.
+const TAKEN: Duration = Duration::from_millis(200);
+
+/// Three nodes whose links can be held, and Ana's grant, which a client is about to send again.
+struct Scene {
+    cluster: Cluster,
+    leader: Arc<Node>,
+    follower: Arc<Node>,
+    other: Arc<Node>,
+}
+
+impl Scene {
+    async fn set() -> Self {
+        let cluster = Cluster::start_with(|config| {
+            config.servers = 0;
+            config.proxied_nodes = true;
+        })
+        .await;
+        // Through each node, so that all have their links to the leader.
+        for node in 0..3 {
+            let grant = WriteRequest::new(vec![reader("ana").grant()]);
+            cluster.client.only(node).write(&grant).await.unwrap();
+        }
+        let leader = cluster.leader().await.unwrap();
+        let mut followers = cluster.nodes().iter().filter(|it| it.name != leader.name).cloned();
+        let follower = followers.next().unwrap();
+        let other = followers.next().unwrap();
+        Self { cluster, leader, follower, other }
+    }
+
+    async fn send(&self, node: &Node, request: &Value) -> Connection {
+        let mut connection = Connection::to(node).await;
+        connection.send(self.cluster.token(), "POST /v1/changes", request).await;
+        connection
+    }
+
+    fn hold(&self, from: &Node, to: &Node) {
+        self.cluster.network.set(from.name.as_str(), to.name.as_str(), Flow::Cut);
+    }
+
+    fn client(&self, node: &Node) -> Client {
+        let index = self.cluster.nodes().iter().position(|it| it.name == node.name);
+        self.cluster.client.only(index.unwrap())
+    }
+
+    async fn revoke(&self) {
+        let revoke = WriteRequest::new(vec![reader("ana").revoke()]);
+        self.client(&self.other).write(&revoke).await.unwrap();
+    }
+
+    /// Freezes `node` once the stage of a request that it has taken is open. That must not apply later.
+    async fn freeze_inside_a_stage(&self, node: &Node, locums: usize) -> u16 {
+        let leader = self.client(&self.leader);
+        let committed = async || leader.status().await.unwrap().committed.0;
+        let before = committed().await;
+        let names = (0..locums).map(|nth| format!("locum-{nth}")).chain(["ana".to_owned()]);
+        let request =
+            json!({"id": "late", "changes": Vec::from_iter(names.map(|it| reader(it).grant()))});
+        self.cluster.network.set_where(|_, _| true, Flow::Delayed(Duration::from_millis(75)));
+        let connection = self.send(node, &request).await;
+        eventually("pieces commit", async || committed().await > before + 3).await;
+        node.freeze();
+        if node.name == self.leader.name {
+            self.cluster.network.heal();
+        }
+        sleep(FROZEN).await;
+        self.revoke().await;
+        self.cluster.network.heal();
+        self.wake(node, connection).await
+    }
+
+    /// Wakes the `frozen` node, and returns its answer on `connection`. The revocation must hold.
+    async fn wake(&self, frozen: &Node, mut connection: Connection) -> u16 {
+        frozen.thaw();
+        let status = connection.status().await;
+        let grants = self.cluster.export().await;
+        assert!(!grants.iter().any(|it| it.starts_with("ana")), "the revocation has been undone");
+        status
+    }
+}
+
+/// The node has had its last look, and the attempt has left it.
+#[tokio::test]
+async fn the_leader_turns_away_an_attempt_that_was_on_its_way_when_its_node_froze() {
+    let scene = Scene::set().await;
+    scene.hold(&scene.follower, &scene.leader);
+    let connection = scene.send(&scene.follower, &grant_to("ana")).await;
+    sleep(TAKEN).await;
+    scene.follower.freeze();
+    sleep(FROZEN).await;
+    scene.revoke().await;
+    scene.cluster.network.heal();
+    sleep(TAKEN).await;
+    assert_eq!(scene.wake(&scene.follower, connection).await, 503);
+}
+
+#[tokio::test]
+async fn a_follower_that_froze_while_it_had_no_leader_does_not_send_its_write_to_the_next() {
+    let scene = Scene::set().await;
+    scene.cluster.network.set_around(scene.other.name.as_str(), Flow::Cut);
+    scene.leader.kill();
+    sleep(TAKEN).await;
+    let connection = scene.send(&scene.follower, &grant_to("ana")).await;
+    sleep(TAKEN).await;
+    scene.follower.freeze();
+    scene.cluster.network.heal();
+    scene.leader.start().unwrap();
+    sleep(FROZEN).await;
+    scene.revoke().await;
+    assert_eq!(scene.wake(&scene.follower, connection).await, 503);
+}
+
+/// Its entry is only in its own log, so the outcome of that attempt is unknown to it.
+#[tokio::test]
+async fn a_leader_that_froze_with_a_write_appended_does_not_ask_its_successor_for_it() {
+    let scene = Scene::set().await;
+    scene.hold(&scene.leader, &scene.follower);
+    scene.hold(&scene.leader, &scene.other);
+    let connection = scene.send(&scene.leader, &grant_to("ana")).await;
+    sleep(TAKEN / 4).await;
+    scene.leader.freeze();
+    sleep(FROZEN).await;
+    scene.revoke().await;
+    scene.cluster.network.heal();
+    assert_eq!(scene.wake(&scene.leader, connection).await, 503);
+}
+
+/// A request may also be done before the revocation, and then a longer one is tried.
+async fn a_stage_is_given_up_with(sender: fn(&Scene) -> &Node) {
+    for locums in [80_000, 160_000, 240_000] {
+        let scene = Scene::set().await;
+        match scene.freeze_inside_a_stage(sender(&scene), locums).await {
+            200 => {}
+            status => return assert_eq!(status, 503),
+        }
+    }
+    panic!("no revocation passes a staged request");
+}
+
+#[tokio::test]
+async fn a_leader_that_froze_inside_a_stage_does_not_send_the_request_to_its_successor() {
+    a_stage_is_given_up_with(|scene| &scene.leader).await;
+}
+
+#[tokio::test]
+async fn a_staged_request_is_not_finished_once_the_node_that_sent_it_has_frozen() {
+    a_stage_is_given_up_with(|scene| &scene.follower).await;
+}
+
+/// Its node has not been paused, and its client still waits.
+#[tokio::test]
+async fn an_attempt_that_only_a_link_has_held_up_is_made_again_and_applies() {
+    let scene = Scene::set().await;
+    scene.hold(&scene.follower, &scene.leader);
+    let mut connection = scene.send(&scene.follower, &grant_to("bo")).await;
+    sleep(FROZEN).await;
+    scene.cluster.network.heal();
+    assert_eq!(connection.status().await, 200);
+    assert_eq!(scene.cluster.export().await.len(), 2);
 }

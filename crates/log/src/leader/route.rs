@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use inforce_link::NodeAddress;
 use inforce_protocol::Backoff;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::router::LEADER_TIMEOUT;
-use super::{Done, LeaderRequest};
+use super::{Done, Leader, LeaderRequest, Submission};
 use crate::ProposeError::{NotApplied, Unknown};
 use crate::net::{CallError, MAX_CALLS, Reply, Request};
 use crate::run::Run;
-use crate::{ChangeError, MAX_COMMAND_BYTES};
+use crate::{ChangeError, MAX_COMMAND_BYTES, ProposeError};
 
 /// How long a request waits for a slot, and for the answer of a leader that is alive but busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,6 +27,60 @@ const _: () = assert!(MAX_COMMAND_BYTES / SLOT_BYTES < MAX_CALLS);
 
 /// A longer request takes a millisecond or more to send.
 const LONG_BYTES: usize = 256 << 10;
+
+/// The attempts of one request to reach the leader. They begin within 5 s.
+pub struct Route<'a> {
+    run: &'a Run,
+    _slots: SemaphorePermit<'a>,
+    deadline: Instant,
+    last_asked: Option<Leader>,
+    retries: u32,
+}
+
+impl Route<'_> {
+    /// Waits until an attempt is worth making. After an error there is to be none.
+    pub async fn await_leader(&mut self) -> Result<(), ProposeError> {
+        let Run { router, halt, watchdog, name, .. } = self.run;
+        if let Some(asked) = self.last_asked.take() {
+            _ = timeout(BACKOFF.delay(self.retries), router.find(|known| *known != asked)).await;
+            self.retries += 1;
+        }
+        if Instant::now() >= self.deadline {
+            return Err(NotApplied);
+        }
+        let leader = tokio::select! {
+            biased;
+            _ = halt.stopped() => return Err(NotApplied),
+            leader = router.find(|_| true) => leader,
+            () = sleep_until(self.deadline) => return Err(NotApplied),
+        };
+        // The caller would wait for this node's disk to apply the entry. Another node is quicker.
+        if leader.node.name != *name && watchdog.stalled().is_some() {
+            return Err(NotApplied);
+        }
+        Ok(())
+    }
+
+    /// Hands a submission to the leader's intake once, and returns its answer. There is none if
+    /// nothing of it has been appended, so that another attempt may follow.
+    pub async fn submit(&mut self, submission: Submission) -> Result<Option<Bytes>, ProposeError> {
+        match self.attempt(LeaderRequest::Submit(submission)).await {
+            Ok(done) => Ok(Some(done.answer)),
+            Err(ChangeError::Unanswered(NotApplied)) => Ok(None),
+            Err(error) => Err(error.of_proposal()),
+        }
+    }
+
+    async fn attempt(&mut self, request: LeaderRequest) -> Result<Done, ChangeError> {
+        let Self { run, last_asked, .. } = self;
+        let leader = last_asked.insert(run.router.current().ok_or(NotApplied)?);
+        tokio::select! {
+            biased;
+            outcome = run.deliver(&leader.node, request) => outcome,
+            _ = timeout(BUSY_TIMEOUT, run.router.abandon(leader)) => Err(Unknown.into()),
+        }
+    }
+}
 
 impl Run {
     /// Carries out `request` if this node leads, and never forwards it.
@@ -40,40 +96,32 @@ impl Run {
 
     /// Has the leader carry out `request`. Retries only where that cannot do anything twice.
     pub(crate) async fn route(&self, request: LeaderRequest) -> Result<Done, ChangeError> {
-        if request.weight() > MAX_COMMAND_BYTES {
-            return Err(ChangeError::Refused("the command is too long".into()));
-        }
-        let count = 1 + (request.weight() / SLOT_BYTES) as u32;
-        let slots = self.router.slots.acquire_many(count);
-        let _slots = timeout(BUSY_TIMEOUT, slots).await.map_err(|_| NotApplied)?;
-        let deadline = Instant::now() + LEADER_TIMEOUT;
-        let mut retries = 0;
-        while Instant::now() < deadline {
-            let leader = tokio::select! {
-                biased;
-                _ = self.halt.stopped() => break,
-                leader = self.router.find(|_| true) => leader,
-                () = sleep_until(deadline) => break,
-            };
-            // The caller would wait for this node's disk to apply the entry. Another node is quicker.
-            if leader.node.name != self.name && self.watchdog.stalled().is_some() {
-                return Err(NotApplied.into());
-            }
-            let outcome = tokio::select! {
-                biased;
-                outcome = self.deliver(&leader.node, request.clone()) => outcome,
-                _ = timeout(BUSY_TIMEOUT, self.router.abandon(&leader)) => Err(Unknown.into()),
-            };
-            match (&outcome, &request) {
+        let mut route = self.open_route(request.weight()).await?;
+        loop {
+            route.await_leader().await?;
+            match (route.attempt(request.clone()).await, &request) {
                 (Err(ChangeError::Unanswered(NotApplied)), _) => {}
                 // A leader that has handed over is often abandoned before it can say so.
                 (Err(ChangeError::Unanswered(Unknown)), LeaderRequest::HandOver(_)) => {}
-                _ => return outcome,
+                (outcome, _) => return outcome,
             }
-            _ = timeout(BACKOFF.delay(retries), self.router.find(|known| *known != leader)).await;
-            retries += 1;
         }
-        Err(NotApplied.into())
+    }
+
+    /// Waits for room for a request of this `weight`.
+    pub(crate) async fn open_route(&self, weight: usize) -> Result<Route<'_>, ChangeError> {
+        if weight > MAX_COMMAND_BYTES {
+            return Err(ChangeError::Refused("the command is too long".into()));
+        }
+        let slots = self.router.slots.acquire_many(1 + (weight / SLOT_BYTES) as u32);
+        let slots = timeout(BUSY_TIMEOUT, slots).await.ok().and_then(Result::ok);
+        Ok(Route {
+            run: self,
+            _slots: slots.ok_or(NotApplied)?,
+            deadline: Instant::now() + LEADER_TIMEOUT,
+            last_asked: None,
+            retries: 0,
+        })
     }
 
     async fn deliver(

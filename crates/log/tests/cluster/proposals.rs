@@ -115,8 +115,16 @@ async fn a_submission_reaches_the_leaders_intake_from_any_node_and_only_the_lead
     for node in 0..3 {
         let note = Bytes::from(vec![node as u8]);
         let commands = Vec::from_iter((0..100).map(|_| unique_command()));
-        let answer = cluster.log(node).submit(Submission { note: note.clone(), commands }).await;
-        assert_eq!(answer, Ok(note));
+        let submission = Submission { note: note.clone(), commands };
+        let log = cluster.log(node);
+        let mut route = log.route(0).await.unwrap();
+        let answer = loop {
+            route.await_leader().await.unwrap();
+            if let Some(answer) = route.submit(submission.clone()).await.unwrap() {
+                break answer;
+            }
+        };
+        assert_eq!(answer, note);
     }
     let follower = cluster.log((cluster.leader(0).await + 1) % 3);
     let outcomes = follower.append_as_leader(vec![unique_command()]).await;

@@ -63,7 +63,7 @@ pub(super) async fn follow(
         let api = api.clone();
         let caller = caller.clone();
         let charge = Charge::current();
-        with_ticket(Ticket::take(), async move {
+        with_ticket(Ticket::current(), async move {
             let _charge = charge;
             let committed = |at| _ = committed.send_replace(Some(at));
             api.commit_with_receipt(&caller, proposal, arrived, committed).await

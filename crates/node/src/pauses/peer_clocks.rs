@@ -25,21 +25,21 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(1);
 
 /// Asks for a peer's clock. It holds the sender's, in nanoseconds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Ping(u64);
+pub(crate) struct Ping(pub(super) u64);
 
 /// The answer to a [`Ping`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Pong {
-    ping: Ping,
+    pub(super) ping: Ping,
     /// When the answering process started, which tells its clock from that of another boot.
-    started: u64,
+    pub(super) started: u64,
     pub(super) nanos: u64,
 }
 
 #[derive(Debug)]
 pub(crate) struct PeerClocks {
     is_needed: bool,
-    started: Moment,
+    pub(super) started: Moment,
     next_ping: AtomicU64,
     /// Wakes the gossip when a request waits for a ping.
     pub(crate) is_awaited: Notify,
@@ -76,7 +76,7 @@ impl PeerClocks {
     /// The ping that the next message of gossip should carry, if any.
     pub(crate) fn ping(&self) -> Option<Ping> {
         let now = boottime();
-        let is_due = self.is_needed && self.next_ping.load(SeqCst) <= now.0;
+        let is_due = self.next_ping.load(SeqCst) <= now.0;
         is_due.then(|| {
             self.next_ping.store((now + PING_INTERVAL).0, SeqCst);
             // Read afresh, so that it is later than the call of everybody whose wish was just cleared.
@@ -88,11 +88,15 @@ impl PeerClocks {
         Pong { ping, started: self.started.0, nanos: boottime().0 }
     }
 
+    pub(super) fn ping_now(&self) {
+        self.next_ping.store(0, SeqCst);
+        self.is_awaited.notify_one();
+    }
+
     /// Waits for enough answers to a ping that is sent after the call. False if they do not come.
     pub(super) async fn compare(&self) -> bool {
         let called = boottime();
-        self.next_ping.store(0, SeqCst);
-        self.is_awaited.notify_one();
+        self.ping_now();
         let is_enough = |clocks: &_| self.is_quorum_after(clocks, called);
         timeout(ANSWER_TIMEOUT, self.clocks.subscribe().wait_for(is_enough)).await.is_ok()
     }
@@ -108,6 +112,9 @@ impl PeerClocks {
 
     /// Takes in an answer. A pause that it shows is `noted` before any request goes on.
     pub(super) fn hear(&self, peer: NodeName, pong: Pong, now: Moment, noted: impl FnOnce(Hidden)) {
+        if !self.is_needed {
+            return;
+        }
         let Pong { ping, started, nanos } = pong;
         let asked = Moment(ping.0).min(now);
         let sample = Sample { asked, answered: now, nanos, resolution: Duration::ZERO };

@@ -1,9 +1,9 @@
 //! N7: drops a request that may have waited through a pause, just before it would be proposed.
 //!
 //! The HTTP server gives each request's task a [`Ticket`], and the one place that submits requests
-//! looks at it. So the rule covers every route, and a pause while a body is read or a request waits.
+//! looks at it before each attempt. So the rule covers every route, and a pause while a body is read
+//! or a request waits. The leader tells a pause after that look by the node's [silence](super::silences).
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use inforce_http::Peer;
@@ -13,7 +13,7 @@ use inforce_protocol::Moment;
 use super::Pauses;
 
 tokio::task_local! {
-    static TICKET: Cell<Option<Ticket>>;
+    static TICKET: Option<Ticket>;
 }
 
 /// When and where a request was read.
@@ -24,14 +24,9 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
-    /// The running task's, so that another task can carry its request on.
-    pub(crate) fn take() -> Option<Self> {
-        TICKET.try_with(Cell::take).ok().flatten()
-    }
-
-    /// Makes it the running task's again, whose request has still not been proposed.
-    pub(crate) fn put_back(self) {
-        TICKET.with(|it| it.set(Some(self)));
+    /// The running task's, which holds for all that the task proposes.
+    pub(crate) fn current() -> Option<Self> {
+        TICKET.try_with(Clone::clone).ok().flatten()
     }
 
     /// Whether its request may have been given up, by the `pauses` that are known.
@@ -51,5 +46,5 @@ pub(crate) fn with_ticket<F: Future>(
     ticket: Option<Ticket>,
     handler: F,
 ) -> impl Future<Output = F::Output> {
-    TICKET.scope(Cell::new(ticket), handler)
+    TICKET.scope(ticket, handler)
 }

@@ -7,20 +7,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use inforce_index::boottime;
 use inforce_log::{ProposeError, Proposed, Submission, Submitted};
+use inforce_protocol::Position;
 use inforce_protocol::node::Grantor;
-use inforce_protocol::{Moment, Position};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
+use super::attempt::Attempt;
 use super::scheduler::{Demand, Lane, Scheduler, Slip};
 use super::stager::Stager;
 use super::{IN_FORCE_TIMEOUT, Writer};
+use crate::pauses::Look;
 use crate::shared_state::SharedState;
 
 /// How often the scheduler is asked again while something waits for room.
@@ -34,8 +36,8 @@ const TIDY_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct Note {
     pub(super) demand: Demand,
     pub(super) is_staged: bool,
-    /// Whether its senders would send it again, if it were dropped after a pause (N7).
-    pub(super) may_be_dropped: bool,
+    /// There is one if its senders would send it again, were it dropped after a pause (N7).
+    pub(super) look: Option<Look>,
 }
 
 /// What became of one entry. The answer to a submission is a list of these.
@@ -55,27 +57,35 @@ pub(super) enum Unlogged {
 #[derive(Clone)]
 pub(crate) struct Intake(mpsc::UnboundedSender<Order>);
 
-type Order = (Demand, Bytes, oneshot::Sender<Proposed>);
+type Order = (Demand, Own);
+
+/// An entry of this node's.
+struct Own {
+    entry: Bytes,
+    /// The attempt that it would apply.
+    attempt: Option<Attempt>,
+    done: oneshot::Sender<Logged>,
+}
 
 /// Entries that some node has submitted.
 pub(super) struct Batch {
     pub(super) note: Note,
     pub(super) commands: Vec<Bytes>,
-    pub(super) arrived: Moment,
+    attempt: Option<Attempt>,
     answer: oneshot::Sender<Option<Bytes>>,
 }
 
 /// What waits in the scheduler.
 enum Waiting {
-    Submitted(Batch),
-    Own(Bytes, oneshot::Sender<Proposed>),
+    Submitted(Box<Batch>),
+    Own(Own),
 }
 
 /// What has been appended.
 enum Appended {
     /// For each command, whether it was held back instead.
-    Submitted(Batch, Vec<bool>),
-    Own(oneshot::Sender<Proposed>),
+    Submitted(Box<Batch>, Vec<bool>),
+    Own(oneshot::Sender<Logged>),
 }
 
 /// The entries that go to the log in one message.
@@ -118,14 +128,39 @@ impl Intake {
         demand: Demand,
         entry: Bytes,
     ) -> impl Future<Output = Proposed> + use<> {
+        self.order(demand, entry, None).map_err(|why| match why {
+            Unlogged::Log(error) => error,
+            _ => ProposeError::NotApplied,
+        })
+    }
+
+    /// The same for the entry that would apply `batch`, unless that is late by its turn (N7).
+    pub(super) async fn finish(
+        &self,
+        batch: Option<&Batch>,
+        demand: Demand,
+        entry: Bytes,
+    ) -> Logged {
+        if batch.is_some_and(|it| it.attempt.is_some() && it.answer.is_closed()) {
+            return Err(Unlogged::Paused);
+        }
+        self.order(demand, entry, batch.and_then(|it| it.attempt)).await
+    }
+
+    fn order(
+        &self,
+        demand: Demand,
+        entry: Bytes,
+        attempt: Option<Attempt>,
+    ) -> impl Future<Output = Logged> + use<> {
         let (done, outcome) = oneshot::channel();
-        _ = self.0.send((demand, entry, done));
-        async { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
+        _ = self.0.send((demand, Own { entry, attempt, done }));
+        async { outcome.await.unwrap_or(Err(Unlogged::Log(ProposeError::Unknown))) }
     }
 }
 
 impl Batch {
-    /// If none of it was appended because this node does not lead, the next leader is asked.
+    /// If none of it was appended because this node does not lead, or it was late, its node tries again.
     pub(super) fn answer(self, outcomes: &[Logged]) {
         let is_for_next =
             outcomes.iter().all(|it| *it == Err(Unlogged::Log(ProposeError::NotApplied)));
@@ -140,11 +175,13 @@ impl Batch {
 
     /// Why it may not go into the log, now that it is its turn and those before it have been charged.
     pub(super) fn objection(&self, writer: &Writer) -> Option<Unlogged> {
-        let Note { demand, may_be_dropped, .. } = &self.note;
-        let pause = writer.peers.pauses.since(self.arrived);
-        if self.answer.is_closed() || (*may_be_dropped && pause) {
+        if self.answer.is_closed() {
             return Some(Unlogged::Paused);
         }
+        if let Some(late) = self.attempt.and_then(|it| it.objection(writer)) {
+            return Some(late);
+        }
+        let demand = &self.note.demand;
         let now_ms = writer.peers.wall_clock.unix_ms();
         let is_protective = demand.lane <= Lane::Revocation;
         let may_log = writer.rights.get().may_log(&demand.caller, is_protective, now_ms);
@@ -179,8 +216,8 @@ impl Driver {
         }
     }
 
-    fn obey(&mut self, (demand, entry, done): Order) {
-        self.scheduler.push(Instant::now(), &demand, Waiting::Own(entry, done));
+    fn obey(&mut self, (demand, own): Order) {
+        self.scheduler.push(Instant::now(), &demand, Waiting::Own(own));
     }
 
     fn receive(&mut self, (Submission { note, commands }, answer): Submitted) {
@@ -190,11 +227,12 @@ impl Driver {
             return;
         };
         let demand = note.demand.clone();
-        let batch = Batch { note, commands, arrived: boottime(), answer };
+        let attempt = note.look.map(|look| Attempt { look, arrived: boottime() });
+        let batch = Batch { note, commands, attempt, answer };
         if batch.note.is_staged {
             self.stager.push(batch);
         } else {
-            self.scheduler.push(Instant::now(), &demand, Waiting::Submitted(batch));
+            self.scheduler.push(Instant::now(), &demand, Waiting::Submitted(batch.into()));
         }
     }
 
@@ -243,8 +281,12 @@ impl Driver {
     /// Adds to `commands` what may still go into the log.
     fn admit(&self, waiting: Waiting, commands: &mut Vec<Bytes>) -> Option<Appended> {
         match waiting {
-            Waiting::Own(_, done) if done.is_closed() => None,
-            Waiting::Own(entry, done) => {
+            Waiting::Own(Own { done, .. }) if done.is_closed() => None,
+            Waiting::Own(Own { entry, attempt, done }) => {
+                if let Some(late) = attempt.and_then(|it| it.objection(&self.writer)) {
+                    _ = done.send(Err(late));
+                    return None;
+                }
                 commands.push(entry);
                 Some(Appended::Own(done))
             }
@@ -273,7 +315,7 @@ impl Driver {
                 outcome.inspect(|(position, _)| last = Some(*position))
             };
             match sender {
-                Appended::Own(done) => _ = done.send(next()),
+                Appended::Own(done) => _ = done.send(next().map_err(Unlogged::Log)),
                 Appended::Submitted(batch, held_back) => {
                     let outcome = |is_held_back| match is_held_back {
                         true => Err(Unlogged::HeldBack),

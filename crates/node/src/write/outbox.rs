@@ -106,12 +106,11 @@ impl Outbox {
             true if proposal.command.len() <= MAX_UNSTAGED_BYTES => COSTLY,
             true => LARGE,
         };
-        let ticket = Ticket::take();
         let (done, outcome) = oneshot::channel();
         let request = Request {
             entry: proposal.entry(),
             demand,
-            ticket: ticket.clone(),
+            ticket: Ticket::current(),
             is_watched: proposal.is_watched,
             _charge: Charge::current(),
             done,
@@ -119,14 +118,7 @@ impl Outbox {
         if self.0.trays.lock()[tray].add(request) {
             self.0.filled.notify_one();
         }
-        let outcome = outcome.await.unwrap_or(Err(ProposeError::Unknown.into()));
-        // N7: once an attempt may have applied, "nothing applied" would be untrue of a later one.
-        let may_have_applied = match &outcome {
-            Ok(proposed) => !proposed.reply.is_empty(),
-            Err(error) => matches!(error, WriteError::Log(ProposeError::Unknown)),
-        };
-        ticket.filter(|_| !may_have_applied).into_iter().for_each(Ticket::put_back);
-        outcome
+        outcome.await.unwrap_or(Err(ProposeError::Unknown.into()))
     }
 }
 
@@ -141,6 +133,13 @@ impl Allowance {
         let share = self.callers.acquire(Payer::Caller(caller), bytes);
         let room = async { (share.await, self.all.acquire_many(bytes as u32).await) };
         timeout(LONGEST_WAIT, room).await.map_err(|_| Unlogged::Overloaded)
+    }
+}
+
+impl Request {
+    /// What the requests of one batch have in common. The leader drops all of them or none (N7).
+    fn company(&self) -> (&str, bool) {
+        (&self.demand.caller, self.ticket.is_some())
     }
 }
 
@@ -186,13 +185,13 @@ impl Shared {
             tray.since = None;
             take(&mut tray.waiting)
         };
-        waiting.sort_by(|one, other| one.demand.caller.cmp(&other.demand.caller));
+        waiting.sort_by(|one, other| one.company().cmp(&other.company()));
         let mut batches: Vec<Vec<Request>> = Vec::new();
         let mut load = 0;
         for request in waiting {
             load += request.demand.load();
             let fits = |batch: &&mut Vec<Request>| {
-                index < COSTLY && load <= PIECE && batch[0].demand.caller == request.demand.caller
+                index < COSTLY && load <= PIECE && batch[0].company() == request.company()
             };
             if let Some(batch) = batches.last_mut().filter(fits) {
                 batch.push(request);
@@ -231,20 +230,29 @@ impl Shared {
         tray: usize,
         batch: &mut Vec<Request>,
     ) -> Result<Vec<Logged>, Unlogged> {
-        let bytes = SUBMISSION_BYTES + batch.iter().map(|it| it.entry.len()).sum::<usize>();
-        let _room = self.allowances[tray].room(batch[0].demand.caller.clone(), bytes).await?;
-        self.drop_the_held_up(batch).await;
-        let Some(first) = batch.first() else { return Ok(Vec::new()) };
-        let work = batch.iter().map(|it| it.demand.work).sum();
-        let note = Note {
-            demand: Demand { entries: batch.len(), work, ..first.demand.clone() },
-            is_staged: tray >= COSTLY,
-            may_be_dropped: batch.iter().all(|it| it.ticket.is_some()),
-        };
-        let note = postcard::to_stdvec(&note).expect("a note is plain data").into();
-        let commands = batch.iter().map(|it| it.entry.clone()).collect();
-        let answer = self.log.submit(Submission { note, commands }).await.map_err(Unlogged::Log)?;
-        postcard::from_bytes(&answer).map_err(|_| Unlogged::Log(ProposeError::Unknown))
+        let bytes = batch.iter().map(|it| it.entry.len()).sum::<usize>();
+        let caller = batch[0].demand.caller.clone();
+        let _room = self.allowances[tray].room(caller, SUBMISSION_BYTES + bytes).await?;
+        let mut route = self.log.route(bytes).await.map_err(Unlogged::Log)?;
+        loop {
+            route.await_leader().await.map_err(Unlogged::Log)?;
+            let look = self.leases.peers.pauses.begin_look(self.log.name());
+            self.drop_the_held_up(batch).await;
+            let Some(first) = batch.first() else { return Ok(Vec::new()) };
+            let work = batch.iter().map(|it| it.demand.work).sum();
+            let note = Note {
+                demand: Demand { entries: batch.len(), work, ..first.demand.clone() },
+                is_staged: tray >= COSTLY,
+                look: first.ticket.is_some().then_some(look),
+            };
+            let note = postcard::to_stdvec(&note).expect("a note is plain data").into();
+            let commands = batch.iter().map(|it| it.entry.clone()).collect();
+            let answer = route.submit(Submission { note, commands }).await;
+            if let Some(answer) = answer.map_err(Unlogged::Log)? {
+                let unknown = Unlogged::Log(ProposeError::Unknown);
+                return postcard::from_bytes(&answer).map_err(|_| unknown);
+            }
+        }
     }
 
     /// N7, and the requests whose clients have hung up.

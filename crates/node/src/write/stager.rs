@@ -4,8 +4,8 @@
 //! plans its request beside the log. If the result is small, one entry applies it, so many such jobs
 //! run at once. Otherwise it needs the stage, which one job has at a time.
 //!
-//! The leader has the whole request before it begins, so the sender may die. If the leader does, the
-//! stage dies with it and has changed no answer, and the request is sent to its successor.
+//! If the leader dies, the stage dies with it and has changed no answer, and the request is sent to its
+//! successor. If the node that sent it falls silent, its client may give up, so it is not finished (N7).
 
 mod lines;
 mod pace;
@@ -190,7 +190,7 @@ impl Shared {
                 Next::Finish(entry) => {
                     let lane = demand.lane.min(Lane::Ordinary);
                     let demand = Demand { lane, work: PIECE, ..demand.clone() };
-                    self.intake.propose(demand, entry).await.map_err(Unlogged::Log)?
+                    self.intake.finish(unanswered.as_ref(), demand, entry).await?
                 }
                 Next::FinishWhole(entry) => {
                     self.log_whole(unanswered.as_ref(), demand.clone(), entry).await?
@@ -208,7 +208,7 @@ impl Shared {
     async fn log_whole(&self, batch: Option<&Batch>, demand: Demand, entry: Bytes) -> Logged {
         let turn = self.admit(batch, self.to_log_whole.clone().acquire_owned()).await?;
         let began = Instant::now();
-        let (position, reply) = self.intake.propose(demand, entry).await.map_err(Unlogged::Log)?;
+        let (position, reply) = self.intake.finish(batch, demand, entry).await?;
         if began.elapsed() > SLOW_ENTRY {
             let leases = self.writer.leases.clone();
             tokio::spawn(async move {
