@@ -38,6 +38,8 @@ class StandIn:
     backlog_seconds: float = 0
     probe_seconds: float = 0
     is_overloaded: bool = False
+    # It answers so many writes, and no later one.
+    answers: float = math.inf
     says_it_is_slow: bool = False
     trickles: bool = False
     bytes_per_second: float = math.inf
@@ -68,6 +70,8 @@ class StandIn:
         self.writes += 1
         self.in_flight += 1
         self.most_in_flight = max(self.most_in_flight, self.in_flight)
+        if self.writes > self.answers:
+            await asyncio.sleep(FOREVER)
         await asyncio.sleep(self.write_seconds + self.backlog_seconds * (self.in_flight - 1))
         self.in_flight -= 1
         reply = OVERLOADED if self.is_overloaded else RECEIPT
@@ -161,3 +165,11 @@ def serving(*nodes):
         thread.join()
         for listener in listeners:
             listener.close()
+
+
+@contextmanager
+def down():
+    """Yields a URL that refuses connections, and whose port nobody else can take meanwhile."""
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import eventually, revoke
 from drivers import DRIVERS, RUST, driving
-from stand_ins import FOREVER, StandIn, serving
+from stand_ins import FOREVER, StandIn, down, serving
 
 WINDOW = 1024
 MAX_TOKENS = 2 * WINDOW
@@ -111,6 +111,33 @@ def test_every_attempt_states_the_seconds_since_the_first(client):
         assert burst.result().in_force == 1
     assert len(node.ages) == node.writes and node.ages == sorted(node.ages)
     assert 2 <= node.ages[-1] <= time.monotonic() - began
+
+
+def test_no_attempt_starts_without_the_time_that_the_last_refusal_took(client):
+    # The second refusal comes after 4.8 s, so a third attempt could only be cut short.
+    node = StandIn(is_overloaded=True, write_seconds=2.4)
+    with serving(node) as urls:
+        assert client.burst(urls, "token", "ana", 1, timeout_ms=6200).in_force == 0
+    assert node.writes <= 2
+
+
+def test_a_refusal_is_reported_though_a_later_attempt_leaves_the_write_in_doubt(argv):
+    node = StandIn(is_overloaded=True, answers=1)
+    with serving(node) as urls, driving(argv, "fake") as sdk:
+        failure = sdk.write(urls, "token", own_id(argv), revoke("ana"), timeout_ms=4000)
+    assert failure == ["unknown", "overloaded"] and node.writes > 1
+
+
+def test_a_refusal_is_reported_though_the_other_nodes_are_down(argv):
+    with serving(StandIn(is_overloaded=True)) as urls, driving(argv, "fake") as sdk, down() as url:
+        urls += [url] * 6
+        failure = sdk.write(urls, "token", own_id(argv), revoke("ana"), timeout_ms=2000)
+    assert failure[1] == "overloaded"
+
+
+def own_id(argv):
+    """C makes up none."""
+    return "id" if argv == DRIVERS.get("c99") else ""
 
 
 def large_batch(kilobytes):

@@ -46,6 +46,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_BACKOFF);
 
+/// What another attempt needs, beyond the time that the last refusal took to come.
+const MIN_ATTEMPT: Duration = Duration::from_millis(250);
+
 /// A larger request costs too much to send again on a suspicion.
 const MAX_HEDGED_BYTES: usize = 64 << 10;
 
@@ -280,9 +283,12 @@ impl Client {
         let mut in_doubt = false;
         let mut waited_for_token = false;
         let mut failures = 0;
+        let mut last_said = None;
+        let mut said_after = Duration::ZERO;
         let error = 'attempts: loop {
             let node = self.preferred();
             let rounds = failures / self.nodes.len();
+            let began = Instant::now();
             let Failure { error, is_paid_for } =
                 match self.hedge(&call, node, rounds, attempt(node)).await {
                     Ok(reply) => {
@@ -292,6 +298,12 @@ impl Client {
                     Err(failure) => failure,
                 };
             in_doubt |= error.outcome() == Outcome::Unknown;
+            if let Error::Problem(problem) = &error {
+                last_said = Some(problem.clone());
+                said_after = began.elapsed();
+            }
+            // An attempt that is cut short ends in doubt, so none starts without time to finish.
+            let needed = (MIN_ATTEMPT + said_after).min(self.timeout / 4);
             failures += 1;
             let backoffs = usize::checked_sub(failures, self.nodes.len());
             let delay = backoffs.map_or(Duration::ZERO, |it| BACKOFF.delay(it as u32));
@@ -299,19 +311,27 @@ impl Client {
             if matches!(error, Error::TimedOut) && !call.hedges && !call.is_upload {
                 self.pass_over(node);
             }
-            if !error.is_retryable() || !call.has_time_for(delay) {
+            if !error.is_retryable() || !call.has_time_for(Duration::ZERO) {
                 break error;
             }
             self.pass_over(node);
+            if !call.has_time_for(delay + needed) {
+                break error;
+            }
             back_off(delay).await;
             while !is_paid_for && !self.budget.withdraw() {
                 waited_for_token = true;
-                if !call.has_time_for(MAX_BACKOFF) {
+                if !call.has_time_for(MAX_BACKOFF + needed) {
                     break 'attempts error;
                 }
                 back_off(MAX_BACKOFF).await;
             }
+            // On a busy machine, a pause takes longer than it was meant to.
+            if !call.has_time_for(needed) {
+                break error;
+            }
         };
+        let error = error.or_last_said(last_said);
         Err(if in_doubt { error.after_doubt() } else { error })
     }
 

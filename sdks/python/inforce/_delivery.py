@@ -27,8 +27,10 @@ from inforce._receipt import Receipt, read_receipt
 # One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
 # nodes adds as much again, so that a huge batch gets through in the end.
 ATTEMPT_TIMEOUT = 3.0
-MIN_ATTEMPT = 0.25
 MAX_BACKOFF = 0.25
+
+# What another attempt needs, beyond the time that the last refusal took to come.
+MIN_ATTEMPT = 0.25
 
 # How often the attempts and the queue are searched for what is overdue.
 WATCH_INTERVAL = 0.02
@@ -71,6 +73,10 @@ class Write:
     waited_for_token: bool = False
     first_sent: float = 0
     first_sent_by_wall: float = 0
+    made_at: float = field(default_factory=time.monotonic)
+    # The last refusal that a node gave, and how long it took to come.
+    last_said: WriteError | None = None
+    said_after: float = 0
 
     def withdraw(self) -> None:
         """Ends it soon, with no further attempt. Any thread may call this."""
@@ -86,10 +92,15 @@ class Write:
     def time_left(self) -> float:
         return self.deadline - time.monotonic()
 
+    def has_time_after(self, delay: float) -> bool:
+        """An attempt that is cut short ends in doubt, so none starts without time to finish."""
+        needed = min(MIN_ATTEMPT + self.said_after, (self.deadline - self.made_at) / 4)
+        return self.time_left() > delay + needed
+
     async def back_off(self) -> bool:
-        """Pauses, unless that leaves too little time: an attempt cut short ends in doubt."""
+        """Pauses, unless that leaves too little time."""
         delay = random.uniform(0, MAX_BACKOFF)
-        if self.time_left() < delay + MIN_ATTEMPT:
+        if not self.has_time_after(delay):
             return False
         await asyncio.sleep(delay)
         # It may have been withdrawn meanwhile.
@@ -182,20 +193,34 @@ class Delivery:
             attempt = next(attempts)
             turn = self._turn
             timeout = ATTEMPT_TIMEOUT * (attempt // len(self._nodes) + 1)
+            began = time.monotonic()
             try:
                 receipt = await self._attempt(turn, write, timeout)
                 self._budget.deposit(write.waited_for_token)
                 return receipt
             except WriteError as error:
                 write.in_doubt |= error.outcome == "unknown"
+                if error.reason != "no_reply":
+                    write.last_said = error
+                    write.said_after = time.monotonic() - began
                 if error.reason in RETRYABLE:
                     self._pass_over(turn)
-                    is_first_round = attempt + 1 < len(self._nodes)
-                    has_time = write.time_left() > 0 and (is_first_round or await write.back_off())
-                    if has_time and (write.has_token or await self._wait_for_token(write)):
+                    if await self._may_retry(write, is_first_round=attempt + 1 < len(self._nodes)):
                         continue
+                if (said := write.last_said) and said is not error:
+                    # That tells more than a failed connection.
+                    why = f"{said} (a later attempt got no reply)"
+                    failure = WriteError(why, said.reason, said.outcome)
+                    raise _settle(failure, write.in_doubt) from error
                 _settle(error, write.in_doubt)
                 raise
+
+    async def _may_retry(self, write: Write, *, is_first_round: bool) -> bool:
+        return (
+            (is_first_round or await write.back_off())
+            and (write.has_token or await self._wait_for_token(write))
+            and write.has_time_after(0)
+        )
 
     async def _wait_for_token(self, write: Write) -> bool:
         while not self._budget.withdraw():

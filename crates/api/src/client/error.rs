@@ -42,6 +42,17 @@ impl Error {
         self.kind().is_none_or(ProblemKind::is_retryable)
     }
 
+    /// What a node said last, if this attempt got no reply: that tells more than a failed connection.
+    pub(super) fn or_last_said(self, said: Option<Problem>) -> Self {
+        match said {
+            Some(said) if self.kind().is_none() => {
+                let detail = format!("{} (a later attempt got no reply)", said.detail);
+                Self::Problem(Problem { detail, ..said })
+            }
+            _ => self,
+        }
+    }
+
     /// This error as the last of several attempts, one of which may have been applied. Only what
     /// the log itself decided about the id settles that doubt.
     pub fn after_doubt(self) -> Self {
