@@ -183,6 +183,7 @@ impl Api {
         let mut waited = false;
         let mut place = None;
         let mut progress = None;
+        let mut is_last = wait == Some(Duration::ZERO);
         loop {
             // An attempt that succeeds clears its copy, and the request may have more to ask.
             let mut noted = *began;
@@ -208,11 +209,15 @@ impl Api {
                 let asked = wait.saturating_sub(called_at.elapsed());
                 left = if place.is_some() { asked } else { asked.min(left) };
             }
-            if left.is_zero() {
+            // The thread may have been paused in this attempt, so the time must have run out before it.
+            if left.is_zero() && is_last {
                 return answer;
             }
-            sleep(poll.min(left)).await;
-            waited = true;
+            is_last = left.is_zero();
+            if !is_last {
+                sleep(poll.min(left)).await;
+                waited = true;
+            }
         }
     }
 

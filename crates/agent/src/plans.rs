@@ -46,6 +46,7 @@ pub(crate) async fn plan(
     let job = Arc::new(Job { given: request.given()?, request, is_fallback, api });
     let called_at = Instant::now();
     let mut began = Began::default();
+    let mut is_last = wait == Some(Duration::ZERO);
     loop {
         let left = || wait.map(|wait| wait.saturating_sub(called_at.elapsed()));
         // A call with no question waits for the lease, the round trip and the token.
@@ -57,9 +58,11 @@ pub(crate) async fn plan(
         };
         let left = left().unwrap_or_else(|| job.api.cache.grace_left(refusal));
         if refusal != Refusal::Unconfirmed {
-            if left.is_zero() {
+            // As for a check, the time must have run out before the attempt began.
+            if left.is_zero() && is_last {
                 return Err(job.fail(refusal.into()));
             }
+            is_last = left.is_zero();
             sleep(POLL.min(left)).await;
         }
     }

@@ -80,7 +80,8 @@ impl Began {
             if header.awaited().get()? <= self.round {
                 header.round().wake();
             }
-            if boottime() < deadline {
+            // The clock first: a thread that was paused here must not go by the deadline of before.
+            if boottime() < header.deadline()? {
                 return Err(ReadError::Unconfirmed);
             }
         }
@@ -114,5 +115,29 @@ impl From<Began> for [u64; 4] {
 impl From<[u64; 4]> for Began {
     fn from([region, at, at_the_latest, round]: [u64; 4]) -> Self {
         Self { region, at: Moment(at), at_the_latest: Moment(at_the_latest), round }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_protocol::{Incarnation, Origin};
+
+    use super::*;
+    use crate::Writer;
+
+    #[test]
+    fn a_deadline_that_was_read_before_a_pause_is_no_lapse_once_it_has_been_renewed() {
+        let check = || {
+            let writer = Writer::create(None, Origin(1), Incarnation([1; 16])).unwrap();
+            let began = Began { region: 1, at: boottime(), at_the_latest: UNKNOWN, round: 0 };
+            let read_before = Moment(began.at.0 + 1);
+            std::thread::sleep(Duration::from_millis(1));
+            writer.gate().set_deadline(UNKNOWN);
+            let outcome = began.need_round(writer.region.header().unwrap(), read_before);
+            assert_eq!(outcome, Err(ReadError::Unconfirmed));
+        };
+        // Loom's own stacks are too small for a writer.
+        let thread = || loom::thread::Builder::new().stack_size(1 << 15);
+        loom::model(move || thread().spawn(check).unwrap().join().unwrap());
     }
 }

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, process};
 
 use arc_swap::ArcSwapOption;
@@ -211,7 +211,14 @@ impl Agent {
         body: &Value,
         is_whole: impl Fn(&Answers) -> bool,
     ) -> Result<(Reply, Answers), NoReply> {
-        let mut answers = self.post(route, body, is_whole).map_err(|error| {
+        let began = Instant::now();
+        let posted = self.post(route, body, &is_whole).or_else(|error| {
+            // Only a pause of this thread's own outlasts the timeout so, and that is no fault of the agent's.
+            let timeout = self.config.timeouts().global.unwrap_or(DEFAULT_TIMEOUT);
+            let was_paused = error.is::<ureq::Error>() && began.elapsed() > 2 * timeout;
+            if was_paused { self.post(route, body, &is_whole) } else { Err(error) }
+        });
+        let mut answers = posted.map_err(|error| {
             if error.downcast_ref() == Some(&Refusal::ExpiryOverdue) {
                 return NoReply::ExpiryOverdue;
             }

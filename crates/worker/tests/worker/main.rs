@@ -1,5 +1,6 @@
 //! The worker's handle against real regions, with the tests playing the agent.
 
+mod freezes;
 mod grace;
 mod handle;
 mod namespaces;
