@@ -26,6 +26,12 @@ async fn the_disks_backup_and_archive_of_0_1_0_give_the_answers_that_it_gave() {
     answers_as_before("0.1.0").await;
 }
 
+/// Their logs hold staged requests.
+#[tokio::test]
+async fn the_disks_backup_and_archive_of_0_2_0_give_the_answers_that_it_gave() {
+    answers_as_before("0.2.0").await;
+}
+
 /// Its disks come back as that release left them, with no founding record.
 #[tokio::test]
 async fn a_restore_replaces_a_history_of_0_1_0_whose_nodes_then_retire() {
@@ -128,7 +134,7 @@ async fn assert_recorded_answers(cluster: &Cluster) {
     let recorded = |name| fs::read_to_string(cluster.dir().join("answers").join(name)).unwrap();
     let export = async |line| cluster.inforce(line).run().await.succeeded();
     for (file, exported) in [
-        ("grants.csv", export("export --csv").await.replacen("reported_", "", 1)),
+        ("grants.csv", export("export --csv").await),
         ("store-1.jsonl", export("export --store store-1").await),
         ("store-2.jsonl", export("export --store store-2").await),
     ] {
@@ -144,7 +150,8 @@ async fn assert_recorded_answers(cluster: &Cluster) {
 }
 
 fn sorted_lines(text: &str) -> Vec<&str> {
-    let mut lines = Vec::from_iter(text.lines());
+    // From 0.2 on, that marks the header of a report.
+    let mut lines = Vec::from_iter(text.strip_prefix("reported_").unwrap_or(text).lines());
     lines.sort_unstable();
     lines
 }

@@ -1,15 +1,16 @@
 #!/bin/bash
 # Makes a fixture for later releases' tests: the disks, the backup and the archive that a release wrote, and
-# what it answered. The fixture is VERSION.tar.xz, beside this script.
+# what it answered. The fixture is RELEASE.tar.xz, beside this script.
 #
-#     record.sh BINARY
+#     record.sh BINARY RELEASE
 #
 # The clock is set to 2 days in January 2026, and a test must set it back there, so nothing expires.
 # The fixture holds no key. Its only secrets are 2 tokens of a cluster that no longer exists.
 set -euo pipefail
 binary=$(realpath "$1")
 here=$(realpath "$(dirname "$0")")
-fixture=$here/$("$binary" --version | cut -d' ' -f2).tar.xz
+fixture=$here/$2.tar.xz
+[[ ! -e $fixture ]] || { echo "$fixture stands for that release's disks: never record it again" >&2; exit 1; }
 work=$(mktemp -d) && cd "$work"
 stop() { kill $(jobs -p) 2>/dev/null || true; wait; }
 trap 'stop; rm -r "$work"' EXIT
@@ -69,7 +70,29 @@ tuples() {
     remove revoke-all gus-$1
 }
 
-changes() { for kind in grants administration provisioning tuples; do $kind $1; done; }
+# A model is rolled back, and a relation is kept in the application's rows.
+models() {
+    inforce store create rows-$1
+    for _ in 1 2; do inforce model write rows-$1 "$here/model.json"; done
+    remove model rollback rows-$1
+    inforce store supply rows-$1 patient#blocked
+}
+
+# Requests that are too large for one entry. Jo is deactivated by hand after thousands of other changes.
+large_requests() {
+    api POST /scim/v2/Users "{\"userName\": \"Jo-$1\"}"
+    {
+        seq -f "{\"op\": \"grant\", \"subject\": \"temp-$1-%g\", \"action\": \"read\", \"resource\": \"ward/7\"}" 4000
+        seq -f "{\"op\": \"join\", \"subject\": \"firm-$1\", \"group\": \"agency-$1-%g\"}" 2500
+        echo "{\"op\": \"join\", \"subject\": \"Jo-$1\", \"group\": \"scim/deactivated\"}"
+    } >hires.jsonl
+    remove apply hires.jsonl --id hires-$1
+    seq -f "{\"op\": \"revoke_all\", \"subject\": \"temp-$1-%g\"}" 3900 >leavers.jsonl
+    remove apply leavers.jsonl
+    remove revoke-all firm-$1
+}
+
+changes() { for kind in grants administration provisioning tuples models large_requests; do $kind $1; done; }
 
 # Hal has so many tuples that the sweep needs several entries, and the backup must come before the last.
 back_up_before_the_sweep_ends() {
