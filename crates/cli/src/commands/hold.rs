@@ -1,6 +1,7 @@
 //! `inforce hold`: runs a command for as long as a check stays allowed.
 
 mod session;
+mod signals;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -10,10 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use inforce_api::{MAX_CLOSE_WITHIN_MS, Name, StoreName, Ulid};
 use inforce_worker::{Holds, Question, Revocation, Scope, Terms, Token};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use self::session::Session;
+use self::signals::Signals;
 use super::check::NO_ANSWER;
 use crate::failure::{BadInput, TRY_AGAIN};
 use crate::output::warn;
@@ -68,7 +69,7 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let scope = store.as_deref().map(|it| Scope { model: model.as_deref(), ..Scope::new(it) });
     let question = Question { subject, action, resource, scope };
     let terms = Terms { at_least: args.at_least, close_within: Some(args.close_within) };
-    let (revoke, revoked) = oneshot::channel();
+    let (revoke, mut revoked) = oneshot::channel();
     let hold = match Holds::open(&args.cache).hold(question, terms, |it| _ = revoke.send(it)) {
         Ok(Some(hold)) => hold,
         Ok(None) => return Ok(fail("denied", NO_ACCESS)),
@@ -78,16 +79,17 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
         Err(error) => return Ok(fail(&format!("error: {error}"), NO_ANSWER)),
     };
 
-    // A terminal sends these to the command too, which may well carry on.
-    let _ignored = [signal(SignalKind::interrupt())?, signal(SignalKind::quit())?];
-    let mut terminated = signal(SignalKind::terminate())?;
-    let mut hung_up = signal(SignalKind::hangup())?;
+    let mut signals = Signals::catch()?;
     let mut session = Session::start(&args.command).context(BadInput)?;
-    let revocation = tokio::select! {
-        revocation = revoked => revocation.ok(),
-        () = session.command_exits() => None,
-        _ = terminated.recv() => None,
-        _ = hung_up.recv() => None,
+    let revocation = loop {
+        tokio::select! {
+            revocation = &mut revoked => break revocation.ok(),
+            () = session.command_exits() => break None,
+            for_command = signals.next() => match for_command {
+                Some(signal) => session.pass_on(signal),
+                None => break None,
+            },
+        }
     };
     let code = session.end(args.close_within / 2).await?;
     // If the agent cannot hear this, the receipt says so.

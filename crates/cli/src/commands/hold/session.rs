@@ -3,13 +3,17 @@
 //! A process group would not do: it takes the terminal from the command, and a shell's jobs leave it.
 //! Instead this process adopts the orphans, so the session has ended once it has no child left.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, wait};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitOptions, getpid, kill_process, pidfd_open, pidfd_send_signal,
+    set_child_subreaper, wait,
+};
 use tokio::signal::unix::{self, SignalKind};
 use tokio::time::timeout;
 
@@ -32,7 +36,8 @@ impl Session {
         let (program, arguments) = words.split_first().context("give a command")?;
         set_child_subreaper(Some(getpid()))?;
         let exits = unix::signal(SignalKind::child())?;
-        let inherited = children()?;
+        let children = processes()?.into_iter().filter(|it| it.parent == getpid());
+        let inherited = children.map(|it| it.id).collect();
         let child = Command::new(program).args(arguments).spawn();
         let child = child.with_context(|| format!("cannot run {}", program.display()))?;
         Ok(Self { command: Pid::from_child(&child), code: None, inherited, exits })
@@ -45,25 +50,31 @@ impl Session {
         }
     }
 
+    /// The command has not been reaped while the session lasts, so its id is still its own.
+    pub(super) fn pass_on(&self, signal: Signal) {
+        _ = kill_process(self.command, signal);
+    }
+
     /// Returns the command's exit code once no process is left. Those that outlast `patience` are killed.
     pub(super) async fn end(mut self, patience: Duration) -> Result<u8> {
         let began = Instant::now();
-        let mut asked = Vec::new();
+        let mut asked = HashSet::new();
+        let mut is_first = true;
         loop {
             self.reap();
-            let mut left = children()?;
-            left.retain(|it| !self.inherited.contains(it));
+            let left = descendants(&self.inherited)?;
             if let Some(code) = self.code.filter(|_| left.is_empty()) {
                 return Ok(code);
             }
-            for &child in &left {
+            for &process in &left {
                 if began.elapsed() >= patience {
-                    _ = kill_process(child, Signal::KILL);
-                } else if !asked.contains(&child) {
-                    _ = kill_process(child, Signal::TERM);
+                    process.signal(Signal::KILL);
+                } else if (is_first || process.parent == getpid()) && asked.insert(process.id) {
+                    // What a living process starts from here on may be its way of tidying up.
+                    process.signal(Signal::TERM);
                 }
             }
-            asked = left;
+            is_first = false;
             _ = timeout(LOOK_EVERY, self.exits.recv()).await;
         }
     }
@@ -79,14 +90,47 @@ impl Session {
     }
 }
 
-/// Their ids cannot pass to other processes until they are reaped.
-fn children() -> io::Result<Vec<Pid>> {
-    let child = |entry: fs::DirEntry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = fs::read(entry.path().join("stat")).ok()?;
+#[derive(Clone, Copy)]
+struct Process {
+    id: Pid,
+    parent: Pid,
+}
+
+impl Process {
+    fn of(id: Pid) -> Option<Self> {
+        let stat = fs::read(format!("/proc/{id}/stat")).ok()?;
         let stat = String::from_utf8_lossy(&stat);
         let parent = stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?;
-        (Pid::from_raw(parent) == Some(getpid())).then_some(pid)
-    };
-    Ok(fs::read_dir("/proc")?.flatten().filter_map(child).collect())
+        Some(Self { id, parent: Pid::from_raw(parent)? })
+    }
+
+    /// Only a child keeps its id until it is reaped here. Another's may have passed to a stranger.
+    fn signal(self, signal: Signal) {
+        if self.parent == getpid() {
+            _ = kill_process(self.id, signal);
+        } else if let Ok(handle) = pidfd_open(self.id, PidfdFlags::empty())
+            && Self::of(self.id).is_some_and(|it| [self.parent, getpid()].contains(&it.parent))
+        {
+            _ = pidfd_send_signal(handle, signal);
+        }
+    }
+}
+
+fn processes() -> io::Result<Vec<Process>> {
+    let read =
+        |it: fs::DirEntry| Process::of(Pid::from_raw(it.file_name().to_str()?.parse().ok()?)?);
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(read).collect())
+}
+
+/// All that are below this process, but for the `spared` children and what is below those.
+fn descendants(spared: &[Pid]) -> io::Result<Vec<Process>> {
+    let mut others = processes()?;
+    others.retain(|it| !spared.contains(&it.id));
+    let mut found = Vec::from_iter(others.extract_if(.., |it| it.parent == getpid()));
+    let mut visited = 0;
+    while let Some(&Process { id, .. }) = found.get(visited) {
+        found.extend(others.extract_if(.., |it| it.parent == id));
+        visited += 1;
+    }
+    Ok(found)
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use inforce_worker::{Hold, HoldError, Holds, Question, Revocation, Terms};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::oneshot;
 
@@ -73,4 +74,38 @@ async fn a_command_and_all_that_it_started_are_gone_when_the_revocation_returns(
     assert_eq!(write(&cluster, 0, "fired", change("revoke", "ana")).await["holds"], counts(1, 0));
     assert!(!sleeper.exists());
     Ran::wait(stubborn).await.ended(77, "revoked: denied at position");
+}
+
+#[tokio::test]
+async fn no_ordinary_signal_parts_a_command_from_its_hold() {
+    let cluster = server().await;
+    let script = "trap 'echo rotated' USR1; echo $$; while :; do sleep 60 & wait; done";
+    let command = inforce("hold ana read ward/4 --close-within 1s --cache");
+    let command = command.arg(&cluster.server(0).cache).arg("--").arg("sh").arg("-c").arg(script);
+    let mut wrapper = command.spawn();
+    let id = Pid::from_raw(wrapper.id().unwrap().try_into().unwrap()).unwrap();
+    let mut lines = BufReader::new(wrapper.stdout.take().unwrap()).lines();
+    let shell = Path::new("/proc").join(lines.next_line().await.unwrap().unwrap());
+    kill_process(id, Signal::USR1).unwrap();
+    tokio::select! {
+        line = lines.next_line() => assert_eq!(line.unwrap().unwrap(), "rotated"),
+        ended = wrapper.wait() => panic!("the command has lost its hold: {ended:?}"),
+    }
+    kill_process(id, Signal::ALARM).unwrap();
+    wrapper.wait().await.unwrap();
+    assert!(!shell.exists());
+}
+
+/// A shell runs its trap only once its job has ended.
+#[tokio::test]
+async fn a_job_of_a_shell_that_has_a_trap_is_asked_to_end() {
+    let cluster = server().await;
+    let job = "trap 'echo tidied; exit' TERM; echo begun; sleep 60 & wait";
+    let command = inforce("hold ana read ward/4 --close-within 1s --cache");
+    let command = command.arg(&cluster.server(0).cache).arg("--").arg("sh").arg("-c");
+    let mut wrapper = command.arg("trap : TERM; sh -c \"$0\"; :").arg(job).spawn();
+    let mut lines = BufReader::new(wrapper.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next_line().await.unwrap().unwrap(), "begun");
+    write(&cluster, 0, "fired", change("revoke", "ana")).await;
+    assert_eq!(lines.next_line().await.unwrap().as_deref(), Some("tidied"));
 }
