@@ -180,6 +180,16 @@ async fn a_block_is_written_before_what_it_overrules() {
 }
 
 #[tokio::test]
+async fn a_copy_does_not_take_the_name_of_a_store_that_is_in_use() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["store create h"]).await;
+    let migrate = Arc::new(Source::default()).serve().await;
+    cluster.inforce(&migrate).run().await.ended(1, "give --name");
+    cluster.inforce(&format!("{migrate} --name other")).run().await.ended(0, "caught up");
+    cluster.run_all(&["export --store h", "export --store other"]).await;
+}
+
+#[tokio::test]
 async fn an_interrupted_copy_is_deleted() {
     let cluster = Cluster::start(0).await;
     let source = Arc::new(Source { stalled: Some(Notify::new()), ..Source::default() });

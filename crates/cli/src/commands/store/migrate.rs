@@ -54,6 +54,9 @@ pub(crate) struct Args {
     /// Trust only these certificate authorities for --from, instead of the system's.
     #[arg(long, value_name = "FILE")]
     from_ca_file: Option<PathBuf>,
+    /// Call the store this, since another store here has its name.
+    #[arg(long)]
+    name: Option<StoreName>,
     /// Then go on copying its changes, until interrupted.
     #[arg(long)]
     follow: bool,
@@ -110,8 +113,12 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         interrupted.await;
         Err(anyhow!("interrupted"))
     });
-    let create = Change::CreateStore { name, id: Some(args.store), allow_same_name: true };
-    let origin = write(&client, vec![create]).await?.token.origin;
+    // A namesake would stop every check and write that names the store which is in use.
+    let name = args.name.unwrap_or(name);
+    let advice =
+        format!("cannot create the store as {:?}. If that name is taken, give --name", &*name);
+    let create = Change::CreateStore { name, id: Some(args.store), allow_same_name: false };
+    let origin = write(&client, vec![create]).await.context(advice)?.token.origin;
     let mut migration = Migration {
         source,
         place,
