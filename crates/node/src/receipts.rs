@@ -52,7 +52,8 @@ struct Slots {
 /// One receipt. Whoever wants it first works it out, so no reply queues behind a costly receipt.
 struct Slot {
     job: Mutex<Option<Box<Job>>>,
-    receipt: OnceLock<Receipt>,
+    /// A staged request may turn out to have none.
+    receipt: OnceLock<Option<Receipt>>,
 }
 
 struct Job {
@@ -82,7 +83,7 @@ impl Receipts {
             for slot in waiting {
                 let bytes = slot.job.lock().as_ref().map(|job| job.request.len());
                 priority.take_if(|_| bytes.is_some_and(|it| it <= SHORT_BYTES));
-                let bytes = footprint(slot.finish());
+                let bytes = footprint(slot.finish().as_ref());
                 priority.get_or_insert_with(UsualPriority::take);
                 Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
             }
@@ -101,8 +102,8 @@ impl Receipts {
             slots[guess.filter(|&it| slots[it].0 == position).or_else(search)?].1.clone()
         };
         match slot.receipt.get() {
-            Some(receipt) => Some(receipt.clone()),
-            None => spawn_blocking(move || slot.finish().clone()).await.ok(),
+            Some(receipt) => receipt.clone(),
+            None => spawn_blocking(move || slot.finish().clone()).await.ok()?,
         }
     }
 
@@ -150,7 +151,7 @@ impl Receipts {
         slots.finished_bytes += bytes;
         while slots.finished_bytes > KEPT_BYTES
             && let Some((_, oldest)) = slots.by_position.front()
-            && let Some(bytes) = oldest.receipt.get().map(footprint)
+            && let Some(bytes) = oldest.receipt.get().map(|it| footprint(it.as_ref()))
         {
             slots.by_position.pop_front();
             slots.finished_bytes = slots.finished_bytes.saturating_sub(bytes);
@@ -177,8 +178,8 @@ impl ReceiptSink for Receipts {
         let Some(receipt) = baseline.quick_receipt(changes, unix_ms) else {
             return self.defer(position, unix_ms, request, Before::Baseline(baseline.into()));
         };
-        let bytes = footprint(&receipt);
-        let is_plain = self.plain.receipt.get() == Some(&receipt);
+        let bytes = footprint(Some(&receipt));
+        let is_plain = self.plain.finish().as_ref() == Some(&receipt);
         self.keep(position, if is_plain { self.plain.clone() } else { Slot::finished(receipt) });
         self.make_room(bytes);
     }
@@ -190,24 +191,26 @@ impl ReceiptSink for Receipts {
 
 impl Slot {
     fn finished(receipt: Receipt) -> Arc<Self> {
-        Arc::new(Self { job: Mutex::new(None), receipt: receipt.into() })
+        Arc::new(Self { job: Mutex::new(None), receipt: Some(receipt).into() })
     }
 
-    fn finish(&self) -> &Receipt {
+    fn finish(&self) -> &Option<Receipt> {
         self.receipt.get_or_init(|| {
             let job = self.job.lock().take().expect("only the first caller gets here");
             let request = Request::decode(&job.request).expect("the state machine has read it");
             let baseline = match job.before {
                 Before::Baseline(baseline) => *baseline,
-                Before::Fork(fork) => fork.baseline(&request),
+                Before::Fork(fork) if fork.shows_receipt(&request) => fork.baseline(&request),
+                Before::Fork(_) => return None,
             };
-            baseline.receipt(&request.changes, job.unix_ms)
+            Some(baseline.receipt(&request.changes, job.unix_ms))
         })
     }
 }
 
 /// Roughly the memory that keeping `receipt` takes.
-fn footprint(receipt: &Receipt) -> usize {
+fn footprint(receipt: Option<&Receipt>) -> usize {
+    let Some(receipt) = receipt else { return LEAST_FOOTPRINT };
     let Receipt { unchanged, still_allowed, still_denied, reached_nobody, unchecked, .. } = receipt;
     let indices =
         unchanged.len() + reached_nobody.len() + unchecked.len() + receipt.unverified.len();

@@ -8,7 +8,7 @@ use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_ledger::{Baseline, Findings, Heading, Ledger, Op, Outcome, Request};
 use inforce_protocol::Position;
-use inforce_rights::{Act, Context, Credential, Done, Refusal};
+use inforce_rights::{Act, Administrators, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use super::command::{Command, Edition, FirstSent, Write};
@@ -56,6 +56,9 @@ impl State {
         command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
+        if self.lifts_fuel(at, command) {
+            return self.execute(at, command, None, consequences);
+        }
         self.ledger.give_fuel(fuel);
         // An act cannot be taken back halfway. Only its sender's groups can make it costly.
         if let Ok((Command::Act(act, ..), _)) = Command::decode(command) {
@@ -75,6 +78,28 @@ impl State {
         let reply = self.execute(at, command, None, consequences);
         consequences.work += self.ledger.take_fuel();
         reply
+    }
+
+    /// Carries out `write` unless its `search` may be out of date. Then the reply is empty.
+    fn execute_searched(
+        &mut self,
+        search: &Command,
+        at: At,
+        write: &Bytes,
+        consequences: &mut Consequences,
+    ) -> io::Result<Bytes> {
+        let is_after_skip = self.after_skip.is_some();
+        let found = match search {
+            Command::Searched(_) if self.decides_anew(at) => None,
+            Command::Searched(it) if !is_after_skip && self.confirm(&it.premise) => {
+                Some((&it.verdict, &it.findings))
+            }
+            Command::SearchedInSecond(it) if self.is_unchanged_since(it.as_of) => {
+                (!is_after_skip).then_some((&it.verdict, &it.findings))
+            }
+            _ => return Ok(Bytes::new()),
+        };
+        self.execute(at, write, found, consequences)
     }
 
     fn carry_out(
@@ -126,28 +151,10 @@ impl State {
                 return self.provision(at, &provision, &operation, consequences);
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
-            Command::Fueled(_) if self.lifts_fuel(at, &rest) => {
-                return self.execute(at, &rest, None, consequences);
-            }
-            Command::Searched(_) if self.decides_anew(at) => {
-                return self.execute(at, &rest, None, consequences);
-            }
-            Command::Searched(_) if self.after_skip.is_some() => return Ok(Bytes::new()),
             Command::Fueled(fuel) => return self.execute_fueled(fuel, at, &rest, consequences),
-            Command::Searched(search) if self.confirm(&search.premise) => {
-                return self.execute(
-                    at,
-                    &rest,
-                    Some((&search.verdict, &search.findings)),
-                    consequences,
-                );
+            Command::Searched(_) | Command::SearchedInSecond(_) => {
+                return self.execute_searched(&decoded, at, &rest, consequences);
             }
-            Command::SearchedInSecond(search) if self.is_unchanged_since(search.as_of) => {
-                let found =
-                    self.after_skip.is_none().then_some((&search.verdict, &search.findings));
-                return self.execute(at, &rest, found, consequences);
-            }
-            Command::Searched(_) | Command::SearchedInSecond(_) => return Ok(Bytes::new()),
             Command::Stage(command) => return self.execute_stage(at, command, rest, consequences),
             Command::Settle(_)
             | Command::Replace(_)
@@ -287,6 +294,9 @@ impl State {
             let is_person =
                 |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
             let changes = &request.changes;
+            if !shows_receipt(&self.administrators, ledger, request) {
+                return;
+            }
             if let Some(receipts) = receipts.as_ref().filter(|_| ledger.has_plain_receipt(changes))
             {
                 return receipts.note_plain(position);
@@ -372,6 +382,13 @@ impl State {
             .filter(|it| matches!(it, Outcome::Repeated { .. }))
             .ok_or(refusal)
     }
+}
+
+/// Whether `request` gets a receipt. That of an owner without `read` is worked out on their stores
+/// alone, so it would be false of any other change, or tell of what they may not know.
+pub(crate) fn shows_receipt(all: &Administrators, ledger: &Ledger, request: &Request<'_>) -> bool {
+    let owned = all.rights(request.actor).and_then(|it| it.confinement());
+    owned.is_none_or(|owned| ledger.stay_within(&request.changes, owned))
 }
 
 /// The bytes of a write as the audit trail is given it. A provider's short request can be a long write.

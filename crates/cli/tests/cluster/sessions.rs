@@ -349,3 +349,29 @@ async fn a_hold_needs_an_allowed_check_sound_terms_and_a_certificate_that_permit
         assert_eq!(ask("subject", json!("bo")).await.0, status);
     }
 }
+
+#[tokio::test]
+async fn a_retry_through_openfgas_api_waits_for_the_session_that_its_first_attempt_took_away() {
+    let cluster = cluster(1, 0).await;
+    fs::write(cluster.dir().join("model.json"), MODEL).unwrap();
+    run(&cluster, &["store create ehr", "model write ehr model.json"]).await;
+    run(&cluster, &["grant user:ana nurse ward:4 --store ehr"]).await;
+    let mut stuck = hold(&cluster, 0, "user:ana nurse ward:4 ehr").await;
+    let key = json!({"user": "user:ana", "relation": "nurse", "object": "ward:4"});
+    let delete = |node| {
+        let request = cluster.http(node, Method::POST, "/stores/ehr/write");
+        reply(
+            request
+                .header("Idempotency-Key", "fired")
+                .json(&json!({"deletes": {"tuple_keys": [key]}})),
+        )
+    };
+    let began = Instant::now();
+    let retry = async {
+        stuck.revoked().await;
+        assert_eq!(delete(1).await.0, 200);
+        began.elapsed()
+    };
+    let (_, waited) = tokio::join!(delete(0), retry);
+    assert!(waited >= Duration::from_secs(1), "the session had 1 s, and the retry took {waited:?}");
+}

@@ -7,7 +7,7 @@
 use inforce_api::{Because, HeldTuple, Name, StoreInfo, StoreName};
 
 use super::{Store, Stores};
-use crate::{Pin, TupleKey};
+use crate::{Ledger, Op, Pin, TupleKey};
 
 impl Stores {
     /// The same with only the `owned` stores. It serves for reading and for previews.
@@ -60,6 +60,17 @@ impl Stores {
             }
         }
         because
+    }
+}
+
+impl Ledger {
+    /// Whether all of `changes` are to the `owned` stores, and name no group that those hide.
+    pub fn stay_within(&self, changes: &[Op<'_>], owned: &[StoreName]) -> bool {
+        let stores = self.stores.confined_to(owned);
+        changes.iter().all(|change| {
+            let store = change.store().and_then(|it| stores.find(it));
+            store.is_some_and(|store| !change.ends().iter().flatten().any(|it| store.hides(it)))
+        })
     }
 }
 

@@ -162,9 +162,13 @@ impl Api {
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
         let mut committed = Some(committed);
+        let mut committed_at = arrived;
         let mut pauses = COPY_PAUSES_MS.into_iter();
         let (outcome, token, census) = loop {
-            let tell = |position| committed.take().into_iter().for_each(|tell| tell(position));
+            let tell = |position| {
+                committed_at = Instant::now();
+                committed.take().into_iter().for_each(|tell| tell(position));
+            };
             let written = self.node.writer.write(proposal.clone(), tell).await?;
             match (&written.0, pauses.next()) {
                 (Ok(outcome), Some(pause)) if outcome.must_wait() => {
@@ -173,6 +177,10 @@ impl Api {
                 _ => break written,
             }
         };
+        // L6: a retry has yet to wait for the holds of the first attempt's position.
+        if let Ok(Outcome::Repeated { first }) = outcome {
+            self.leases.await_holds(first, (committed_at + HOLDS_TIMEOUT).into()).await;
+        }
         accept(outcome?, proposal).await?;
         self.metrics.written(arrived.elapsed(), census);
         Ok(in_force(token, census, arrived))
@@ -194,7 +202,6 @@ impl Api {
             committed(position);
         };
         let write = self.commit(proposal.clone(), arrived, note).await?;
-        // A retry has yet to wait for the holds of the first attempt's position.
         let holds_until = (committed_at + HOLDS_TIMEOUT).into();
         let closed = self.leases.await_holds(write.position, holds_until).await;
         let holds = closed.map(holds_receipt);
@@ -204,12 +211,14 @@ impl Api {
             let applied = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest));
             matches!(Box::pin(applied).await, Ok(Ok(())))
         };
-        let redacted = self.judge(caller, Need::Read).is_err();
-        let receipt = if has_caught_up && !redacted {
+        let rights = self.judge(caller, Need::Read);
+        let receipt = if has_caught_up && rights.is_ok() {
             self.node.receipts.get(write.position).await
         } else {
             None
         };
+        // An owner gets none for a request that goes beyond their stores.
+        let redacted = rights.map_or(true, |it| it.confinement().is_some() && receipt.is_none());
         let waited_ms = arrived.elapsed().as_millis() as u64;
         let reply = reply(WriteReply { waited_ms, ..write }, receipt, &proposal);
         // A node that has forgotten a receipt may have forgotten its holds.
@@ -236,6 +245,7 @@ impl Api {
         let Trial { outcome, baseline, unix_ms, token, census } = tried.map_err(unavailable)?;
         // The trial has brought this node's rights up to date.
         self.judge(caller, Need::Read)?;
+        let baseline = baseline.ok_or(Refusal::Lacks("read".into()))?;
         let outcome = outcome?;
         accept(outcome, proposal.clone()).await?;
         let receipt = if let Outcome::Repeated { first } = outcome {

@@ -18,7 +18,8 @@ use crate::read::StateReader;
 /// What a write would do at a position that is in force, and includes every acknowledged write.
 pub(crate) struct Trial {
     pub(crate) outcome: Result<Outcome, Refusal>,
-    pub(crate) baseline: Baseline,
+    /// There is none if the write goes beyond what its sender may read.
+    pub(crate) baseline: Option<Baseline>,
     pub(crate) unix_ms: u64,
     pub(crate) token: Token,
     pub(crate) census: Census,
@@ -60,7 +61,9 @@ impl Writer {
             let (credential, write) = proposal.decode();
             let fork = state.lock().fork(write.request.actor, write.request.id);
             let outcome = fork.dry_run(unix_ms, credential, &write);
-            (outcome, fork.baseline(&write.request), fork.ledger().position())
+            let request = &write.request;
+            let baseline = fork.shows_receipt(request).then(|| fork.baseline(request));
+            (outcome, baseline, fork.ledger().position())
         };
         let (outcome, baseline, position) =
             spawn_blocking(judge).await.expect("a panic stops the node");

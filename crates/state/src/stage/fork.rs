@@ -5,6 +5,7 @@ use inforce_rights::{Credential, Refusal};
 
 use crate::State;
 use crate::command::Write;
+use crate::execute::shows_receipt;
 
 /// All that judging a write needs. The indexes reuse no memory while it lives.
 pub struct Fork(pub(super) Box<State>);
@@ -38,6 +39,11 @@ impl Fork {
         write: &Write<'_>,
     ) -> Result<Outcome, Refusal> {
         self.0.dry_run(unix_ms, credential, write)
+    }
+
+    /// Whether the sender of `request` may have its receipt. If not, none can be worked out.
+    pub fn shows_receipt(&self, request: &Request<'_>) -> bool {
+        shows_receipt(&self.0.administrators, &self.0.ledger, request)
     }
 
     /// What the receipt of `request` needs of this state.

@@ -371,3 +371,33 @@ async fn an_owner_has_only_a_share_of_the_ceiling() {
     assert_eq!(cluster.status_for(&other, Method::GET, "/v1/whoami").await, 200);
     assert_eq!(write(&other, rounds).await.0, 200);
 }
+
+/// Her receipts were once worked out as if only her store existed. That stopped every node.
+#[tokio::test]
+async fn an_owner_with_other_rights_gets_no_receipt_beyond_her_stores() {
+    let cluster = Cluster::start(0).await;
+    let owner = Owner::of_cafe(&cluster).await;
+    add_secrets(&cluster).await;
+    cluster.run_all(&["admin appoint cafe-team --own-store cafe --change"]).await;
+    cluster.run_all(&["grant cy read canteen"]).await;
+    let revocation =
+        json!({"op": "revoke", "subject": "ana", "action": "read", "resource": "canteen"});
+    let staged =
+        (0..6_000).map(|n| change("write_tuple", "secret", &format!("user:{n} barred menu:1")));
+    let requests = [
+        vec![revocation],
+        vec![change("write_tuple", "secret", "user:anna barred menu:1")],
+        vec![change("delete_tuple", "cafe", "group:secret#member cook menu:1")],
+        staged.collect(),
+    ];
+    for (id, changes) in requests.iter().enumerate() {
+        let request =
+            |dry_run| json!({"id": id.to_string(), "dry_run": dry_run, "changes": changes});
+        let (status, _) = owner.told(&Method::POST, "/v1/changes", Some(&request(true))).await;
+        assert_eq!(status, 403, "request {id}");
+        let (status, told) = owner.told(&Method::POST, "/v1/changes", Some(&request(false))).await;
+        assert_eq!((status, &told[0]["redacted"]), (200, &json!(true)), "{told:?}");
+        assert!(told[0]["receipt"].is_null() && told[0]["verdict"] != "verified", "{told:?}");
+    }
+    owner.runs("revoke user:ana cook menu:2 --store cafe").await.succeeded();
+}
