@@ -1,5 +1,6 @@
 """A filter selects the rows that checks allow, in real databases and through every adapter."""
 
+import enum
 import itertools
 import random
 import uuid
@@ -11,10 +12,14 @@ import pytest
 import sqlalchemy as sa
 from cerbos.sdk.model import PlanResourcesFilter, PlanResourcesResponse
 from cerbos_sqlalchemy import get_query
+from django.apps.registry import Apps
 from django.conf import settings
 from django.db import connections, models
+from django.db.models.fields.json import KT
+from django.db.models.functions import Cast, Coalesce
 from inforce import Field, Link, change
 from postgres import running_postgres, url
+from sqlalchemy import orm
 from sqlalchemy.orm import DeclarativeBase
 
 # Each column has values, and ids that a careless comparison would take for one of them.
@@ -268,3 +273,250 @@ def test_sqlite_uses_an_index_and_notices_a_misspelt_column(engines):
         text, params = plan.sql("sqlite")
         with pytest.raises(sa.exc.OperationalError, match="no such column"):
             database.exec_driver_sql(f"SELECT id FROM charts WHERE {text}", tuple(params))
+
+
+def hold_to_checks(printed, select):
+    """Row n has the ward `printed[n]`, or none. `select` runs a plan, whose column may be many."""
+    wards = [f"ward:{it}" for it in printed if it is not None]
+    tuples = [(f"user:in{nth}", "reads", it) for nth, it in enumerate(wards)]
+    for nth, ward in enumerate(wards):
+        tuples += [(f"user:out{nth}", "reads", f"chart:{it}") for it in range(len(printed))]
+        tuples += [(f"user:out{nth}", "barred", ward)]
+    store = store_of(["ward"], tuples)
+    for user, many in itertools.product(sorted({it[0] for it in tuples}), [False, True]):
+        links = [{"ward": None if it is None else f"ward:{it}"} for it in printed]
+        rows = [(nth, f"chart:{nth}", it) for nth, it in enumerate(links)]
+        expected = [n for n, chart, it in rows if store.check(user, "can_read", chart, links=it)]
+        assert 0 < len(expected) < len(printed)
+        plan = store.plan(user, "can_read", "chart", columns={"ward": Link("ward", many=many)})
+        assert sorted(select(plan, many)) == expected, (user, many)
+
+
+NUMBERS = [4, -7, 2**63 - 1]
+KEYS = [uuid.UUID(it) for it in UUIDS]
+
+
+@pytest.mark.parametrize(
+    "declared, value, kind, stored, printed",
+    [
+        *(
+            (declared, value, kind, NUMBERS, NUMBERS)
+            for declared in ["integer", "text", "numeric", ""]
+            for value in ["@", "coalesce(@, @)", "json_extract(json_array(@), '$[0]')"]
+            for kind in ["integer", "text"]
+        ),
+        ("real", "@", "integer", [4, 5], [4, 5]),
+        ("text COLLATE RTRIM", "@", "text", ["4", "04", "4.0"], ["4", "04", "4.0"]),
+        ("blob", "@", "text", [b"a", b"A"], ["a", "A"]),
+        ("blob", "@", "uuid", [it.bytes for it in KEYS], KEYS),
+        ("text", "@", "uuid", [str(it).upper() for it in KEYS], KEYS),
+        ("text", "coalesce(@, @)", "uuid", [it.hex.upper() for it in KEYS], KEYS),
+    ],
+)
+def test_sqlite_matches_an_id_however_it_keeps_it(declared, value, kind, stored, printed):
+    def select(plan, many):
+        rows = {"from_": "t m", "where": "m.id = t.id"} if many else {}
+        ward = Field(value.replace("@", "m.v" if many else "t.v"), kind, **rows)
+        text, params = plan.sql("sqlite", id=Field("t.id", "integer"), ward=ward)
+        found = database.exec_driver_sql(f"SELECT id FROM t WHERE {text}", tuple(params))
+        return found.scalars()
+
+    with sa.create_engine("sqlite://").connect() as database:
+        database.exec_driver_sql(f"CREATE TABLE t (id integer, v {declared})")
+        database.exec_driver_sql("INSERT INTO t VALUES (?, ?)", list(enumerate([*stored, None])))
+        hold_to_checks([*printed, None], select)
+
+
+class Ward(str, enum.Enum):
+    GENERAL = "general"
+    PSYCHIATRY = "psychiatry"
+
+
+class Plain(sa.TypeDecorator):
+    impl, cache_ok = sa.String, True
+
+
+class Hex(sa.TypeDecorator):
+    impl, cache_ok = sa.CHAR(32), True
+
+    def process_bind_param(self, value, dialect):
+        return value and value.hex
+
+
+class Native(sa.TypeDecorator):
+    impl, cache_ok = sa.String, True
+
+    def load_dialect_impl(self, dialect):
+        return sa.Uuid(as_uuid=False)
+
+
+class Shouted(sa.String):
+    def bind_processor(self, dialect):
+        return lambda it: it and it.upper()
+
+
+LABELS = [it.value for it in Ward]
+ALCHEMY = {
+    "big integer": (sa.BigInteger, NUMBERS, lambda it: it),
+    "coalesce": (sa.BigInteger, NUMBERS, lambda it: sa.func.coalesce(it, it)),
+    "case": (sa.Integer, [4, 5], lambda it: sa.case((it > sa.literal(0), it))),
+    "cast": (sa.Integer, [4, 5], lambda it: sa.cast(it, sa.String)),
+    "uuid": (sa.Uuid, KEYS, lambda it: it),
+    "uuid in hex": (sa.Uuid(native_uuid=False), KEYS, lambda it: it),
+    "coerced": (Hex, KEYS, lambda it: sa.type_coerce(it, sa.Uuid(native_uuid=False))),
+    "variant": (sa.String().with_variant(sa.Uuid(as_uuid=False), "sqlite"), UUIDS, lambda it: it),
+    "plain decorator": (Plain, ["a", "A", "%s"], lambda it: it),
+    "decorator by dialect": (Native, UUIDS, lambda it: it),
+    "enum of strings": (sa.Enum(*LABELS, name="labels"), LABELS, lambda it: it),
+    "enum by value": (sa.Enum(Ward, values_callable=lambda _: LABELS), LABELS, lambda it: it),
+}
+
+
+@pytest.mark.parametrize("case", ALCHEMY)
+def test_sqlalchemy_is_exact_for_the_types_that_it_takes(engine, case):
+    kind, values, expression = ALCHEMY[case]
+    table = sa.Table("typed", sa.MetaData(), sa.Column("id", sa.Integer), sa.Column("v", kind))
+
+    def select(plan, many):
+        other = table.alias()
+        rows = sa.select(expression(other.c.v)).where(other.c.id == table.c.id)
+        condition = plan.sqlalchemy(id=table.c.id, ward=rows if many else expression(table.c.v))
+        return database.scalars(sa.select(table.c.id).where(condition))
+
+    with engine.connect() as database:
+        table.create(database)
+        database.execute(table.insert(), [{"id": n, "v": v} for n, v in enumerate([*values, None])])
+        try:
+            hold_to_checks([*values, None], select)
+        finally:
+            database.rollback()
+            table.drop(database, checkfirst=True)
+            database.commit()
+
+
+def test_sqlalchemy_refuses_what_it_cannot_hold_to_the_ids():
+    store = store_of(["ward"], [("user:a", "reads", "chart:1")])
+    teams = sa.select(TEAMS.c.team)
+    kinds = [Hex(), Shouted(), sa.Enum(Ward), sa.String().with_variant(Hex(), "postgresql")]
+    latest = teams.ext(sa.dialects.postgresql.distinct_on(TEAMS.c.chart))
+    for ward in [*(sa.column("v", it) for it in kinds), teams.limit(1), teams.offset(1), latest]:
+        link = Link("ward", many=isinstance(ward, sa.Select))
+        plan = store.plan("user:b", "can_read", "chart", columns={"ward": link})
+        with pytest.raises(inforce.BadArgument):
+            plan.sqlalchemy(id=Chart.id, ward=ward)
+
+
+class Paged(Base):
+    __table__ = Chart.__table__
+    peers = orm.relationship(
+        Chart,
+        primaryjoin=orm.remote(orm.foreign(Chart.__table__.c.id)) >= Chart.__table__.c.id - 200,
+        viewonly=True,
+        uselist=True,
+        order_by=Chart.id,
+    )
+
+
+def test_sqlalchemy_pages_and_loads_with_each_users_own_ids(engine):
+    def peers(session, option):
+        query = sa.select(Paged).where(Paged.id == 1).options(option)
+        return session.scalars(query).unique().one().peers
+
+    def page(session, condition):
+        query = sa.select(Paged).where(condition).options(orm.joinedload(Paged.peers)).limit(5)
+        return session.scalars(query).unique()
+
+    loaders = [orm.selectinload, orm.subqueryload, orm.lazyload]
+    queries = [
+        page,
+        lambda session, it: session.scalars(sa.lambda_stmt(lambda: sa.select(Chart).where(it))),
+        lambda session, it: session.scalars(
+            sa.select(Chart).options(orm.with_loader_criteria(Chart, it))
+        ),
+        *(
+            lambda session, it, load=load: peers(session, load(Paged.peers.and_(it)))
+            for load in loaders
+        ),
+    ]
+    store = store_of(["ward"], [(f"user:{it}", "reads", f"chart:{it}") for it in range(4)])
+    for (nth, query), user in itertools.product(enumerate(queries), range(5)):
+        condition = store.plan(f"user:{user}", "reads", "chart").sqlalchemy(id=Chart.id)
+        with orm.Session(engine) as session:
+            assert [it.id for it in query(session, condition)] == [user][: user < 4], nth
+
+
+def test_sqlalchemy_sends_postgresql_a_new_text_for_each_plan(engines):
+    store, sent = store_of(["ward"], [("user:a", "reads", "chart:1")]), set()
+    with engines["postgresql"].connect() as database:
+        sa.event.listen(database, "before_cursor_execute", lambda *it: sent.add(it[2]))
+        for _ in range(3):
+            condition = store.plan("user:a", "reads", "chart").sqlalchemy(id=Chart.id)
+            database.execute(sa.select(Chart.id).where(condition))
+    assert len(sent) == 3
+
+
+class Prefixed(models.CharField):
+    def get_prep_value(self, value):
+        return value and f"w-{value}"
+
+
+def test_django_is_exact_for_the_fields_that_it_takes_and_refuses_others(engine):
+    # A relation can be followed backwards only within an installed app, which any package can be.
+    meta = type("Meta", (), {"apps": Apps(["inforce"]), "app_label": "inforce"})
+
+    def define(name, **fields):
+        fields |= {"id": models.IntegerField(primary_key=True), "Meta": meta}
+        return type(name, (models.Model,), {"__module__": __name__, **fields})
+
+    site = define("Site", key=models.UUIDField(unique=True))
+    row = define(
+        "Row",
+        number=models.BigIntegerField(null=True),
+        site=models.ForeignKey(site, models.CASCADE, to_field="key", null=True),
+        data=models.JSONField(),
+        code=Prefixed(max_length=9, null=True),
+    )
+    with connections[engine.name].schema_editor() as editor:
+        editor.create_model(site)
+        editor.create_model(row)
+    sites, rows = (it.objects.using(engine.name) for it in (site, row))
+    for nth, number in enumerate([4, 5, 6]):
+        linked = sites.create(id=number, key=KEYS[nth])
+        rows.create(id=nth, number=number, site=linked, data={"ward": number}, code=str(number))
+    rows.create(id=3, data={})
+
+    def hold(printed, field):
+        def select(plan, many):
+            ward = (rows.filter(pk=models.OuterRef("pk")), field) if many else field
+            return rows.filter(plan.django(id="pk", ward=ward)).values_list("pk", flat=True)
+
+        hold_to_checks([*printed, None], select)
+
+    as_text = Cast("number", models.TextField())
+    for field in ["number", "site__id", Coalesce("number", "number"), KT("data__ward"), as_text]:
+        hold([4, 5, 6], field)
+    hold(KEYS, "site")
+    hold(["w-4", "w-5", "w-6"], models.ExpressionWrapper(models.F("code"), models.TextField()))
+    with pytest.raises(inforce.BadArgument):
+        hold([4, 5, 6], "code")
+
+    def through_a_join(plan, many):
+        joined = sites.filter(row__pk=models.OuterRef("pk")), "row__number"
+        condition = plan.django(id="pk", ward=joined if many else "number")
+        return rows.filter(condition).values_list("pk", flat=True)
+
+    rows.filter(pk=1).update(site=KEYS[0])
+    hold_to_checks([4, 5, 6, None], through_a_join)
+
+
+def test_the_form_of_cerbos_keeps_a_block_whose_column_has_no_stated_type(engine):
+    tuples = [("user:a", "reads", f"site:{it}") for it in UUIDS]
+    tuples += [("user:a", "barred", f"chart:{it}") for it in range(50)]
+    store = store_of(["site"], tuples)
+    plan = store.plan("user:a", "can_read", "chart", columns={"site": Link("site")})
+    tree = PlanResourcesFilter.from_dict(plan.cerbos())
+    reply = PlanResourcesResponse("", "can_read", "chart", "", filter=tree)
+    for id in [Chart.id, sa.cast(Chart.id, sa.String)]:
+        attributes = {"request.resource.id": id, "request.resource.attr.site": Chart.site}
+        query = get_query(reply, Chart, attributes, null_attribute_representation="explicit")
+        assert ids(engine, query.with_only_columns(Chart.id)) == allowed(store, "user:a", ["site"])

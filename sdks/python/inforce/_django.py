@@ -8,8 +8,19 @@ from typing import Any
 
 from django.db import models  # type: ignore[import-untyped]
 
+from inforce._conversions import converts
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
+
+HOOKS = (
+    "from_db_value",
+    "get_db_converters",
+    "get_db_prep_save",
+    "get_db_prep_value",
+    "get_placeholder",
+    "get_prep_value",
+    "select_format",
+)
 
 
 class _Test(models.Func):  # type: ignore[misc]
@@ -38,12 +49,14 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
     plan._demand(fields, lambda it: isinstance(it, tuple))
 
     def test(name: str, ids: list[str], selects: bool) -> Any:
-        if not isinstance(fields[name], tuple):
-            return models.Q(_Test(fields[name], partial(plan._test, ids=ids, selects=selects)))
+        many = isinstance(fields[name], tuple)
+        sql = partial(plan._test, ids=ids, selects=selects, many=many)
+        if not many:
+            return models.Q(_Test(fields[name], sql))
         rows, field = fields[name]
-        exists = models.Exists(
-            rows.filter(_Test(field, partial(plan._test, ids=ids, selects=True)))
-        )
+        # An alias shares the queryset's joins, where a second `filter` would join other rows.
+        rows = rows.alias(inforce_value=models.F(field) if isinstance(field, str) else field)
+        exists = models.Exists(rows.filter(_Test("inforce_value", sql)))
         return models.Q(exists if selects else ~exists)
 
     def join(is_and: bool, parts: list[Any]) -> Any:
@@ -55,6 +68,12 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
 def _id_type(field: Any) -> IdType:
     while field.is_relation:
         field = field.target_field
+    if converts(field, "django", HOOKS):
+        raise BadArgument(
+            f"{field} converts its values. If the database has the ids themselves, say so with "
+            "ExpressionWrapper(F(name), UUIDField()), or with TextField or BigIntegerField",
+            "bad_setting",
+        )
     if isinstance(field, models.UUIDField):
         return "uuid"
     if isinstance(field, models.IntegerField):

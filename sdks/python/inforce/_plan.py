@@ -133,11 +133,15 @@ class Plan:
 
         return fold(self.filter)
 
-    def _test(self, dialect: str, type: IdType, ids: list[str], selects: bool) -> Sql:
-        """One list's SQL, in which "@" stands for the column, and "?" for each parameter."""
+    def _test(self, dialect: str, type: IdType, ids: list[str], selects: bool, many: bool) -> Sql:
+        """One list's SQL, in which "@" stands for the column, and "?" for each parameter.
+
+        If the column is `many`, it tests whether one value is listed.
+        """
         leaf = {"column": "id", "in" if selects else "not_in": ids}
         alone = {"position": self.position, "token": self.token, "filter": leaf, "columns": {}}
-        return Sql(**_render(json.dumps(alone), dialect, {"id": Field("@", type)}, "?"))
+        sql = Sql(**_render(json.dumps(alone), dialect, {"id": Field("@", type)}, "?"))
+        return sql._replace(text=f"(NOT {sql.text})") if many and not selects else sql
 
 
 def _render(

@@ -1,55 +1,94 @@
 """A plan as a condition of SQLAlchemy's."""
 
 import re
-from collections.abc import Callable, Mapping
-from functools import partial
-from typing import Any
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 import sqlalchemy as sa
+from sqlalchemy.engine import Dialect
 from sqlalchemy.ext.compiler import compiles
 from sqlalchemy.sql.compiler import SQLCompiler
 from sqlalchemy.sql.functions import FunctionElement
 
+from inforce._conversions import converts
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
 
+DIALECTS: dict[str, Dialect] = {
+    it: sa.make_url(f"{it}://").get_dialect()() for it in ("sqlite", "postgresql")
+}
+
+HOOKS = (
+    "bind_expression",
+    "bind_processor",
+    "column_expression",
+    "process_bind_param",
+    "process_result_value",
+    "result_processor",
+)
+
+
+class _Stored(NamedTuple):
+    """A column as one database has it."""
+
+    value: Any
+    type: IdType
+
 
 class _Test(FunctionElement[Any]):
-    """A test of one column. With a type, SQLite would get `= 1` after it, and use no index."""
+    """A test of one column. With a type, SQLite would get `= 1` after it, and use no index.
+
+    It has a `_Form` for each dialect. SQLAlchemy reuses what it has compiled with another
+    statement's parameters, so all that differs between two tests must be among the arguments.
+    """
 
     name = "inforce_test"
-    inherit_cache = False
+    inherit_cache = True
 
-    def __init__(self, column: Any, sql: Callable[[str], Sql]) -> None:
-        super().__init__(column)
-        self.sql = sql
+
+class _Form(FunctionElement[Any]):
+    """Its arguments are the SQL, the column, the ids, and the number in the SQL's comment."""
+
+    name = "inforce_form"
+    inherit_cache = True
+
+
+def _form(sql: Sql, column: Any) -> _Form:
+    [ids, *_] = sql.params
+    type_: Any = sa.Text() if isinstance(ids, str) else sa.ARRAY(sa.Text())
+    comment = re.search(r"/\* (\d+) \*/", sql.text)
+    # As a part of the text, each new number would push another statement out of the cache.
+    text = sql.text.replace(comment[0], "/* # */") if comment else sql.text
+    number: Any = sa.bindparam(None, int(comment[1]) if comment else 0, literal_execute=True)
+    return _Form(sa.literal_column(text), column, sa.bindparam(None, ids, type_=type_), number)
 
 
 @compiles(_Test)
 def _compile(test: _Test, compiler: SQLCompiler, **options: Any) -> str:
-    text, params = test.sql(compiler.dialect.name)
-
-    def fill(mark: re.Match[str]) -> str:
-        if mark[0] == "@":
-            return compiler.process(test.clauses, **options)
-        value = params.pop(0)
-        type_: Any = sa.Text() if isinstance(value, str) else sa.ARRAY(sa.Text())
-        return compiler.process(sa.bindparam(None, value, type_=type_), **options)
-
-    return re.sub("[@?]", fill, text)
+    # SQLAlchemy prints a statement in its `default` dialect, also for its own purposes.
+    dialect = "sqlite" if compiler.dialect.name == "default" else compiler.dialect.name
+    if dialect not in DIALECTS:
+        raise BadArgument(f"a plan has no SQL for {dialect}", "bad_setting")
+    form: Any = dict(zip(DIALECTS, test.clauses))[dialect]
+    text, *parts = form.clauses
+    marked = dict(zip("@?#", parts))
+    return re.sub("[@?#]", lambda it: compiler.process(marked[it[0]], **options), text.name)
 
 
 def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     plan._demand(columns, lambda it: isinstance(it, sa.Select))
-    values = {name: _value(it) for name, it in columns.items()}
-    types = {name: _id_type(name, it) for name, it in values.items()}
+    values = {name: _value(name, it) for name, it in columns.items()}
+    stored = {name: {at: _stored(name, it, at) for at in DIALECTS} for name, it in values.items()}
 
     def test(name: str, ids: list[str], selects: bool) -> Any:
-        rows = columns[name] if isinstance(columns[name], sa.Select) else None
-        sql = partial(plan._test, type=types[name], ids=ids, selects=selects or rows is not None)
-        if rows is None:
-            return _Test(values[name], sql)
-        exists = rows.where(_Test(values[name], sql)).exists()
+        many = isinstance(columns[name], sa.Select)
+        forms = [
+            _form(plan._test(dialect, it.type, ids, selects, many), it.value)
+            for dialect, it in stored[name].items()
+        ]
+        if not many:
+            return _Test(*forms)
+        exists = columns[name].where(_Test(*forms)).exists()
         return exists if selects else ~exists
 
     if plan.filter is False:
@@ -57,21 +96,50 @@ def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     return plan._fold(lambda is_and, parts: (sa.and_ if is_and else sa.or_)(*parts), test)
 
 
-def _value(column: Any) -> Any:
+def _value(name: str, column: Any) -> Any:
     if not isinstance(column, sa.Select):
         return column
+    # The test goes into its WHERE, and so would see the rows that these leave out.
+    if not column.compare(column.limit(None).offset(None)) or _is_distinct_on(column):
+        message = f"{name} has LIMIT, OFFSET or DISTINCT ON: select from it as a subquery"
+        raise BadArgument(message, "bad_setting")
     [value] = column.selected_columns
     return value
 
 
-def _id_type(name: str, column: Any) -> IdType:
-    stored = column.type
-    while isinstance(stored, sa.TypeDecorator):
-        stored = stored.impl_instance
+def _is_distinct_on(rows: Any) -> bool:
+    return bool(rows._distinct_on) or getattr(rows, "_pre_columns_clause", None) is not None
+
+
+def _stored(name: str, column: Any, dialect: str) -> _Stored:
+    """Refuses a type whose ids the database may spell otherwise than the application does."""
+    layers = _layers(column.type.dialect_impl(DIALECTS[dialect]))
+    if any(converts(it, "sqlalchemy", HOOKS) for it in [*_layers(column.type), *layers]):
+        raise BadArgument(
+            f"{name} has a type that converts its values. If the database has the ids themselves, "
+            "say so with type_coerce(column, Uuid), or with String or Integer",
+            "bad_setting",
+        )
+    stored = layers[-1]
+    is_postgresql = dialect == "postgresql"
+    if isinstance(stored, sa.Enum):
+        if stored.enum_class and [it.value for it in stored.enum_class] != stored.enums:
+            raise BadArgument(
+                f"{name} is an enum whose values are not what the database has. If the ids are "
+                "what it has, give cast(column, String), and otherwise a case() that makes them",
+                "bad_setting",
+            )
+        return _Stored(sa.cast(column, sa.Text) if is_postgresql else column, "text")
     if isinstance(stored, sa.Uuid):
-        return "uuid"
+        is_hex = is_postgresql and not stored.native_uuid
+        return _Stored(sa.cast(column, sa.Uuid) if is_hex else column, "uuid")
     if isinstance(stored, sa.Integer):
-        return "integer"
+        return _Stored(column, "integer")
     if isinstance(stored, sa.String):
-        return "text"
+        return _Stored(column, "text")
     raise BadArgument(f"{name} must be a string, an integer or a UUID", "bad_setting")
+
+
+def _layers(kind: Any) -> list[Any]:
+    """A type, and all those that it decorates."""
+    return [kind, *_layers(kind.impl_instance)] if isinstance(kind, sa.TypeDecorator) else [kind]

@@ -3,9 +3,9 @@
 use serde_json::{Value, json};
 
 use super::table::Layout;
-use super::{BadTable, Columns, Filter, ID, IdType, Table};
+use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
 
-/// JavaScript would round a larger number to some other row's id.
+/// A plan's numbers are doubles, in which a larger one would be some other row's id.
 const MAX_EXACT: u64 = (1 << 53) - 1;
 
 impl Filter {
@@ -30,11 +30,7 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
     let (field, many) = layout.find(column)?;
     let attribute = if column == ID { "" } else { "attr." };
     let variable = json!({"variable": format!("request.resource.{attribute}{column}")});
-    let values = ids.iter().filter(|id| field.id_type.can_spell(id)).map(|id| {
-        let number = id.parse::<i64>().ok().filter(|it| it.unsigned_abs() <= MAX_EXACT);
-        number.filter(|_| field.id_type == IdType::Integer).map_or_else(|| json!(id), Value::from)
-    });
-    let values = json!({"value": Value::from_iter(values)});
+    let values = json!({"value": values(column, ids, layout.describes(column).then_some(field))?});
     let is_listed =
         expression(if many { "hasIntersection" } else { "in" }, vec![variable.clone(), values]);
     if matches!(filter, Filter::In { .. }) {
@@ -47,6 +43,22 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
     } else {
         expression("or", vec![is_null, is_unlisted])
     })
+}
+
+/// In a plan no string equals a number. So a column of no stated type gets an integer in both forms.
+fn values(column: &str, ids: &[String], field: Option<&Field>) -> Result<Vec<Value>, BadTable> {
+    let id_type = field.map(|it| it.id_type);
+    let mut values = Vec::new();
+    for id in ids.iter().filter(|id| id_type.is_none_or(|it| it.can_spell(id))) {
+        if id_type != Some(IdType::Integer) {
+            values.push(json!(id));
+        }
+        if id_type.is_none_or(|it| it == IdType::Integer) && IdType::Integer.can_spell(id) {
+            let number = id.parse::<i64>().ok().filter(|it| it.unsigned_abs() <= MAX_EXACT);
+            values.push(number.ok_or_else(|| BadTable::Inexact(column.to_owned()))?.into());
+        }
+    }
+    Ok(values)
 }
 
 fn expression(operator: &str, operands: Vec<Value>) -> Value {

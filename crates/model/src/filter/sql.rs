@@ -2,7 +2,8 @@
 //!
 //! Each list of ids is one parameter, since PostgreSQL takes only 65,535. A value matches an id only
 //! if it is spelled so byte for byte, whatever its column's collation or affinity. An index serves
-//! only the database's own comparison, so a list that selects rows is tested both ways.
+//! only the database's own comparison, so a list that selects rows is tested both ways. A list that
+//! keeps rows out is tested only exactly, since a value that either test missed would let its row in.
 
 use std::fmt::Write;
 use std::str::FromStr;
@@ -136,19 +137,20 @@ impl Writer<'_> {
             // SQLite takes a name in double quotes for a string, if no column has it.
             (None, Dialect::Sqlite) => format!("`{column}`"),
         };
+        let mut test = self.dialect.test(*id_type, selects);
         if let Some(from) = from {
             let not = if selects { "" } else { "NOT " };
             _ = write!(self.sql.text, "{not}EXISTS (SELECT 1 FROM {from} WHERE ");
             belongs.iter().for_each(|it| _ = write!(self.sql.text, "({it}) AND "));
+            test = format!("{not}({test}))");
         }
-        for symbol in self.dialect.test(*id_type, selects || from.is_some()).chars() {
+        for symbol in test.chars() {
             match symbol {
                 '@' => self.sql.text.push_str(&value),
                 '?' => self.bind(*id_type, ids),
                 _ => self.sql.text.push(symbol),
             }
         }
-        self.sql.text.extend(from.as_ref().map(|_| ')'));
         Ok(())
     }
 
@@ -161,15 +163,12 @@ impl Writer<'_> {
             Placeholder::QuestionMark => text.push('?'),
             Placeholder::Percent => text.push_str("%s"),
         }
-        let mut ids = Vec::from_iter(ids.iter().filter(|id| id_type.can_spell(id)).cloned());
+        let ids = ids.iter().filter(|id| id_type.can_spell(id));
         params.push(match self.dialect {
-            Dialect::Postgresql => Parameter::Array(ids),
+            Dialect::Postgresql => Parameter::Array(ids.cloned().collect()),
             Dialect::Sqlite => {
-                if id_type == IdType::Uuid {
-                    // Django and SQLAlchemy store one there without its hyphens.
-                    ids.extend(Vec::from_iter(ids.iter().map(|id| id.replace('-', ""))));
-                }
-                Parameter::Json(json_array(&ids))
+                let values = Vec::from_iter(ids.flat_map(|id| in_sqlite(id_type, id)));
+                Parameter::Json(format!("[{}]", values.join(",")))
             }
         });
     }
@@ -184,48 +183,69 @@ impl Writer<'_> {
 
 impl Dialect {
     /// Whether the value `@` is among the ids `?` or, unless it `selects`, whether it is not.
-    /// NULL is among none, where a plain `NOT IN` would drop its row.
-    fn test(self, id_type: IdType, selects: bool) -> &'static str {
-        use IdType::{Integer, Text, Uuid};
-        match (self, id_type, selects) {
-            // `COALESCE` keeps the planner from counting the same list twice in its estimate.
-            (Self::Postgresql, Text, true) => {
-                "@ = ANY(CAST(? AS text[])) AND COALESCE(@ COLLATE \"C\" = ANY(CAST(? AS text[])), FALSE)"
-            }
-            (Self::Postgresql, Text, false) => {
-                "@ IS NULL OR @ COLLATE \"C\" <> ALL(CAST(? AS text[]))"
-            }
-            (Self::Postgresql, Integer, true) => "@ = ANY(CAST(CAST(? AS text[]) AS bigint[]))",
-            (Self::Postgresql, Integer, false) => {
-                "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS bigint[]))"
-            }
-            (Self::Postgresql, Uuid, true) => "@ = ANY(CAST(CAST(? AS text[]) AS uuid[]))",
-            (Self::Postgresql, Uuid, false) => {
-                "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS uuid[]))"
-            }
-            (Self::Sqlite, _, true) => {
-                "@ IN (SELECT value FROM json_each(?)) \
-                 AND CAST(@ AS TEXT) COLLATE BINARY IN (SELECT value FROM json_each(?))"
-            }
-            (Self::Sqlite, _, false) => {
-                "@ IS NULL OR CAST(@ AS TEXT) COLLATE BINARY NOT IN (SELECT value FROM json_each(?))"
-            }
+    /// NULL is among none, where a plain `NOT IN` would drop its row. Every `?` is the same list.
+    fn test(self, id_type: IdType, selects: bool) -> String {
+        match self {
+            Self::Postgresql => postgresql_test(id_type, selects).into(),
+            Self::Sqlite => sqlite_test(id_type, selects),
         }
     }
 }
 
-/// A worker that reads no JSON has no library to write it either.
-fn json_array(ids: &[String]) -> String {
-    let mut json = String::from("[");
-    for (nth, id) in ids.iter().enumerate() {
-        json.push_str(if nth == 0 { "\"" } else { ",\"" });
-        for symbol in id.chars() {
-            match symbol {
-                '"' | '\\' | ..' ' => _ = write!(json, "\\u{:04x}", u32::from(symbol)),
-                _ => json.push(symbol),
-            }
+fn postgresql_test(id_type: IdType, selects: bool) -> &'static str {
+    use IdType::{Integer, Text, Uuid};
+    match (id_type, selects) {
+        // `COALESCE` keeps the planner from counting the same list twice in its estimate.
+        (Text, true) => {
+            "@ = ANY(CAST(? AS text[])) AND COALESCE(@ COLLATE \"C\" = ANY(CAST(? AS text[])), FALSE)"
         }
-        json.push('"');
+        (Text, false) => "@ IS NULL OR @ COLLATE \"C\" <> ALL(CAST(? AS text[]))",
+        (Integer, true) => "@ = ANY(CAST(CAST(? AS text[]) AS bigint[]))",
+        (Integer, false) => "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS bigint[]))",
+        (Uuid, true) => "@ = ANY(CAST(CAST(? AS text[]) AS uuid[]))",
+        (Uuid, false) => "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS uuid[]))",
     }
-    json + "]"
+}
+
+/// Any column there can hold any kind of value, and an expression converts none before it compares.
+fn sqlite_test(id_type: IdType, selects: bool) -> String {
+    const IDS: &str = "(SELECT value FROM json_each(?))";
+    let exact = match id_type {
+        IdType::Text => "CAST(@ AS TEXT)",
+        // The result of `CASE` has no affinity.
+        IdType::Integer => "CASE typeof(@) WHEN 'blob' THEN CAST(@ AS TEXT) ELSE @ END",
+        IdType::Uuid => {
+            "lower(CASE WHEN typeof(@) = 'blob' AND length(@) = 16 THEN hex(@) ELSE @ END)"
+        }
+    };
+    // JSON has no blobs, but they sort after all else, so an index finds them too.
+    match selects {
+        true => format!("(@ IN {IDS} OR @ >= x'') AND {exact} COLLATE BINARY IN {IDS}"),
+        false => format!("@ IS NULL OR {exact} COLLATE BINARY NOT IN {IDS}"),
+    }
+}
+
+/// The values, in JSON, that SQLite may have for `id`.
+fn in_sqlite(id_type: IdType, id: &str) -> Vec<String> {
+    let mut values = vec![json_string(id)];
+    if id_type == IdType::Uuid {
+        // Django and SQLAlchemy store one there without its hyphens, and .NET in capitals.
+        values.push(values[0].replace('-', ""));
+        values.extend([values[0].to_uppercase(), values[1].to_uppercase()]);
+    } else if IdType::Integer.can_spell(id) {
+        values.push(id.to_owned());
+    }
+    values
+}
+
+/// A worker that reads no JSON has no library to write it either.
+fn json_string(id: &str) -> String {
+    let mut json = String::from('"');
+    for symbol in id.chars() {
+        match symbol {
+            '"' | '\\' | ..' ' => _ = write!(json, "\\u{:04x}", u32::from(symbol)),
+            _ => json.push(symbol),
+        }
+    }
+    json + "\""
 }

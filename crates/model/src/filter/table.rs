@@ -64,7 +64,7 @@ impl IdType {
     }
 }
 
-/// Why a filter cannot be rendered for a table. It does not depend on who is asking.
+/// Why a filter cannot be rendered for a table. Only `Inexact` depends on who is asking.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
 pub enum BadTable {
@@ -76,6 +76,11 @@ pub enum BadTable {
     NotMany(String),
     #[error("a placeholder is `$1` (or a later number), `?` or `%s`")]
     Placeholder,
+    #[error(
+        "Cerbos's form cannot hold an integer of over 53 bits, as {0:?} has: render SQL instead, \
+         or give the column the type `text` if that is what it is"
+    )]
+    Inexact(String),
 }
 
 /// A table that names only columns of its plan.
@@ -90,6 +95,12 @@ impl<'a> Layout<'a> {
         let layout = Self { columns, table };
         table.keys().try_for_each(|name| layout.find(name).map(drop))?;
         Ok(layout)
+    }
+
+    /// Whether the table says anything of this column.
+    #[cfg(feature = "json")]
+    pub(super) fn describes(self, name: &str) -> bool {
+        self.table.contains_key(name)
     }
 
     /// A column's field, and whether it is `many`.
