@@ -39,7 +39,7 @@ Replaying that release's log needs its copies anyway, so keeping them costs one 
 ## The prefix
 
 A server that holds only some stores has the other groups without their names. It would take such a name for a stranger's, and a contextual block on that group would block nobody. So naming one is an error on every server.
-A filter cannot say "starts with", so where a supplied column could hold a hidden group that blocks, the plan fails.
+A filter cannot say "starts with", so where a column could hold a hidden group that blocks, the plan fails.
 
 ## The copy, as built
 

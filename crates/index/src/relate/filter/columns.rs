@@ -30,8 +30,8 @@ pub(super) struct Place<'a> {
 
 impl Place<'_> {
     /// Takes the hidden groups out of one of its lists, but for those that the store's own tuples
-    /// name here. No other can be in a column that mirrors those tuples. A supplied column could have
-    /// one, whose block would be lost, so that is an error.
+    /// name here. A row could have any other, supplied or not. Where its block would be lost, that is
+    /// an error.
     pub(super) fn leave_out<S: Source>(
         &self,
         source: &S,
@@ -54,10 +54,7 @@ impl Place<'_> {
                         return Err(Unanswerable::HiddenGroup.into());
                     }
                 }
-                Some((_, label)) if !list.selects && plan::is_supplied(source, label)? => {
-                    return Err(Unanswerable::HiddenGroup.into());
-                }
-                None if !list.selects => return Err(Unanswerable::HiddenGroup.into()),
+                _ if !list.selects => return Err(Unanswerable::HiddenGroup.into()),
                 _ => _ = list.ids.remove(&id),
             }
         }

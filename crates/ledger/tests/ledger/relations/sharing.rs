@@ -195,7 +195,7 @@ fn a_filter_names_a_hidden_group_only_if_the_store_does_and_fails_where_a_block_
             node.filter(["user:bo", "editor", "menu"], json!({"barred": {"link": "barred"}}));
         filter.map(|it| it["and"][1]["not_in"].clone())
     };
-    assert_eq!(barred(&node), Ok(json!(["cafe-banned", "cafe-staff"])));
+    assert_eq!(barred(&node), Err(HiddenGroup), "a row may have the agency, though no tuple does");
     let blocks = ["group:agency#in barred menu:2", "group:cafe-banned#in barred menu:1"];
     node.send(json!([in_store("cafe", "write_tuple", blocks[0])])).unwrap();
     assert_eq!(barred(&node), Ok(json!(["agency", "cafe-banned", "cafe-staff"])));
