@@ -181,3 +181,26 @@ async fn a_worker_refuses_a_region_that_a_stranger_could_have_put_there() {
         assert!(said.contains(expected), "{scene}: {said}");
     }
 }
+
+#[tokio::test]
+async fn root_believes_whoever_came_first_only_by_its_group_or_as_the_packages_account() {
+    let cluster = Cluster::start(1).await;
+    let region = cluster.server(0).cache.clone();
+    cluster.write([reader("ana").grant()]).await;
+    for (group, account, is_sound) in
+        [(61_009, 61_009, false), (61_008, 61_009, true), (61_009, 61_007, true)]
+    {
+        let check = format!("'{BINARY}' check ana read ward/4 --cache shm/inforce/cache");
+        let script = format!(
+            "mkdir -m 1777 shm; mkdir -m 755 shm/inforce; ln {region:?} shm/inforce/cache
+            chown -R 61007:61008 shm/inforce
+            echo inforce:x:{account}:{account}::/:/bin/false > shm/passwd
+            unshare --mount sh -ec \"mount --bind shm/passwd /etc/passwd
+                setpriv --groups {group} {check}\" && echo 'it allowed'
+            rm -r shm"
+        );
+        let said = as_root(region.parent().unwrap(), &script).await;
+        let expected = if is_sound { "it allowed" } else { "another user could have put it there" };
+        assert!(said.contains(expected), "group {group} and account {account}: {said}");
+    }
+}

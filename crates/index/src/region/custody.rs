@@ -89,11 +89,12 @@ impl Custody {
     /// A worker is not told which user runs the agent, so that may be any one user who owns the file
     /// and all that leads to it. One who merely came first to `/dev/shm` must also have given the
     /// region one of the worker's groups, which takes a member of that group, or root. A worker
-    /// that is root needs no group, and so cannot tell.
+    /// that is root can read it without the group, and so also believes the package's account.
     pub(super) fn is_sound_for(&self, region: &Metadata) -> bool {
         let is_for_this_worker = || {
             let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
-            geteuid().is_root() || groups.any(|group| group.as_raw() == region.gid())
+            groups.any(|group| group.as_raw() == region.gid())
+                || geteuid().is_root() && packaged_account() == Some(region.uid())
         };
         self.keepers.iter().all(|keeper| {
             keeper.user == region.uid() && (!keeper.is_self_appointed || is_for_this_worker())
@@ -143,6 +144,14 @@ impl Custody {
         self.at = path;
         Ok(())
     }
+}
+
+/// The user that the package runs the agent as. Only root can have made that account.
+fn packaged_account() -> Option<u32> {
+    let accounts = fs::read("/etc/passwd").ok()?;
+    let accounts = String::from_utf8_lossy(&accounts);
+    let fields = accounts.lines().find_map(|line| line.strip_prefix("inforce:"))?;
+    fields.split(':').nth(1)?.parse().ok()
 }
 
 /// With an access control list, the group's bits are the most that any entry gives.
