@@ -44,7 +44,8 @@ that expires in 2100), revoke_all S, suspend S, resume S, join S R, leave S R, d
 set_parent S R, unset_parent S R. In the chosen store it is create_store, delete_store, write_model
 S (JSON), retire_model S, supply S, unsupply S, write_tuple, delete_tuple, tuple_until (a tuple that
 expires in 2100), tuple_when (one that is ON_WARD: it has the condition on_ward, with {"wards":
-["4"]}), or tuple_bare (one that may remove the condition that it had).
+["4"]}), tuple_unset (the same, with what a failed look-up gives in place of the wards), or
+tuple_bare (one that may remove the condition that it had).
 """
 
 import itertools

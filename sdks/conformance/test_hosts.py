@@ -180,6 +180,27 @@ def test_java_does_not_drop_a_null_from_a_context():
     assert host("null_context", MODEL) == ["NOT_APPLIED", "UnanswerableException"]
 
 
+def test_nodejs_refuses_data_that_json_would_drop():
+    program = """
+    const { Fake } = require(process.argv[1]);
+    const store = new Fake().cache.store("s");
+    const uses = [
+      (it) => store.store("s", { context: it }),
+      (it) => store.store("s", { contextualTuples: [{ condition: { name: "c", context: it } }] }),
+      (it) => store.check("user:a", "r", "chart:1", { links: it }),
+      (it) => store.plan("user:a", "r", "chart", { columns: it }),
+    ];
+    class Row { get ward() { return "ward:4"; } }
+    const values = [undefined, NaN, new Set(["ward:4"]), new Date(NaN), () => "ward:4"];
+    const containers = [new Map([["ward", "ward:4"]]), new Row()];
+    for (const data of [...containers, ...values.map((ward) => ({ ward }))]) {
+      for (const use of uses) require("node:assert").throws(() => use(data), /must be plain data/);
+    }
+    uses[0]({ at: new Date(), none: null, nested: [Object.create(null)] });
+    """
+    subprocess.run(["node", "--eval", program, ROOT / "sdks/node"], check=True, timeout=TIMEOUT)
+
+
 def test_golang_keeps_a_handle_and_a_fake_open_for_their_copies():
     with driving(DRIVERS["golang"], "fake") as driver:
         assert driver.ask("copies") == "allow"

@@ -6,7 +6,7 @@ import uuid
 
 import pytest
 from cluster import ROOT, eventually, grant
-from drivers import driving
+from drivers import BUILT, DRIVERS, JAVA, driving
 from test_checks import LONG_MS
 
 MODEL = json.loads((ROOT / "examples/ward-records/model.json").read_text())
@@ -120,6 +120,20 @@ def test_a_forgotten_link_is_an_error(records):
 
     records.write("unsupply", "chart#ward")
     assert records.sdk.answer(*question)[0] == "deny"
+
+
+def test_java_keeps_an_anonymous_list_of_links_with_an_older_gson():
+    old = [it.replace(f"{BUILT}/java:", f"{BUILT}/java:{BUILT}/old-gson/*:") for it in JAVA]
+    assert list((BUILT / "old-gson").glob("gson-*.jar"))
+    with driving([*old, *DRIVERS["java"][len(JAVA) :]], "fake") as sdk:
+        (records := Records(sdk, ["fake"], "")).open_store()
+        assert records.linked(records.user, "can_read", "chart:1", "ward", "ward:4") == "allow"
+
+
+def test_a_large_integer_is_an_error_in_the_form_of_cerbos(records):
+    records.open_store()
+    records.write("write_tuple", records.user, "blocked", f"chart:{2**53 + 1}")
+    assert records.plan("cerbos", *WARD) == "bad_argument bad_setting"
 
 
 def test_grants_take_their_parents_from_the_row(records):

@@ -141,6 +141,11 @@ def test_a_context_and_a_contextual_tuple_count_for_their_own_handle(hospital):
     assert hospital.sdk.ask(*not_unicode) == "bad_argument bad_setting"
 
 
+def test_no_tuple_is_written_without_a_value_that_was_not_found(hospital):
+    assert hospital.attempt("tuple_unset", hospital.user, "treats", PATIENT)[0] == "not_applied"
+    assert hospital.ask("treats") == "deny"
+
+
 def test_a_receipt_says_that_a_block_was_lifted(hospital):
     hospital.relate("treats", "tuple_until")
     hospital.relate("blocked")

@@ -74,6 +74,7 @@ func (c *Cache) StoreWith(store string, options StoreOptions) (*Cache, error) {
 type Links map[string][]string
 
 // WithLinks returns the same store's handle, which also knows what the row of object says.
+// It is an error to give other users for a link that this handle has.
 func (c *Cache) WithLinks(object string, links Links) (*Cache, error) {
 	spelled := make(map[string][]exact, len(links))
 	for relation, users := range links {

@@ -164,6 +164,9 @@ fn build_java() -> Result<()> {
     sh("mvn --quiet --batch-mode --file sdks/java -Dmaven.compiler.failOnWarning install \
             org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies \
             -DoutputDirectory=$PWD/target/sdks/java
+        mvn --quiet --batch-mode --file sdks/java \
+            org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy \
+            -Dartifact=com.google.code.gson:gson:2.10.1 -DoutputDirectory=$PWD/target/sdks/old-gson
         cp sdks/java/target/inforce-*.jar target/sdks/java
         javac -Xlint:all -Werror -cp 'target/sdks/java/*' -d target/sdks/java \
             sdks/conformance/java/*.java examples/middleware/java/Requires.java")

@@ -98,6 +98,11 @@ impl Links {
         links
     }
 
+    /// The users of `relation`, if it speaks of that.
+    pub fn get(&self, relation: &str) -> Option<&[String]> {
+        self.0.get(relation).map(Vec::as_slice)
+    }
+
     /// Each relation, and its users.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[String])> {
         self.0.iter().map(|(relation, users)| (relation.as_str(), users.as_slice()))

@@ -150,6 +150,7 @@ static const char *const CHANGES[][2] = {
     {"write_tuple", "\"write_tuple\"," TUPLE},
     {"tuple_until", "\"write_tuple\"," TUPLE ",\"expires_at\":\"2100-01-01T00:00:00Z\""},
     {"tuple_when", "\"write_tuple\"," TUPLE "," ON_WARD},
+    {"tuple_unset", "\"write_tuple\"," TUPLE ",\"condition\":{\"name\":\"on_ward\",\"context\":{\"wards\":null}}"},
     {"tuple_bare", "\"write_tuple\"," TUPLE ",\"old_condition\":\"remove\""},
     {"delete_tuple", "\"delete_tuple\"," TUPLE},
     {"until", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\","

@@ -256,6 +256,7 @@ func changes(op, s, a, r string) (made []inforce.Change) {
 		"write_tuple":  inforce.WriteTuple(store, s, a, r),
 		"tuple_until":  inforce.WriteTupleUntil(store, s, a, r, far),
 		"tuple_when":   inforce.WriteTuple(store, s, a, r).When(onWard),
+		"tuple_unset":  inforce.WriteTuple(store, s, a, r).When(inforce.Condition{Name: "on_ward", Context: map[string]any{"wards": nil}}),
 		"tuple_bare":   inforce.WriteTuple(store, s, a, r).WithOldCondition(inforce.RemoveCondition),
 		"delete_tuple": inforce.DeleteTuple(store, s, a, r),
 	}

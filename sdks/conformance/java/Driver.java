@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Driver {
   static final Fake FAKE = new Fake();
   static final Instant FAR = Instant.parse("2100-01-01T00:00:00Z");
   static final Condition ON_WARD = new Condition("on_ward", Map.of("wards", List.of("4")));
+  static final Condition UNSET = new Condition("on_ward", Collections.singletonMap("wards", null));
 
   final String path;
   Cache cache;
@@ -217,6 +219,7 @@ final class Driver {
       case "unsupply" -> Change.unsupply(store, s);
       case "write_tuple" -> Change.writeTuple(store, s, a, r);
       case "tuple_until" -> Change.writeTuple(store, s, a, r, FAR);
+      case "tuple_unset" -> Change.writeTuple(store, s, a, r).when(UNSET);
       case "tuple_when" -> Change.writeTuple(store, s, a, r).when(ON_WARD);
       case "tuple_bare" -> Change.writeTuple(store, s, a, r).withOldCondition(OldCondition.REMOVE);
       case "delete_tuple" -> Change.deleteTuple(store, s, a, r);

@@ -5,6 +5,7 @@ import inforce.Decision;
 import inforce.Field;
 import inforce.Plan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,9 +21,15 @@ final class Plans {
     Cache handle =
         words.get(4).isEmpty()
             ? cache.withParents(resource, users)
-            : cache.withLinks(resource, Map.of(words.get(4), users));
+            : cache.withLinks(resource, Map.of(words.get(4), anonymous(users)));
     Decision decision = handle.check(words.get(1), words.get(2), resource);
     return (decision.allowed() ? "allow " : "deny ") + decision.position();
+  }
+
+  /** As the idiom of double braces makes one. */
+  @SuppressWarnings("serial")
+  private static List<String> anonymous(List<String> users) {
+    return new ArrayList<>(users) {};
   }
 
   static String plan(Cache cache, List<String> words) throws InterruptedException {

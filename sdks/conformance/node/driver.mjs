@@ -176,6 +176,7 @@ function changes([op, s, a, r]) {
   if (op === "supply" || op === "unsupply") return [change[op](store, s)];
   if (op === "write_tuple") return [change.writeTuple(store, s, a, r)];
   if (op === "tuple_until") return [change.writeTuple(store, s, a, r, new Date("2100-01-01"))];
+  if (op === "tuple_unset") return [change.when(change.writeTuple(store, s, a, r), "on_ward", { wards: undefined })];
   if (op === "tuple_when") return [change.when(change.writeTuple(store, s, a, r), "on_ward", WARDS)];
   if (op === "tuple_bare") return [change.withOldCondition(change.writeTuple(store, s, a, r), "remove")];
   if (op === "delete_tuple") return [change.deleteTuple(store, s, a, r)];

@@ -228,6 +228,7 @@ def changes(op: str, s: str, a: str, r: str) -> list[change.Change]:
         "write_tuple": change.write_tuple(store, s, a, r),
         "tuple_until": change.write_tuple(store, s, a, r, far),
         "tuple_when": change.when(change.write_tuple(store, s, a, r), "on_ward", WARDS),
+        "tuple_unset": change.when(change.write_tuple(store, s, a, r), "on_ward", {"wards": None}),
         "tuple_bare": change.with_old_condition(change.write_tuple(store, s, a, r), "remove"),
         "delete_tuple": change.delete_tuple(store, s, a, r),
     }

@@ -2,6 +2,7 @@
 //!
 //! A store's name and options cross from the host once, here, so no check takes an argument for them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use inforce_worker::{Cache, Given, Links, Question, Scope};
@@ -56,7 +57,8 @@ impl Handle {
     /// The same handle, which also knows what the application's `row` says of `resource`.
     ///
     /// That is JSON: `links` for a store, of which a bare relation is one of `resource`, or else
-    /// `parents`. A handle with parents answers only about that resource.
+    /// `parents`. A handle with parents answers only about that resource. It is an error to give
+    /// other users for a link that the handle has: both lists may be meant, or only the newer.
     pub fn about(&self, resource: &str, row: &[u8]) -> Result<Self, Failure> {
         let Row { links, parents } = serde_json::from_slice(row).map_err(Failure::bad_setting)?;
         let mut handle = self.clone();
@@ -64,10 +66,13 @@ impl Handle {
             (Some(_), Some(_)) => return Err(misplaced_parents()),
             (Some(_), None) => {
                 let known = &mut handle.given.get_or_insert_default().links;
-                links
-                    .about(resource)
-                    .iter()
-                    .for_each(|(relation, users)| known.add(relation, users));
+                for (relation, users) in links.about(resource).iter() {
+                    match known.get(relation).map(BTreeSet::from_iter) {
+                        None => known.add(relation, users),
+                        Some(old) if old == BTreeSet::from_iter(users) => {}
+                        Some(_) => return Err(given_twice(relation)),
+                    }
+                }
             }
             (None, _) if !links.is_empty() => {
                 return Err(Failure::bad_setting("links need a store; grants take parents"));
@@ -109,4 +114,29 @@ impl From<Cache> for Handle {
 
 fn misplaced_parents() -> Failure {
     Failure::bad_setting("parents are for grants; a store takes links")
+}
+
+fn given_twice(relation: &str) -> Failure {
+    Failure::bad_setting(format!(
+        "this handle has other users for {relation}: give all of them at once, to the store's handle"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_is_given_again_keeps_no_old_user() {
+        let store = Handle::from(Cache::detached()).store("ehr".into(), None, None).unwrap();
+        let link = |handle: &Handle, chart, ward: &str| {
+            handle.about(chart, format!(r#"{{"links": {{"ward": {ward}}}}}"#).as_bytes())
+        };
+        let row = link(&store, "chart:1", r#""ward:4""#).unwrap();
+        for moved in [r#""ward:5""#, "null"] {
+            assert_eq!(link(&row, "chart:1", moved).err().map(|it| it.reason), Some("bad_setting"));
+        }
+        assert_eq!(link(&row, "chart:1", r#"["ward:4"]"#).unwrap().given, row.given);
+        assert_eq!(link(&row, "chart:2", r#""ward:5""#).unwrap().given.unwrap().links.len(), 4);
+    }
 }

@@ -5,6 +5,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { agentOf } = require("./agent.js");
 const errors = require("./errors.js");
 const { Claim } = require("./hold.js");
+const { whole } = require("./json.js");
 const native = require("./inforce.node");
 const { Plan } = require("./plan.js");
 const { roundTrip } = require("./round-trip.js");
@@ -32,7 +33,8 @@ class Cache {
   }
 
   store(store, { model, context, contextualTuples } = {}) {
-    const given = JSON.stringify({ context, contextual_tuples: contextualTuples });
+    for (const tuple of contextualTuples ?? []) whole("context", tuple?.condition?.context);
+    const given = JSON.stringify({ context: whole("context", context), contextual_tuples: contextualTuples });
     return new Cache(orThrow(native.store(this.#handle, store, model, given)), this.#keeper, { store, model, given });
   }
 
@@ -64,12 +66,12 @@ class Cache {
   }
 
   plan(subject, action, type, options) {
-    const question = JSON.stringify({ subject, action, type, columns: options?.columns });
+    const question = planQuestion(subject, action, type, options);
     return planOf(native.plan(this.#handle, question, options?.atLeast, encode(options?.waitMs)));
   }
 
   async planWaiting(subject, action, type, options) {
-    const question = JSON.stringify({ subject, action, type, columns: options?.columns });
+    const question = planQuestion(subject, action, type, options);
     return planOf(await waiting(native.plan, native.planAsync, [this.#handle, question], options));
   }
 
@@ -93,7 +95,8 @@ class Cache {
   // The handle that knows the options' links or parents.
   #about(resource, options) {
     if (options?.links == null && options?.parents == null) return this.#handle;
-    return orThrow(native.about(this.#handle, resource, JSON.stringify({ links: options.links, parents: options.parents })));
+    const row = { links: whole("links", options.links), parents: whole("parents", options.parents) };
+    return orThrow(native.about(this.#handle, resource, JSON.stringify(row)));
   }
 }
 
@@ -114,6 +117,10 @@ async function waiting(attempt, attemptAsync, [handle, question], { atLeast, wai
     await sleep(POLL_INTERVAL_MS, undefined, { signal });
   }
   return answer;
+}
+
+function planQuestion(subject, action, type, options) {
+  return JSON.stringify({ subject, action, type, columns: whole("columns", options?.columns, { hasOptionalFields: true }) });
 }
 
 function planOf(planned) {

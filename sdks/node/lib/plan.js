@@ -1,6 +1,8 @@
 // A filter for the application's own query. index.d.ts describes it.
 "use strict";
 
+const { whole } = require("./json.js");
+
 class Plan {
   #render;
 
@@ -22,6 +24,7 @@ class Plan {
    * @param {string} [placeholder]
    */
   sql(format, table, placeholder) {
+    whole("table", table, { hasOptionalFields: true });
     return JSON.parse(this.#render(JSON.stringify({ format, table, placeholder })));
   }
 

@@ -101,7 +101,8 @@ public final class Cache {
   /**
    * The same store's handle, which also knows what the row of {@code object} says: the users that it
    * has in some relations, as in {@code Map.of("ward", List.of("ward:4"))}. An empty list says that
-   * it has none. A key such as {@code patient:9#ward} speaks of another object.
+   * it has none. A key such as {@code patient:9#ward} speaks of another object. It is an error to
+   * give other users for a link that this handle has.
    */
   public Cache withLinks(String object, Map<String, List<String>> links) {
     return about(object, Map.of("links", links));
@@ -125,7 +126,7 @@ public final class Cache {
   }
 
   static byte[] json(Object value) {
-    String text = JSON.toJson(value);
+    String text = JSON.toJson(Plain.copy(value));
     // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw new BadArgumentException("bad_setting", "a string is not Unicode");

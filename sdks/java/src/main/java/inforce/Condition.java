@@ -6,6 +6,6 @@ import java.util.Map;
 public record Condition(String name, Map<String, ?> context) {
   /** A null {@code context} has no values. */
   public Condition {
-    context = context == null ? Map.of() : context;
+    context = context == null ? Map.of() : Plain.map(context);
   }
 }
