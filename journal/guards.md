@@ -55,7 +55,7 @@ A trace showed why. A plan of 50,000 mixed changes took 130 ms in the tests' bui
 
 - Removals, which never wait, can spoil a plan. Now the search for a lock-out to keep relies only on the sets that led it to one, and no removal spoils a `define_role`.
 - An addition that was already in the log could spoil the next plan. Now the job waits for one round of the log before it forks.
-- What waits is now let through before each new plan. Only after 8 does it wait to the end, which keeps G6's bound.
+- What waits is now let through before each new plan. After 8 it waited to the end, until [that proved to be no bound](starved-requests.md).
 - A spoilt request of up to 4,000 changes is first tried as one entry, with 3 times the usual fuel. With slow rounds, each of its attempts had made others wait far longer than applying it takes.
 
 Planning again only the changes that a write affects would shorten the wait further. It was not built: limits, scopes and safeguards each judge a whole request, with budgets that all its changes share.

@@ -2,7 +2,7 @@
 
 **Decision.** A large request will be staged in pieces by the rules G1 to G6 below. It never falls back to one entry, and no conflict refuses it.
 
-**Status: partly replaced.** It was checked in [a model](../lab/models/src/stages.rs). [What was built](staging.md) plans the whole request at the leader, so G2, G3 and G6 [read otherwise today](../docs/rules-writes.md#a-staged-request).
+**Status: partly replaced.** It was checked in [a model](../lab/models/src/stages.rs). [What was built](staging.md) plans the whole request at the leader, so G2, G3 and G6 [read otherwise today](../docs/rules-writes.md#a-staged-request). A request that would starve [does fall back to one entry](starved-requests.md).
 
 ## The problem
 

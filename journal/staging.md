@@ -19,7 +19,7 @@ Gates, a second thread and six predictors of cost had made that rarer and shorte
 | Shadow versions of whole records in the index | Not built. A small write would update two versions of a tree that share nodes, and neither could say alone what is garbage. |
 | **The leader plans the whole request on a fork, and the log holds the result** | A staged request means what a small one does, since the same code runs. Followers plan nothing. G3 comes free, since no piece reads another. |
 
-The price is that a conflict costs a whole plan, about 0.1 s for 250,000 changes, though only the edges that differ are staged again. The model's rule G6 bounds how often that happens.
+The price is that a conflict costs a whole plan, about 0.1 s for 250,000 changes, though only the edges that differ are staged again. [Rule G7](starved-requests.md) bounds how often that happens.
 
 ## How the parts came out
 

@@ -35,6 +35,8 @@ pub enum Concern {
     All,
     /// Only new edges.
     Additions,
+    /// Only new memberships, other than a deactivation.
+    Joins,
 }
 
 /// Counts or notes reads.
@@ -59,9 +61,21 @@ impl<'a> View<'a> {
         Self { concern: Concern::Additions, ..self }
     }
 
+    /// The same, for such a reader of memberships who also passes over a deactivation.
+    #[must_use]
+    pub fn ignoring_deactivations(self) -> Self {
+        let concern = if self.concern == Concern::All { Concern::All } else { Concern::Joins };
+        Self { concern, ..self }
+    }
+
     /// Says that such a reader's conclusion rests on the edges of one set after all.
     pub fn rely_on(self, relation: Relation, owner: Id) {
         self.note(Read::Set(relation, owner, Concern::All));
+    }
+
+    /// The same for one edge.
+    pub fn rely_on_edge(self, edge: Edge) {
+        self.note(Read::Edge(edge));
     }
 
     /// The id of `name`, if the lens hides it.

@@ -19,7 +19,8 @@ impl Batch<'_> {
     /// Takes away the groups and the tuples that `subject` had before the batch, but for its `lock`.
     pub(super) fn take_holdings(&mut self, subject: Id, lock: Option<Edge>) {
         let view = self.view.ignoring_removals();
-        let groups = view.edges(Relation::Groups, subject).filter(|&it| Some(it) != lock);
+        let groups = view.ignoring_deactivations().edges(Relation::Groups, subject);
+        let groups = groups.filter(|&it| Some(it) != lock);
         if let Some(groups) = self.few_holdings(groups) {
             groups.into_iter().for_each(|membership| self.remove(membership));
         } else {

@@ -107,23 +107,33 @@ impl<'a> Draft<'a> {
     /// Whether `subject` has no suspension of its own, and `revoke_all` would now take it out of a
     /// group that is locked out.
     pub(super) fn would_be_freed(&mut self, subject: Id) -> bool {
-        let is_freed = self.suspended_since(subject).is_none()
-            && self.groups_to_leave(subject).chunks(STRIDE).any(|groups| {
-                let unknown = groups.iter().filter(|&&it| !self.locks.open.contains(it));
-                self.view.prefetch_ids(unknown.map(|&group| (Space::Subject, group)));
-                groups.iter().any(|&group| self.is_locked_out(group))
-            });
-        if is_freed {
-            self.view.rely_on(Relation::Groups, subject);
+        // G2: a suspension that comes meanwhile matters only if the offboarding was to bring one.
+        let suspensions = [Edge::suspension(subject), Edge::covering_suspension(subject)];
+        let is_there = |edge: &Edge| match self.suspensions.get(edge) {
+            Some(since) => since.is_some(),
+            None => self.view.through(None).contains(*edge),
+        };
+        if !suspensions.iter().any(is_there) {
+            let Some(group) = self.first_locked_group(subject) else { return false };
+            self.view.rely_on_edge(Edge::link(Relation::Groups, subject, group));
         }
-        is_freed
+        self.suspended_since(subject).is_none()
+    }
+
+    fn first_locked_group(&mut self, subject: Id) -> Option<Id> {
+        self.groups_to_leave(subject).chunks(STRIDE).find_map(|groups| {
+            let unknown = groups.iter().filter(|&&it| !self.locks.open.contains(it));
+            self.view.prefetch_ids(unknown.map(|&group| (Space::Subject, group)));
+            groups.iter().copied().find(|&group| self.is_locked_out(group))
+        })
     }
 
     /// Reads no membership twice, however often the request empties `subject`. There is no bound
     /// on these, since giving up would suspend somebody whom nobody had locked out.
     fn groups_to_leave(&self, subject: Id) -> Vec<Id> {
         let emptied = self.emptied.get(&subject);
-        let old = emptied.is_none().then(|| self.view.edges(Relation::Groups, subject));
+        let view = self.view.ignoring_deactivations();
+        let old = emptied.is_none().then(|| view.edges(Relation::Groups, subject));
         let old = old.into_iter().flatten().map(|edge| (edge.to, 0));
         let new = self.joined.get(&subject).into_iter().flatten().rev().copied();
         let held = old.chain(new.take_while(|(_, time)| Some(time) > emptied));

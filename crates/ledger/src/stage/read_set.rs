@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use inforce_api::DEACTIVATED;
 use inforce_index::{Concern, Edge, Id, Observer, Read, Relation, Space};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ const MAX_COMPARED_STEPS: usize = 5_000;
 const CLASS_SHIFT: u32 = 56;
 const RELATION_BITS: u32 = 5;
 const _: () = assert!(Relation::ALL.len() <= 1 << RELATION_BITS);
+
+/// Stands for `Groups` in the reads of [`Concern::Joins`]. No ledger has an edge of it.
+const JOINS: Relation = Relation::Withheld;
 
 /// Anything besides edges that can be read and changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +102,11 @@ impl From<Topic> for Bits {
     }
 }
 
+/// Says that joining `group` is a deactivation, and so meets no read of [`JOINS`].
+fn deactivating(group: Id) -> Bits {
+    Kind::Set.set(JOINS, group)
+}
+
 /// Notes what is read on one fork.
 pub struct Reading {
     bits: Mutex<HashMap<u64, u64>>,
@@ -115,6 +124,8 @@ impl Ledger {
             has_bindings: self.has_bound_stores(),
         });
         reading.note_topic(Topic::ANYTHING);
+        // An offboarding reads that name too, so its id stays what it is or the plan is spoilt.
+        reading.add(self.index.view().id(Space::Subject, DEACTIVATED).map(deactivating));
         self.reverse.lens = self.index.observe(Some(reading.clone()));
         reading
     }
@@ -128,14 +139,18 @@ impl Observer for Reading {
             Read::HiddenName => return self.note_topic(Topic::HIDDEN_NAME),
             Read::Edge(edge) => (Kind::Edge, edge),
             Read::Run(edge, Concern::All) => (Kind::Run, edge),
-            Read::Run(edge, Concern::Additions) => (Kind::GrowingRun, edge),
+            Read::Run(edge, _) => (Kind::GrowingRun, edge),
             Read::Set(relation, owner, Concern::All) => (Kind::Set, whole(relation, owner)),
             Read::Set(relation, owner, _) => (Kind::GrowingSet, whole(relation, owner)),
         };
         if edge.from.0 < self.id_limits[edge.relation.space() as usize] {
             let minds_removals = !matches!(kind, Kind::GrowingRun | Kind::GrowingSet);
             let partly = minds_removals.then(|| Kind::PartlyRead.around(edge));
-            self.add(partly.into_iter().chain([kind.around(edge)]));
+            let bits = match read {
+                Read::Set(Relation::Groups, owner, Concern::Joins) => kind.set(JOINS, owner),
+                _ => kind.around(edge),
+            };
+            self.add(partly.into_iter().chain([bits]));
         }
     }
 
@@ -270,9 +285,14 @@ impl ReadSet {
     fn meets_edge(&self, edge: Edge, is_new: bool) -> bool {
         let kinds = [Kind::Edge, Kind::Run, Kind::Set, Kind::GrowingRun, Kind::GrowingSet];
         let kinds = if is_new { &kinds[..] } else { &kinds[..3] };
-        [Some(edge), edge.reversed()].into_iter().flatten().any(|edge| {
+        let meets = |edge: Edge| {
             kinds.iter().any(|&it| self.has(it, edge.relation) && self.contains(it.around(edge)))
-        })
+        };
+        let is_join = is_new && edge.relation == Relation::Groups;
+        [Some(edge), edge.reversed()].into_iter().flatten().any(meets)
+            || (is_join
+                && self.contains(Kind::GrowingSet.set(JOINS, edge.from))
+                && !self.contains(deactivating(edge.to)))
     }
 
     fn has(&self, kind: Kind, relation: Relation) -> bool {

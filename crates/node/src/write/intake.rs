@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use super::attempt::Attempt;
 use super::scheduler::{Demand, Lane, Scheduler, Slip};
-use super::stager::Stager;
+use super::stager::{Holds, Stager};
 use super::{IN_FORCE_TIMEOUT, Writer};
 use crate::pauses::Look;
 use crate::shared_state::SharedState;
@@ -55,7 +55,10 @@ pub(super) enum Unlogged {
 
 /// The way to the intake, for this node's own entries. Clones are cheap.
 #[derive(Clone)]
-pub(crate) struct Intake(mpsc::UnboundedSender<Order>);
+pub(crate) struct Intake {
+    orders: mpsc::UnboundedSender<Order>,
+    pub(super) holds: Arc<Holds>,
+}
 
 type Order = (Demand, Own);
 
@@ -98,6 +101,7 @@ struct Append {
 struct Driver {
     writer: Arc<Writer>,
     stager: Stager,
+    holds: Arc<Holds>,
     scheduler: Scheduler<Waiting>,
     /// What has been applied and is not yet in force, oldest first.
     spreading: VecDeque<(Position, Instant, Slip)>,
@@ -109,9 +113,11 @@ struct Driver {
 impl Intake {
     pub(crate) fn start(on: &Handle, writer: Arc<Writer>, state: SharedState) -> io::Result<Self> {
         let (orders, own) = mpsc::unbounded_channel();
+        let intake = Self { orders, holds: Arc::default() };
         let submitted = writer.log.open_intake();
         let driver = Driver {
-            stager: Stager::start(writer.clone(), state, Self(orders.clone()))?,
+            stager: Stager::start(writer.clone(), state, intake.clone())?,
+            holds: intake.holds.clone(),
             writer,
             scheduler: Scheduler::default(),
             spreading: VecDeque::new(),
@@ -119,7 +125,7 @@ impl Intake {
             tidied: Instant::now(),
         };
         on.spawn(driver.run(submitted, own));
-        Ok(Self(orders))
+        Ok(intake)
     }
 
     /// Queues an entry at once. It is withdrawn if the future is dropped before its turn.
@@ -154,7 +160,7 @@ impl Intake {
         attempt: Option<Attempt>,
     ) -> impl Future<Output = Logged> + use<> {
         let (done, outcome) = oneshot::channel();
-        _ = self.0.send((demand, Own { entry, attempt, done }));
+        _ = self.orders.send((demand, Own { entry, attempt, done }));
         async { outcome.await.unwrap_or(Err(Unlogged::Log(ProposeError::Unknown))) }
     }
 }
@@ -291,7 +297,7 @@ impl Driver {
                 Some(Appended::Own(done))
             }
             Waiting::Submitted(batch) => {
-                let held_back = self.stager.holds_back(&batch.commands);
+                let held_back = self.holds.hold_back(&batch.commands);
                 let all = (!held_back.contains(&false)).then_some(Unlogged::HeldBack);
                 if let Some(why) = batch.objection(&self.writer).or(all) {
                     batch.refuse(why);

@@ -7,11 +7,12 @@
 //! If the leader dies, the stage dies with it and has changed no answer, and the request is sent to its
 //! successor. If the node that sent it falls silent, its client may give up, so it is not finished (N7).
 
+mod holds;
 mod lines;
 mod pace;
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,13 +22,13 @@ use futures_util::stream::FuturesUnordered;
 use inforce_index::UsualPriority;
 use inforce_log::ProposeError::NotApplied;
 use inforce_state::command::Command;
-use inforce_state::stage::{self, Hold, Job, Next, StageCommand, Step};
-use parking_lot::Mutex;
+use inforce_state::stage::{self, Job, Next, StageCommand, Step};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub(super) use self::holds::Holds;
 use self::lines::Lines;
 use self::pace::Pace;
 use super::intake::{Batch, Intake, Logged, Unlogged};
@@ -62,8 +63,6 @@ struct Shared {
     /// Lets one entry through that cannot be staged, and that no fuel bounds. Shared with the task
     /// that waits until a slow one is in force.
     to_log_whole: Arc<Semaphore>,
-    /// That of each running job.
-    holds: Mutex<Vec<Weak<Mutex<Option<Hold>>>>>,
 }
 
 impl Stager {
@@ -78,7 +77,6 @@ impl Stager {
             intake,
             lines: Lines::default(),
             to_log_whole: Semaphore::new(1).into(),
-            holds: Mutex::default(),
         });
         let runtime = crate::runtimes::runtime("stager", 1)?;
         runtime.spawn(shared.clone().abort_abandoned_stages());
@@ -93,19 +91,6 @@ impl Stager {
                 batch.refuse(why);
             }
         });
-    }
-
-    /// G6: for each of `entries`, whether it must wait until a staged request has applied.
-    pub(super) fn holds_back(&self, entries: &[Bytes]) -> Vec<bool> {
-        let mut held_back = vec![false; entries.len()];
-        self.shared.holds.lock().retain(|hold| {
-            let Some(hold) = hold.upgrade() else { return false };
-            if let Some(hold) = &*hold.lock() {
-                held_back.iter_mut().zip(entries).for_each(|(is, it)| *is |= hold.holds_back(it));
-            }
-            true
-        });
-        held_back
     }
 }
 
@@ -141,15 +126,14 @@ impl Shared {
         let demand = batch.note.demand.clone();
         let mut turn = Some(self.admit(Some(batch), self.lines.to_run(&demand)).await?);
         let mut job = Job::new(batch.commands[0].clone(), rand::random());
-        let hold = Arc::<Mutex<Option<Hold>>>::default();
-        self.holds.lock().push(Arc::downgrade(&hold));
+        let notice = self.intake.holds.notice();
         let mut stage = None;
         let mut pieces =
             Pieces { pace: Pace::new(Instant::now()), pending: FuturesUnordered::new() };
         let mut planning = None;
         loop {
             let next = job.next(|| self.state.lock());
-            publish(&job, &hold);
+            notice.show(&job);
             let (position, reply) = match next {
                 Next::Stage => {
                     drop(turn.take());
@@ -203,8 +187,8 @@ impl Shared {
         }
     }
 
-    /// Logs a change to a store's models, or a burst of revocations. If that was
-    /// slow to apply, the caches may need as long, and the next such waits until they are done.
+    /// Logs a change to a store's models, a burst of revocations, or a request that has no plan left.
+    /// If that was slow to apply, the caches may need as long, and the next such waits until they are done.
     async fn log_whole(&self, batch: Option<&Batch>, demand: Demand, entry: Bytes) -> Logged {
         let turn = self.admit(batch, self.to_log_whole.clone().acquire_owned()).await?;
         let began = Instant::now();
@@ -255,13 +239,6 @@ impl Pieces {
         self.pace.applied(work, trip);
         Ok(true)
     }
-}
-
-/// Shows the intake what waits for `job`.
-fn publish(job: &Job, hold: &Mutex<Option<Hold>>) {
-    let earlier = std::mem::replace(&mut *hold.lock(), job.hold().cloned());
-    // Not under the lock, since it may free a whole fork.
-    drop(earlier);
 }
 
 /// All of a stage's entries take one caller's turns, which keeps them in order. No name has a NUL.

@@ -1,7 +1,7 @@
 //! G6: which small entries wait, so that a job whose plan has been spoilt gets done.
 //!
-//! What only takes access away never waits. It can spoil a plan only once, as long as whatever would
-//! give the access back does wait. At first that waits for only one plan, which is nearly always enough.
+//! What only takes access away never waits, and nothing waits for long. So this only makes it likely
+//! that the next plan commits. A job ends because it makes only so many (G7).
 
 use std::sync::Arc;
 
@@ -56,7 +56,6 @@ impl Hold {
             Ok((Command::Provision(_), rest)) => {
                 is_wide && Operation::decode(rest).is_ok_and(|it| !it.is_protective())
             }
-            Ok((Command::Sweep(_), _)) => is_wide,
             _ => false,
         }
     }

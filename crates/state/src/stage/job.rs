@@ -34,13 +34,13 @@ const MODEST_FUEL: u32 = 3 * MAX_FUEL;
 /// Until so many plans have been spoilt, only what names one of the job's subjects waits.
 const NARROW_SETBACKS: u32 = 1;
 
-/// Until so many have, all that waits is let through before each new plan.
-const LENIENT_SETBACKS: u32 = 8;
-
 /// After so many, a job that needs no stage takes it all the same. Other jobs' commits then wait too.
 const UNSTAGED_SETBACKS: u32 = 4;
 
-/// Gets one entry applied, in entries that each do a bounded amount of work.
+/// G7: after so many plans, whatever became of them, the request is one entry, which nothing can spoil.
+pub(super) const MOST_PLANS: u32 = 10;
+
+/// Gets one entry applied in a bounded number of entries, which each do a bounded amount of work.
 ///
 /// Call [`next`](Self::next) in a loop, and do what it says. A mistake there costs only time. If a
 /// proposal fails, drop the job: the request's outcome is then as unknown as any other's.
@@ -56,7 +56,8 @@ pub struct Job {
     /// The bytes that its stage has been given.
     staged: Bytes,
     plan: Option<Plan>,
-    /// How many of its plans have been spoilt, and what waits because of that.
+    plans_made: u32,
+    /// How many of those have been spoilt, and what waits because of that.
     setbacks: u32,
     hold: Option<Hold>,
     is_modest: bool,
@@ -142,6 +143,7 @@ impl Job {
             next_step: 0,
             staged: Bytes::new(),
             plan: None,
+            plans_made: 0,
             setbacks: 0,
             hold: None,
             is_modest,
@@ -154,6 +156,12 @@ impl Job {
         let is_staged = job.phase != Phase::Whole;
         let phase = if is_staged { Phase::AskingForStage } else { job.phase };
         Self { phase, is_modest: false, ..job }
+    }
+
+    /// The same job with only so many `plans` left, so that a test's go the way of starved ones (G7).
+    #[must_use]
+    pub fn with_plans_left(self, plans: u32) -> Self {
+        Self { plans_made: MOST_PLANS.saturating_sub(plans), ..self }
     }
 
     /// Takes what the last [`Next::Plan`] has come to.
@@ -219,7 +227,12 @@ impl Job {
                 return Some(Next::Stage);
             }
             Phase::Opening => self.open(&state()),
+            Phase::Opened | Phase::Unplanned if self.plans_made == MOST_PLANS => {
+                self.hold = None;
+                self.phase = Phase::Whole;
+            }
             Phase::Opened | Phase::Unplanned => {
+                self.plans_made += 1;
                 let is_write =
                     matches!(Command::decode(&self.entry), Ok((Command::Write { .. }, _)));
                 if self.phase == Phase::Opened && is_write {
@@ -334,8 +347,7 @@ impl Job {
         }
         hold.is_wide = self.setbacks > NARROW_SETBACKS;
         self.phase = Phase::Yielding;
-        let has_held = self.hold.replace(hold).is_some();
-        (has_held && self.setbacks <= LENIENT_SETBACKS).then_some(Next::Yield)
+        self.hold.replace(hold).map(|_| Next::Yield)
     }
 
     /// There is none if an entry up to `as_of` has spoilt the plan.

@@ -4,6 +4,7 @@ mod bounds;
 mod expiries;
 mod providers;
 mod rules;
+mod starving;
 
 use std::io;
 use std::ops::Range;

@@ -120,3 +120,48 @@ async fn a_providers_large_rename_is_staged() {
     let is_bounded = entries.iter().all(|(way, _)| *way != Way::Unmetered);
     assert!(is_bounded, "the rename is one entry that no fuel bounds");
 }
+
+/// Each suspension changes whom the offboarding must keep locked out, and none ever waits (G7).
+#[tokio::test]
+async fn an_offboarding_outlasts_lock_outs_that_spoil_each_plan_and_no_grant_fails_beside_it() {
+    const PEOPLE: usize = 20_000;
+    fn contractor(nth: usize) -> String {
+        format!("contractor-{nth}")
+    }
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let firm = |nth| format!("firm-{nth}");
+    node.write((0..PEOPLE).map(|nth| join(&contractor(nth), &firm(nth))).collect()).await.unwrap();
+    let is_done = std::cell::Cell::new(false);
+    let offboarding = async {
+        let changes =
+            (0..PEOPLE).map(|nth| json!({"op": "revoke_all", "subject": contractor(nth)}));
+        let written = node.write(changes.collect()).await;
+        is_done.set(true);
+        written.unwrap()
+    };
+    let suspensions = async {
+        let mut positions = Vec::new();
+        for nth in (0..PEOPLE).take_while(|_| !is_done.get()) {
+            let suspension = json!([{"op": "suspend", "subject": firm(nth)}]);
+            positions.push(node.write(suspension).await.unwrap());
+            sleep(Duration::from_millis(2)).await;
+        }
+        positions
+    };
+    let grants = async {
+        while !is_done.get() {
+            let grant =
+                json!([{"op": "grant", "subject": "nurse", "action": "read", "resource": "icu"}]);
+            node.write(grant).await.unwrap();
+        }
+    };
+    let (offboarded, suspended, ()) = tokio::join!(offboarding, suspensions, grants);
+    let before = suspended.partition_point(|&it| it < offboarded);
+    assert!(before < PEOPLE, "it waited for the last suspension");
+    let kept = node.reader.read(|it| {
+        Vec::from_iter((0..PEOPLE).filter(|&nth| it.ledger.is_suspended(&contractor(nth))))
+    });
+    assert_eq!(kept.await.unwrap(), Vec::from_iter(0..before));
+    cluster.stop().await;
+}

@@ -17,7 +17,7 @@ const MODEL: &str = r#"{"schema_version": "1.1", "type_definitions": [{"type": "
     "conditions": {"small": {"name": "small", "expression": "x < 9",
         "parameters": {"x": {"type_name": "TYPE_NAME_INT"}}}}}"#;
 
-fn until(mut change: Value, unix_ms: u64) -> Value {
+pub(super) fn until(mut change: Value, unix_ms: u64) -> Value {
     change["expires_at"] = json!(inforce_api::time(unix_ms));
     change
 }

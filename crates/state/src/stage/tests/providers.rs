@@ -10,7 +10,7 @@ fn patch(id: Id, operation: Value) -> Operation {
     Operation::Revise(id, Revision::of_patch(id.kind(), patch.as_object().unwrap()).unwrap())
 }
 
-fn replace(id: Id, path: &str, value: impl Into<Value>) -> Operation {
+pub(super) fn replace(id: Id, path: &str, value: impl Into<Value>) -> Operation {
     patch(id, json!({"op": "replace", "path": path, "value": value.into()}))
 }
 
@@ -32,7 +32,7 @@ impl Leader {
         assert!(is_done(&self.log(&command::fueled(MAX_FUEL, &self.provision(operation)))));
     }
 
-    fn hired(&mut self, names: impl IntoIterator<Item: ToString>) -> Vec<Id> {
+    pub(super) fn hired(&mut self, names: impl IntoIterator<Item: ToString>) -> Vec<Id> {
         let hirings = names.into_iter().map(|it| hire(&it.to_string()));
         hirings.inspect(|it| self.provided(&it.1)).map(|it| it.0).collect()
     }

@@ -351,7 +351,7 @@ fn g2_a_removal_spoils_an_offboarding_only_if_it_ends_a_lock_out_that_was_to_be_
 }
 
 #[test]
-fn g6_a_write_waits_for_one_plan_at_a_time_until_many_have_been_spoilt() {
+fn g6_a_write_waits_for_one_plan_at_a_time() {
     let mut leader = Leader::new();
     let mut job = Job::with_stage(write([of("revoke_all", "ana")]), 0);
     let yields = (0..10).map(|nth| {
@@ -361,7 +361,7 @@ fn g6_a_write_waits_for_one_plan_at_a_time_until_many_have_been_spoilt() {
         assert!(leader.log(&commit).is_empty());
         matches!(job.next(|| &leader.state), Next::Yield) && job.hold().is_none()
     });
-    assert_eq!(Vec::from_iter(yields.map(u8::from)), [0, 1, 1, 1, 1, 1, 1, 1, 0, 0]);
+    assert_eq!(Vec::from_iter(yields.map(u8::from)), [0, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
 }
 
 #[test]
