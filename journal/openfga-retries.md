@@ -12,8 +12,16 @@ The status is now 422, which none retries. For the broken connection there were 
 The replicated state instead remembers each keyless write, and its sender's own later changes. A repeat that would alter something has been undone, and if the sender did not do that, somebody else did.
 Its code is `validation_error`, because clients take `write_failed_due_to_invalid_input` to mean that the tuple is already as they want it.
 
+A refusal's reply can be lost too, so [those are remembered as well](bugs/refused_write_is_repeated.md).
+
+| option | outcome |
+| --- | --- |
+| Remember a refused write like one that applied. | It would refuse a write that is sent again once its model has been mended, or once its sender has deleted the duplicate in it. |
+| Remember each of its changes that was in effect. | Five refused imports would push everybody else out of the table. |
+| **Remember the one change that the refusal names, if the reason is what its tuple was.** | Chosen. The repeat can pass only once that tuple has been altered, and so it is always caught there. |
+
 In one run with both tables full, they took 151 to 189 MB. A write of one tuple cost 2 µs more, and 54 ms at worst, and one of 200,000 tuples cost 150 ms more. A cluster without keyless writes keeps nothing.
-The price is that a deliberate repeat within 10 minutes needs a key, even if it is a deletion.
+The price is that a deliberate repeat within 10 minutes of the last attempt needs a key, even if it is a deletion.
 
 ## Other differences
 

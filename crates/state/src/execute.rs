@@ -12,6 +12,7 @@ use inforce_rights::{Act, Administrators, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
 use super::command::{Command, Edition, FirstSent, Write};
+use super::repeats::Keyless;
 use super::second_edition::spoils_plans;
 use super::stage::Verdict;
 use super::{At, Consequences, State};
@@ -280,7 +281,11 @@ impl State {
                 return Ok(Some(self.unless_applied(&request.heading(), refusal)));
             }
             Ok(Some(objection)) => {
-                return Ok(Some(Ok(self.ledger.refuse(position, request, objection))));
+                let outcome = self.ledger.refuse(position, request, objection);
+                if let Some(write) = Keyless::of(request, &self.ledger) {
+                    self.repeats.note_outcome(write, outcome, position, &self.ledger);
+                }
+                return Ok(Some(Ok(outcome)));
             }
             Ok(None) => {}
         }

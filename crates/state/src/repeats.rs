@@ -4,11 +4,14 @@
 //! a hash of each such write for 10 minutes, and of each change that its sender makes afterwards. If
 //! the same write comes again and would alter a tuple or the newest model, something has undone the
 //! first one. Unless that was the sender, the repeat is refused.
+//!
+//! The reply that is lost may be a refusal too. If that was for what a tuple was at the time, the
+//! change that it names is remembered likewise, so each refused repeat renews the 10 minutes.
 
 use std::collections::HashMap;
 
 use imbl::{OrdMap, Vector};
-use inforce_ledger::{Hazard, Ledger, Objection, Op, Request};
+use inforce_ledger::{Edition, Hazard, Ledger, Objection, Op, Outcome, Request};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -76,14 +79,15 @@ impl Recent {
     }
 
     fn pop(&mut self) {
-        if let Some(Sighting { hash, position, .. }) = self.oldest_first.pop_front()
-            && self.last[&hash].0 == position
+        if let Some(Sighting { hash, position, log_seconds }) = self.oldest_first.pop_front()
+            && self.last.get(&hash) == Some(&(position, log_seconds))
         {
             self.last.remove(&hash);
         }
     }
 
-    /// No hash is listed twice at one position, so `last` depends on `oldest_first` alone.
+    /// No sighting is listed twice, so `last` depends on `oldest_first` alone. A staged request's
+    /// changes are noted over many entries, so two may differ only in their time.
     fn note(&mut self, seen: Sighting) {
         if self.last_seen(seen.hash, seen.log_seconds) < Some(seen.position) {
             self.push(seen);
@@ -113,15 +117,31 @@ impl Repeats {
 
     /// The change by which `request`, if it is a repeat, would undo somebody else's.
     pub(crate) fn objection(&self, request: &Request<'_>, ledger: &Ledger) -> Option<Objection> {
+        let write = Keyless::of(request, ledger)?;
         let now = ledger.log_seconds();
-        let first = self.writes.last_seen(hash_of_write(request, ledger)?, now)?;
-        let change = request.changes.iter().position(|change| {
+        let applied = self.writes.last_seen(write.applied(), now);
+        applied.or_else(|| self.writes.last_seen(write.refused(), now))?;
+        let undoes = |&(nth, change): &(u32, &Op<'_>)| {
+            let first = applied.max(self.writes.last_seen(write.refused_for(nth), now));
             let undoing =
                 hashes_of_change(request.actor, change, ledger).map(|[_, undoing]| undoing);
-            ledger.would_alter(change)
-                && undoing.and_then(|it| self.changes.last_seen(it, now)) <= Some(first)
-        })?;
-        Some(Objection { hazard: Hazard::UndoesLaterChange, change: change as u32 })
+            first.is_some()
+                && ledger.would_alter(change)
+                && undoing.and_then(|it| self.changes.last_seen(it, now)) <= first
+        };
+        let (change, _) = (0..).zip(&request.changes).find(undoes)?;
+        Some(Objection { hazard: Hazard::UndoesLaterChange, change })
+    }
+
+    /// The same for a `write` that is too long for one entry to read. Any repeat of it is refused.
+    pub(crate) fn objection_unread(
+        &self,
+        write: Keyless<'_>,
+        ledger: &Ledger,
+    ) -> Option<Objection> {
+        let was_seen = |hash| self.writes.last_seen(hash, ledger.log_seconds()).is_some();
+        (was_seen(write.applied()) || was_seen(write.refused()))
+            .then_some(Objection { hazard: Hazard::UndoesLaterChange, change: 0 })
     }
 
     /// Whether the changes of `sender` may have to be noted.
@@ -135,12 +155,8 @@ impl Repeats {
         let sighting = |hash| Sighting { hash, position, log_seconds: now };
         self.writes.forget_old(now);
         self.changes.forget_old(now);
-        if let Some(hash) = hash_of_write(request, ledger) {
-            self.writes.note(sighting(hash));
-            if self.senders.insert(request.actor.to_owned(), now).is_none() {
-                let all = std::mem::take(&mut self.senders).into_iter();
-                self.senders = all.filter(|&(_, last)| is_recent(last, now)).collect();
-            }
+        if let Some(write) = Keyless::of(request, ledger) {
+            self.remember(write.sender, sighting(write.applied()));
         }
         if self.senders.get(request.actor).is_some_and(|&last| is_recent(last, now)) {
             for [hash, _] in
@@ -150,17 +166,83 @@ impl Repeats {
             }
         }
     }
+
+    /// Takes note of the `outcome` of a write that is not [noted](Self::note) whole.
+    pub(crate) fn note_outcome(
+        &mut self,
+        write: Keyless<'_>,
+        outcome: Outcome,
+        position: Position,
+        ledger: &Ledger,
+    ) {
+        use Hazard::{NoTuple, OtherCondition, TupleExists, UndoesLaterChange};
+        let hashes: &[u64] = match outcome {
+            _ if ledger.edition() < Edition::Third => return,
+            Outcome::Applied => &[write.applied()],
+            // After any other refusal the write is still to be made, and its sender may try again.
+            Outcome::Refused(Objection {
+                hazard: TupleExists | NoTuple | OtherCondition | UndoesLaterChange,
+                change,
+            }) => &[write.refused(), write.refused_for(change)],
+            _ => return,
+        };
+        let log_seconds = ledger.log_seconds();
+        self.writes.forget_old(log_seconds);
+        for &hash in hashes {
+            self.remember(write.sender, Sighting { hash, position, log_seconds });
+        }
+    }
+
+    fn remember(&mut self, sender: &str, write: Sighting) {
+        self.writes.note(write);
+        let now = write.log_seconds;
+        if self.senders.insert(sender.to_owned(), now).is_none() {
+            let all = std::mem::take(&mut self.senders).into_iter();
+            self.senders = all.filter(|&(_, last)| is_recent(last, now)).collect();
+        }
+    }
 }
 
 fn is_recent(log_seconds: u32, now: u32) -> bool {
     now - log_seconds <= KEPT_SECONDS
 }
 
-/// There is none unless the request is keyless. Such a request is about one store.
-fn hash_of_write(request: &Request<'_>, ledger: &Ledger) -> Option<u64> {
-    let change = request.changes.first().filter(|_| request.id.starts_with(KEYLESS))?;
-    let store = ledger.store_id(change.store()?)?;
-    Some(hash(request.fingerprint(), &[request.actor, store]))
+/// A write without a key, by the hashes under which its attempts are remembered.
+#[derive(Clone, Copy)]
+pub(crate) struct Keyless<'a> {
+    sender: &'a str,
+    hash: u64,
+}
+
+impl<'a> Keyless<'a> {
+    /// There is none unless the request is keyless.
+    pub(crate) fn of(request: &Request<'a>, ledger: &Ledger) -> Option<Self> {
+        Self::by(request, request.changes.first()?, || request.fingerprint(), ledger)
+    }
+
+    /// The same without all the changes. Such a request is about one store, which the `first` names.
+    pub(crate) fn by(
+        request: &Request<'a>,
+        first: &Op<'_>,
+        fingerprint: impl FnOnce() -> u64,
+        ledger: &Ledger,
+    ) -> Option<Self> {
+        let store = first.store().filter(|_| request.id.starts_with(KEYLESS))?;
+        let store = ledger.store_id(store)?;
+        Some(Self { sender: request.actor, hash: hash(fingerprint(), &[request.actor, store]) })
+    }
+
+    fn applied(self) -> u64 {
+        self.hash
+    }
+
+    fn refused(self) -> u64 {
+        !self.hash
+    }
+
+    fn refused_for(self, change: u32) -> u64 {
+        xxh3_64_with_seed(&change.to_le_bytes(), self.hash)
+    }
 }
 
 /// The hash of a change to a tuple or a model, and that of the change which would undo it.
@@ -190,6 +272,18 @@ mod tests {
             recent.note(Sighting { hash: 1, position, log_seconds: 0 });
         }
         assert_eq!(recent.last_seen(1, 0), Some(Position(7)));
+    }
+
+    #[test]
+    fn a_change_that_is_noted_twice_at_one_position_is_kept_until_the_later_is_old() {
+        let mut recent = Recent::default();
+        for log_seconds in [0, KEPT_SECONDS + 1] {
+            recent.note(Sighting { hash: 1, position: Position(7), log_seconds });
+        }
+        recent.forget_old(KEPT_SECONDS + 1);
+        assert_eq!(recent.last_seen(1, KEPT_SECONDS + 1), Some(Position(7)));
+        recent.forget_old(3 * KEPT_SECONDS);
+        assert!(recent.last.is_empty() && recent.oldest_first.is_empty());
     }
 
     #[test]

@@ -123,7 +123,7 @@ impl State {
         let verdict = (self.admit_age(first_sent))
             .and_then(|()| self.admit_again(credential, request.actor, at.unix_ms))
             .and(verdict.unwrap_or(Ok(None)))
-            .map(|objection| objection.or_else(|| self.objection_to_repeat(encoded)));
+            .map(|it| it.or_else(|| self.objection_to_repeat(encoded, conclusion.fingerprint)));
         let outcome = match (verdict, first_outcome) {
             (Err(refusal), _) => self.unless_applied(&heading, refusal),
             (Ok(_), Some(outcome)) => Ok(outcome),
@@ -132,6 +132,9 @@ impl State {
             }
             (Ok(None), _) => Ok(self.apply_staged(commit, consequences)?),
         };
+        if let Ok(outcome) = outcome {
+            self.note_for_repeats(encoded, conclusion.fingerprint, outcome, at.position);
+        }
         if outcome == Ok(Outcome::Applied) {
             let has_tuples =
                 matches!(conclusion.judgement, Judgement::Write { has_tuples: true, .. });

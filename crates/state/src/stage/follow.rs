@@ -5,12 +5,13 @@
 use std::io;
 
 use bytes::Bytes;
-use inforce_ledger::{Objection, Op, Request};
+use inforce_ledger::{Edition, Objection, Op, Outcome, Request};
 use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::execute::unreadable;
+use crate::repeats::{KEYLESS, Keyless};
 
 /// The changes that one entry follows.
 const FOLLOWED: usize = 2_000;
@@ -48,9 +49,37 @@ fn if_short(encoded: &[u8]) -> Option<Request<'_>> {
 }
 
 impl State {
-    /// OpenFGA's writes, which alone come without a key, are far shorter than this reads.
-    pub(super) fn objection_to_repeat(&self, encoded: &[u8]) -> Option<Objection> {
-        self.repeats.objection(&if_short(encoded)?, &self.ledger)
+    /// Why the staged request, which is `encoded`, must be refused as a repeat.
+    pub(super) fn objection_to_repeat(
+        &self,
+        encoded: &[u8],
+        fingerprint: u64,
+    ) -> Option<Objection> {
+        if let Some(request) = if_short(encoded) {
+            return self.repeats.objection(&request, &self.ledger);
+        }
+        let write = self.if_keyless(encoded, fingerprint)?;
+        let is_judged = self.ledger.edition() >= Edition::Third;
+        self.repeats.objection_unread(write, &self.ledger).filter(|_| is_judged)
+    }
+
+    /// Remembers what has become of that request, before its changes are followed.
+    pub(super) fn note_for_repeats(
+        &mut self,
+        encoded: &[u8],
+        fingerprint: u64,
+        outcome: Outcome,
+        position: Position,
+    ) {
+        if let Some(write) = self.if_keyless(encoded, fingerprint) {
+            self.repeats.note_outcome(write, outcome, position, &self.ledger);
+        }
+    }
+
+    fn if_keyless<'a>(&self, encoded: &'a [u8], fingerprint: u64) -> Option<Keyless<'a>> {
+        let (request, _, changes) = Request::without_changes(encoded).ok()?;
+        let first = request.id.starts_with(KEYLESS).then(|| postcard::from_bytes(changes))?;
+        Keyless::by(&request, &first.ok()?, || fingerprint, &self.ledger)
     }
 
     /// Whether the directory has yet to hear of memberships that are in force.
