@@ -54,7 +54,6 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
         (Method::GET, "/v1/export", Value::Null),
         (Method::GET, "/v1/backup", Value::Null),
         (Method::GET, "/v1/audit", Value::Null),
-        (Method::GET, &user, Value::Null),
         (Method::POST, "/scim/v2/Users", json!({"userName": "friend"})),
         (Method::POST, "/v1/changes", changes("a", json!(reader("mallory").grant()))),
         (Method::POST, "/v1/changes", changes("b", json!({"op": "resume", "subject": "bo"}))),
@@ -62,6 +61,11 @@ async fn a_held_cluster_obeys_only_root_besides_lock_outs_and_feeds_no_server() 
     ] {
         let (status, problem) = as_mallory(method, path, body).await;
         assert!(status == 503 && problem.to_string().contains("is held"), "{path}: {problem}");
+    }
+    // A provider reads a user before it deactivates her, and tries again only after a 429.
+    for path in [&user, "/scim/v2/Users?filter=userName%20eq%20%22cy%22"] {
+        let (status, problem) = as_mallory(Method::GET, path, Value::Null).await;
+        assert!(status == 429 && problem.to_string().contains("is held"), "{path}: {problem}");
     }
     let suspension = changes("d", json!({"op": "suspend", "subject": "bo"}));
     let (status, suspended) = as_mallory(Method::POST, "/v1/changes", suspension).await;

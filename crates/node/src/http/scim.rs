@@ -121,7 +121,7 @@ impl IntoResponses for Documents {
 struct Failure(Error);
 
 impl Failure {
-    /// Keeps a 503: during a hold, or for a request whose retry could undo a later removal.
+    /// Keeps a 503, for a request whose retry could undo a later removal.
     fn not_to_repeat(error: Error) -> Self {
         Self(error)
     }

@@ -10,7 +10,7 @@ use inforce_rights::Need;
 use inforce_scim::{Directory, Error, Kind, Projection, Query, View, discovery};
 use serde_json::Value;
 
-use super::{Documents, Failure, Reply, Scim, Target, document};
+use super::{Documents, Reply, Scim, Target, document};
 use crate::http::problems::unavailable;
 use crate::http::{Api, Shared};
 
@@ -120,8 +120,7 @@ async fn read(
         api.judge(&caller, Need::Provision).map_err(Problem::from)?;
     }
     let mode = api.node.reader.rights.get().mode;
-    mode.admit_root(caller.0.credential)
-        .map_err(|held| Failure::not_to_repeat(Problem::from(held).into()))?;
+    mode.admit_root(caller.0.credential).map_err(Problem::from)?;
     api.lookups.run(move || look(&directory, &view)).await?
 }
 
