@@ -2,6 +2,8 @@
 //!
 //! It only ever adds a grant or a tuple, or makes one last longer.
 
+mod spread;
+
 use inforce_api::{BREAK_GLASS_PREFIX, Change, EmergencyAccess, Name, StoreName, unix_ms};
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::relate::{Recorder, Scope};

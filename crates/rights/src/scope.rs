@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt::Display;
 
 use inforce_api::{BREAK_GLASS_PREFIX, Name, Rights};
-use inforce_ledger::{Ledger, Op, Request, TupleKey};
+use inforce_ledger::{Edition, Ledger, Op, Request, TupleKey};
 
 use crate::Refusal;
 
@@ -64,7 +64,14 @@ pub(crate) fn check(
     ledger.check_crowding(&request.changes).map_err(needs_no_scope)?;
     ledger.check_lineage(&request.changes).map_err(needs_no_scope)?;
     ledger.check_nesting(&request.changes).map_err(needs_no_scope)?;
-    ledger.check_ancestry(&request.changes).map_err(needs_no_scope)
+    ledger.check_ancestry(&request.changes).map_err(needs_no_scope)?;
+    let is_judged = ledger.edition() >= Edition::Third;
+    match is_judged.then(|| ledger.first_to_spread_glass(&request.changes)).flatten() {
+        Some(index) => Err(Refusal::OutOfScope(format!(
+            "change {index}, which would give the right to break the glass in every store,"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// The scopes that are spelled `tuples:STORE:TYPE#RELATION` or `tuples:STORE:*`, by their store's id.
@@ -167,5 +174,61 @@ mod tests {
         assert_eq!(give("owner"), Ok(()));
         assert_eq!(give("break-glass:owner"), Err(Refusal::OutOfScope("change 0".to_owned())));
         assert_eq!(judge(Op::Revoke { grant: grant("break-glass:owner") }), Ok(()));
+    }
+
+    /// A hospital with a store, in which `nurse` includes the right through another role.
+    fn hospital(more: &[Op<'_>]) -> Ledger {
+        let mut ledger = Ledger::new().unwrap();
+        let mut changes = vec![
+            Op::DefineRole { role: "nurse", actions: vec!["read", "on-call"] },
+            Op::DefineRole { role: "on-call", actions: vec!["nurse", "break-glass:emergency"] },
+            Op::DefineRole { role: "clerk", actions: vec!["read"] },
+            set_parent("ward/4", "hospital"),
+            set_parent("bed/1", "icu"),
+            set_parent("patient:19", "bed/2"),
+        ];
+        changes.extend(["icu", "bed/2", "bed/3", "patient:20"].map(|it| set_parent(it, "ward/4")));
+        changes.extend_from_slice(more);
+        let store = vec![Op::CreateStore { name: "s", id: None, allow_same_name: false }];
+        for (id, changes) in [("store", store), ("facts", changes)] {
+            ledger.apply(ledger.position().next(), 0, &Request { id, ..request(changes) }).unwrap();
+        }
+        ledger
+    }
+
+    fn set_parent<'a>(resource: &'a str, parent: &'a str) -> Op<'a> {
+        Op::SetParent { resource, parent }
+    }
+
+    fn grant<'a>(action: &'a str, resource: &'a str) -> Op<'a> {
+        Op::Grant { grant: Triple { subject: "maria", action, resource }, expires_unix_ms: None }
+    }
+
+    fn is_in_scope(ledger: &Ledger, changes: &[Op<'_>]) -> bool {
+        let judged = check(&request(changes.to_vec()), &under("ward/4"), ledger);
+        judged.inspect_err(|it| assert!(it.to_string().contains("break the glass"), "{it}")).is_ok()
+    }
+
+    #[test]
+    fn a_scope_grants_no_role_that_breaks_the_glass() {
+        let mut ledger = hospital(&[]);
+        assert!(is_in_scope(&ledger, &[grant("clerk", "ward/4"), grant("new", "ward/4")]));
+        assert!(!is_in_scope(&ledger, &[grant("clerk", "ward/4"), grant("nurse", "ward/4")]));
+        ledger.judge_by(Edition::Second);
+        assert!(is_in_scope(&ledger, &[grant("nurse", "ward/4")]));
+    }
+
+    #[test]
+    fn a_scope_moves_no_object_to_where_somebody_more_may_break_its_glass() {
+        let ledger = hospital(&[grant("nurse", "icu"), grant("nurse", "hospital")]);
+        for moves in [
+            &[set_parent("patient:19", "bed/1")][..],
+            &[set_parent("bed/2", "icu")],
+            &[set_parent("patient:20", "bed/3"), set_parent("bed/3", "icu")],
+        ] {
+            assert!(!is_in_scope(&ledger, moves), "{moves:?}");
+        }
+        assert!(is_in_scope(&ledger, &[set_parent("patient:19", "bed/3")]));
+        assert!(is_in_scope(&ledger, &[set_parent("bed/3", "icu")]));
     }
 }
