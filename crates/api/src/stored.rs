@@ -212,6 +212,13 @@ pub enum Safeguard {
     UnknownSubject,
     /// A `leave` that frees somebody from a suspension which stays in place.
     LiftsLockout,
+    /// A `grant` or a `write_tuple` of what exists, by which that would end sooner or have another condition.
+    Shortens,
+}
+
+impl Safeguard {
+    /// How the detail of a refusal by [`Self::Shortens`] ends, if the change would add nothing.
+    pub const ADDS_NOTHING: &str = "it exists already, and lasts longer or has no condition";
 }
 
 /// One breaking of the glass, in the review list.

@@ -39,6 +39,7 @@ mod roles;
 mod safeguards;
 mod scoping;
 mod search_cache;
+mod shortening;
 mod size;
 mod snapshot;
 mod sorted_map;

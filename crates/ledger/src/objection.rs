@@ -101,6 +101,10 @@ pub enum Hazard {
     // Going back.
     /// The model to roll back is not the newest, or there is none before it.
     CannotRollBack,
+
+    // Writes that are only to add.
+    /// The grant or the tuple exists, and counts whenever the new one would, and more.
+    Shortens,
 }
 
 impl Hazard {
@@ -137,6 +141,7 @@ impl Ledger {
             .or_else(|| self.first_to_replace_too_much(changes))
             .or_else(|| self.first_unfit(changes))
             .or_else(|| self.first_unsafe(changes, safeguards, exists))
+            .or_else(|| self.first_to_shorten(changes, safeguards))
             .or_else(|| Some((Hazard::Copying, self.first_to_await_copy(changes)?)))?;
         Some(Objection { hazard, change: change as u32 })
     }

@@ -1,6 +1,6 @@
 //! Tells an administrator why the ledger did not apply a request, and what to do instead.
 
-use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind};
+use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind, Safeguard};
 use inforce_model::{ALL_GROUPS, Plan};
 
 use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey, fold_subject};
@@ -88,7 +88,7 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
         // OpenFGA's clients take a conflict to mean that the tuple is already as they want it.
         Hazard::UndoesLaterChange => (
             ProblemKind::BadRequest,
-            "you sent this very request in the last 10 minutes, and it would undo what somebody else \
+            "you sent this very request in the last 10 minutes, and it could undo what somebody else \
              has done since; if you mean that, send it with the header `Idempotency-Key`"
                 .to_owned(),
         ),
@@ -116,6 +116,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
             BadRequest,
             "a request may write 4 MiB of context, with about 100 bytes more for each condition and 32 for each value; split it",
         ),
+        (Hazard::Shortens, _) => (Conflict, Safeguard::ADDS_NOTHING),
         (Hazard::NoStore, _) => (NotFound, "there is no such store"),
         (Hazard::AmbiguousStore, _) => {
             (Conflict, "several stores have that name; use an id, or delete the others")

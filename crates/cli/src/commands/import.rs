@@ -14,8 +14,8 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::{self, Client};
 use inforce_api::{
-    Change, ChangesReply, ProblemKind, Reason, StoreName, StoresQuery, Timestamp, WriteRequest,
-    WriteVerdict,
+    Change, ChangesReply, ProblemKind, Reason, Safeguard, StoreName, StoresQuery, Timestamp,
+    WriteRequest, WriteVerdict,
 };
 use inforce_protocol::{Position, Token};
 use serde::Serialize;
@@ -115,11 +115,14 @@ pub(super) async fn send(
     while let Some(reply) = replies.next().await {
         let mut bookmark = run.bookmark.borrow_mut();
         let done = bookmark.grants_done;
-        let (end, reply) = reply.map_err(|error| stopped(error, done, grants))?;
-        bookmark.fell_short |= is_judged && reply.verdict != WriteVerdict::Verified;
+        let (end, replies) = reply.map_err(|error| stopped(error, done, grants))?;
+        bookmark.fell_short |=
+            is_judged && replies.iter().any(|it| it.verdict != WriteVerdict::Verified);
         bookmark.advance(end);
         bar.set_position(end);
-        last = std::cmp::max_by_key(last, reply.write, |reply| reply.position);
+        for reply in replies {
+            last = std::cmp::max_by_key(last, reply.write, |reply| reply.position);
+        }
     }
     let mut bookmark = run.bookmark.borrow_mut();
     anyhow::ensure!(bookmark.grants_done == grants, "the file changed during the import");
@@ -148,23 +151,51 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Returns the batch's end, once it is in force.
-    async fn send(&self, batch: Batch) -> Result<(u64, ChangesReply)> {
+    /// Returns the batch's end and the replies to its requests, once it is in force.
+    async fn send(&self, batch: Batch) -> Result<(u64, Vec<ChangesReply>)> {
         let end = batch.end;
         let first_sent = self.bookmark.borrow_mut().begin(end);
         let parts = if self.in_parts { batch.parts() } else { vec![batch] };
         let replies =
             try_join_all(parts.into_iter().map(|it| self.send_part(it, first_sent))).await?;
-        let last = replies.into_iter().max_by_key(|it| it.write.position);
-        Ok((end, last.expect("no batch is empty")))
+        Ok((end, replies.into_iter().flatten().collect()))
     }
 
-    async fn send_part(&self, batch: Batch, first_sent: Timestamp) -> Result<ChangesReply> {
-        let id = format!("import-{}-{}", self.bookmark.borrow().run, batch.end).parse()?;
-        let request =
-            WriteRequest { id, reason: self.reason.clone(), ..WriteRequest::new(batch.changes) };
+    /// Leaves out each change that would only shorten what stands, which it finds by halving. The nodes
+    /// repeat a refusal under its key, so an import that is resumed makes the same requests.
+    async fn send_part(&self, part: Batch, first_sent: Timestamp) -> Result<Vec<ChangesReply>> {
+        let key = format!("import-{}-{}", self.bookmark.borrow().run, part.end);
+        let mut replies = Vec::new();
+        let mut unsent = vec![(key.clone(), 0, part.changes)];
+        while let Some((id, start, changes)) = unsent.pop() {
+            let mut request = WriteRequest {
+                id: id.parse()?,
+                reason: self.reason.clone(),
+                refuse: [Safeguard::Shortens].into(),
+                ..WriteRequest::new(changes)
+            };
+            match self.write(&request, first_sent).await {
+                Ok(reply) => replies.push(reply),
+                Err(error) if !adds_nothing(&error) => return Err(error),
+                Err(_) if request.changes.len() == 1 => {
+                    let change = serde_json::to_string(&request.changes[0])?;
+                    warn(format_args!("warning: left out {change}: {}", Safeguard::ADDS_NOTHING));
+                }
+                Err(_) => {
+                    let half = request.changes.len() / 2;
+                    let second = request.changes.split_off(half);
+                    for (start, changes) in [(start + half, second), (start, request.changes)] {
+                        unsent.push((format!("{key}-{start}-{}", changes.len()), start, changes));
+                    }
+                }
+            }
+        }
+        Ok(replies)
+    }
+
+    async fn write(&self, request: &WriteRequest, first_sent: Timestamp) -> Result<ChangesReply> {
         let reply =
-            self.client.first_sent_at(system_time(first_sent)).write_with_receipt(&request).await?;
+            self.client.first_sent_at(system_time(first_sent)).write_with_receipt(request).await?;
         if self.is_judged && reply.verdict != WriteVerdict::Verified {
             for warning in warnings(&reply, &request.changes) {
                 warn(format_args!("warning: {warning}"));
@@ -175,6 +206,11 @@ impl Run<'_> {
         }
         Ok(reply)
     }
+}
+
+fn adds_nothing(error: &anyhow::Error) -> bool {
+    let problem = error.downcast_ref();
+    matches!(problem, Some(client::Error::Problem(it)) if it.detail.ends_with(Safeguard::ADDS_NOTHING))
 }
 
 /// A block may reach people through a bound group, so no tuple may grant before they are all in it.

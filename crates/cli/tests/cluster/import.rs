@@ -148,7 +148,53 @@ async fn an_import_hides_no_lockout_or_removal_that_falls_short() {
 
     let mut expired = json!(reader("bo").grant());
     expired["expires_at"] = "2020-01-01T00:00:00Z".into();
-    cluster.inforce("import -").feed(&lines([expired])).await.ended(3, "the access remains");
+    cluster.inforce("import -").feed(&lines([expired])).await.ended(0, "left out");
+    assert_eq!(cluster.export().await, ["bo,read,ward/4", "nurses,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn an_import_ends_no_block_sooner_and_any_other_write_that_does_is_unverified() {
+    const SOON: &str = "2100-01-01T00:00:00Z";
+    const LATER: &str = "2200-01-01T00:00:00Z";
+    const PAST: &str = "2020-01-01T00:00:00Z";
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&[]).await;
+    let block = |(name, end): (&str, Option<&str>)| {
+        let user = format!("user:{name}");
+        json!({"op": "write_tuple", "store": "h", "user": user, "relation": "blocked",
+               "object": "patient:17", "expires_at": end})
+    };
+    let import = async |blocks: &[_]| {
+        cluster.inforce("import -").feed(&lines(blocks.iter().copied().map(block))).await
+    };
+    let ends = async || {
+        let export = cluster.export_store().await;
+        let lines = export.iter().map(|it| serde_json::from_str::<Value>(it).unwrap());
+        let blocks = lines.filter(|it| it["relation"] == "blocked");
+        let mut ends = Vec::from_iter(blocks.map(|it| json!([it["user"], it["expires_at"]])));
+        ends.sort_by_key(ToString::to_string);
+        Value::from(ends)
+    };
+    cluster.write(["ana", "bo", "cy", "di", "eve", "fay"].map(|it| reader(it).grant())).await;
+    import(&[("ana", None), ("bo", None), ("cy", Some(SOON))]).await.succeeded();
+    let old = [
+        ("ana", Some(PAST)),
+        ("cy", Some(LATER)),
+        ("di", None),
+        ("bo", Some(SOON)),
+        ("di", Some(PAST)),
+        ("eve", Some(PAST)),
+        ("fay", Some(SOON)),
+    ];
+    import(&old).await.ended(0, "left out");
+    let kept = json!([
+        ["user:ana", null],
+        ["user:bo", null],
+        ["user:cy", LATER],
+        ["user:di", null],
+        ["user:fay", SOON]
+    ]);
+    assert_eq!(ends().await, kept);
 }
 
 #[tokio::test]
