@@ -6,10 +6,10 @@ State: mended.
 
 **Cause.** The parser prints the help and exits with 0 wherever it meets that flag.
 
-**Fix.** Help beside any other argument is wrong usage, and exits with 2. The documents show `--`. A command of one name whose only argument is `-h`, such as `inforce suspend -h`, cannot be told from a request for help, so a script needs `--` there.
+**Fix.** Help beside any other argument is wrong usage, and exits with 2. The documents show `--`. A command of one name whose only argument is `-h` was [mended later](help_passes_for_success.md).
 
 **Test.** `command_line::a_name_that_looks_like_a_request_for_help_does_not_exit_with_0`.
 
 **Cost.** `--help` can no longer be added to the end of a whole command.
 
-**Review.** `--help`, `-V`, `--version`, `--json` and `--stdin` in place of a name all made `check` exit with 2. A lone `-h` is [a limit](../../docs/limits.md#tools).
+**Review.** `--help`, `-V`, `--version`, `--json` and `--stdin` in place of a name all made `check` exit with 2.

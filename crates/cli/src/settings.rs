@@ -39,6 +39,7 @@ pub(crate) fn parse(grammar: Command) -> Result<ArgMatches> {
 
 fn matches(grammar: Command, line: Vec<OsString>) -> Result<ArgMatches> {
     let is_only_help = is_only_help(&grammar, &Vec::from_iter(env::args_os().skip(1)));
+    let could_be_name = is_only_help && is_whole_with_name(grammar.clone(), &line);
     match grammar.try_get_matches_from(line) {
         Ok(matches) => Ok(matches),
         // Help exits with 0, which a script that passed on the name `-h` would take for "allowed".
@@ -47,8 +48,23 @@ fn matches(grammar: Command, line: Vec<OsString>) -> Result<ArgMatches> {
                 "ask for help with no other arguments, or put `--` before names that start with -"
             )
         }
+        Err(error) if error.kind() == ErrorKind::DisplayHelp && could_be_name => {
+            error.print()?;
+            bail!("that was help, and nothing was done: put `--` before names that start with -")
+        }
         Err(error) => error.exit(),
     }
+}
+
+/// Whether `line` would be a whole command to a cluster, were its request for help a name.
+fn is_whole_with_name(grammar: Command, line: &[OsString]) -> bool {
+    let (help, others): (Vec<_>, Vec<_>) =
+        line.iter().cloned().partition(|it| it == "-h" || it == "--help");
+    let line = others.into_iter().chain(["--".into()]).chain(help);
+    let Ok(whole) = grammar.try_get_matches_from(line) else { return false };
+    let commands = std::iter::successors(Some(&whole), |it| Some(it.subcommand()?.1));
+    let is_given = |id| commands.clone().any(|it| it.try_contains_id(id).is_ok_and(|it| it));
+    ["cluster", "urls"].into_iter().any(is_given)
 }
 
 /// Whether `args` name a command and ask for its help, and do nothing else.

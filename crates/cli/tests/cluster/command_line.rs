@@ -185,6 +185,15 @@ async fn a_name_that_looks_like_a_request_for_help_does_not_exit_with_0() {
     for line in ["-h", "check -h", "store create --help", "help check", "store help create"] {
         inforce(line).run().await.ended(0, "Usage");
     }
+    // With its cluster in a variable, a script's `suspend "$name"` has no other argument.
+    for variable in ["INFORCE_CLUSTER", "INFORCE_URL"] {
+        for line in ["suspend -h", "revoke-all --help", "admin dismiss -h"] {
+            inforce(line).env(variable, "nowhere").run().await.ended(2, "Usage");
+        }
+        for line in ["help suspend", "revoke -h", "status -h"] {
+            inforce(line).env(variable, "nowhere").run().await.ended(0, "Usage");
+        }
+    }
 }
 
 #[tokio::test]
