@@ -141,6 +141,31 @@ async fn only_a_current_token_that_the_provider_signed_for_this_service_gets_in(
 }
 
 #[tokio::test]
+async fn a_sound_token_in_a_rare_form_gets_in_or_is_told_why_not() {
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("twin");
+    let claims = provider.claims(json!({}));
+    provider.publish(&key);
+    let nameless = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key.1).unwrap();
+    assert_eq!(refusal(&cluster, &nameless).await, None);
+    let exp = Timestamp::now().as_second() as f64 + 600.5;
+    let precise = key.sign(Algorithm::ES256, &provider.claims(json!({"exp": exp})));
+    assert_eq!(refusal(&cluster, &precise).await, None);
+
+    // The second node has fetched no keys yet.
+    let twin = json!({"kty": "OKP", "crv": "Ed25519", "kid": "twin", "x": "A".repeat(43)});
+    provider.published.lock().unwrap()["keys"].as_array_mut().unwrap().push(twin);
+    let whoami = |token: &str| {
+        reply(http(Method::GET, format!("{}/v1/whoami", cluster.nodes()[1].url)).bearer_auth(token))
+    };
+    assert_eq!(whoami(&key.sign(Algorithm::ES256, &claims)).await.0, 200);
+    assert_eq!(whoami(&nameless).await.0, 401);
+    // The header is {"alg":"ES512"}.
+    let (status, problem) = whoami("eyJhbGciOiJFUzUxMiJ9.e30.AAAA").await;
+    assert!(status == 401 && problem.to_string().contains("ES384"), "{problem}");
+}
+
+#[tokio::test]
 async fn a_provider_that_comes_up_late_or_changes_its_key_needs_no_restart() {
     let (provider, cluster) = Provider::start().await;
     let keys = [Key::new("old"), Key::new("new")];

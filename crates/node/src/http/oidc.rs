@@ -77,8 +77,17 @@ enum Source {
 
 struct Keys {
     fetched: Instant,
-    by_id: HashMap<Option<String>, DecodingKey>,
+    /// Keys of different kinds may share an id (RFC 7517, section 4.5).
+    published: Vec<(Option<String>, DecodingKey)>,
     verified: Mutex<HashMap<blake3::Hash, Actor>>,
+}
+
+impl Keys {
+    /// Those that a token with this `id` can mean. It need name none if there is only one.
+    fn named(&self, id: &Option<String>) -> impl Iterator<Item = &DecodingKey> {
+        let is_plain = id.is_none() && self.published.len() == 1;
+        self.published.iter().filter(move |it| is_plain || it.0 == *id).map(|it| &it.1)
+    }
 }
 
 type FetchError = Box<dyn std::error::Error + Send + Sync>;
@@ -121,14 +130,15 @@ impl Provider {
     /// Who `token` says that its bearer is, if the provider signed it for this service.
     pub async fn identify(self: &Arc<Self>, token: &str) -> Result<Actor, Problem> {
         let header = jsonwebtoken::decode_header(token).ok();
-        let header = header.filter(|it| ALGORITHMS.contains(&it.alg)).ok_or(Refusal::BadToken)?;
+        let header = header.filter(|it| ALGORITHMS.contains(&it.alg));
+        let header = header.ok_or_else(|| unreadable(token))?;
         let keys = self.keys_with(&header.kid).await?;
         let hash = blake3::hash(token.as_bytes());
         if let Some(actor) = keys.verified.lock().get(&hash) {
             return Ok(actor.clone());
         }
-        let key = keys.by_id.get(&header.kid).ok_or(Refusal::BadToken)?;
-        let actor = self.verify(token, key, header.alg).ok_or(Refusal::BadToken)?;
+        let actor = keys.named(&header.kid).find_map(|key| self.verify(token, key, header.alg));
+        let actor = actor.ok_or(Refusal::BadToken)?;
         let mut verified = keys.verified.lock();
         if verified.len() == TOKENS_REMEMBERED {
             verified.clear();
@@ -160,7 +170,7 @@ impl Provider {
             return None;
         }
         let name = Name::new(claims[&self.config.name_claim].as_str()?).ok()?;
-        let expires_unix_ms = claims["exp"].as_u64()?.saturating_mul(1_000);
+        let expires_unix_ms = (claims["exp"].as_f64()? * 1_000.0) as u64;
         Some(Actor { name, credential: Credential::Provider { expires_unix_ms } })
     }
 
@@ -170,7 +180,7 @@ impl Provider {
         // One request at a time waits to see whether a provider that is down has come back.
         let is_being_retried = self.is_down.load(Relaxed) && self.last_fetch.try_lock().is_err();
         let age = if is_being_retried { KEYS_KEPT } else { KEYS_FRESH };
-        if let Some(keys) = younger(age).filter(|keys| keys.by_id.contains_key(id)) {
+        if let Some(keys) = younger(age).filter(|keys| keys.named(id).next().is_some()) {
             return Ok(keys);
         }
         let mut last_fetch = self.last_fetch.clone().lock_owned().await;
@@ -224,7 +234,11 @@ impl Provider {
         let set: KeySet = Self::fetch(request).await?;
         // A key of a kind that is unknown here must not take the others with it.
         let usable = set.keys.into_iter().filter_map(usable_key);
-        Ok(Keys { fetched: Instant::now(), by_id: usable.collect(), verified: Mutex::default() })
+        Ok(Keys {
+            fetched: Instant::now(),
+            published: usable.collect(),
+            verified: Mutex::default(),
+        })
     }
 
     async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, FetchError> {
@@ -238,6 +252,16 @@ impl Provider {
         }
         Ok(serde_json::from_slice(&document)?)
     }
+}
+
+/// The problem with a token whose header names none of the [`ALGORITHMS`].
+fn unreadable(token: &str) -> Problem {
+    // That is how base64 begins a JSON object.
+    if !token.starts_with("eyJ") {
+        return Refusal::BadToken.into();
+    }
+    let detail = format!("the token's header must name one of the algorithms {ALGORITHMS:?}");
+    Problem::new(ProblemKind::Unauthenticated, detail)
 }
 
 /// A published key with its id, if tokens can be verified with it.
@@ -279,8 +303,8 @@ mod tests {
         let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
         let provider = Provider::new(config).unwrap();
         let stranger = Some("unknown".to_owned());
-        let by_id = [(None, DecodingKey::from_secret(&[7; 64]).unwrap())].into();
-        let keys = Keys { fetched: Instant::now(), by_id, verified: Mutex::default() };
+        let published = [(None, DecodingKey::from_secret(&[7; 64]).unwrap())].into();
+        let keys = Keys { fetched: Instant::now(), published, verified: Mutex::default() };
         *provider.keys.lock() = Some(Arc::new(keys));
         sleep(KEYS_FRESH).await;
         provider.keys_with(&None).await.unwrap();
