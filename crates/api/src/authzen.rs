@@ -2,12 +2,14 @@
 //! `properties` and `context`, unless a store answers: its conditions read them.
 
 use inforce_protocol::Position;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use crate::{Check, ChecksReply, Grant, MAX_CHECKS, Name, Problem, TypedId, Verdict, bounded};
+use crate::{
+    Check, ChecksReply, Grant, MAX_CHECKS, Name, Problem, TypedId, Verdict, bounded, or_default,
+};
 
 /// A subject or a resource. A search leaves out the id of what it looks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -17,6 +19,7 @@ pub struct Entity {
     #[serde(rename = "type")]
     pub kind: String,
     /// Which one.
+    #[serde(deserialize_with = "or_default")]
     pub id: String,
     /// For a store's conditions, where each is the parameter `subject_KEY` or `resource_KEY`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -63,19 +66,28 @@ pub struct Evaluations {
     #[schema(value_type = Option<Object>)]
     pub context: Option<Box<RawValue>>,
     /// With none, the request is a single evaluation. A malformed one spoils only itself.
-    #[serde(default, deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
+    #[serde(default, deserialize_with = "evaluations")]
     #[schema(value_type = Vec<Evaluation>, max_items = 1_000)]
     pub evaluations: Vec<Box<RawValue>>,
     /// When to stop.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     pub options: Options,
+}
+
+fn evaluations<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Box<RawValue>>, D::Error> {
+    #[derive(Default, Deserialize)]
+    #[serde(transparent)]
+    struct Listed(
+        #[serde(deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")] Vec<Box<RawValue>>,
+    );
+    or_default(from).map(|Listed(all)| all)
 }
 
 /// How to go through many evaluations.
 #[derive(Clone, Copy, Debug, Default, Deserialize, ToSchema)]
 pub struct Options {
     /// When to stop.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     pub evaluations_semantic: Semantic,
 }
 
@@ -148,12 +160,12 @@ pub struct Search {
     /// Who acts.
     pub subject: Entity,
     /// What they do. A search for actions has none.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     pub action: Action,
     /// What they do it to.
     pub resource: Entity,
     /// Which results to list.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     pub page: PageRequest,
 }
 

@@ -121,3 +121,12 @@ pub const AT_RETIRED: &str = "retired";
 
 /// The header by which a node says that it is much slower than the others, so that clients leave it.
 pub const SLOW_HEADER: &str = "inforce-slow";
+
+/// Reads a null as an absent field, since many libraries write one for whatever is not set.
+pub fn or_default<'de, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Default + serde::Deserialize<'de>,
+{
+    <Option<T> as serde::Deserialize>::deserialize(from).map(Option::unwrap_or_default)
+}

@@ -4,17 +4,10 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use inforce_api::PageSize;
+pub(crate) use inforce_api::or_default;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
-
-pub(crate) fn or_default<'de, D, T>(from: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Default + Deserialize<'de>,
-{
-    Option::deserialize(from).map(Option::unwrap_or_default)
-}
 
 pub(crate) fn or_none<'de, D, T>(from: D) -> Result<Option<T>, D::Error>
 where

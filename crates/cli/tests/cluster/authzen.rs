@@ -98,6 +98,28 @@ async fn a_batch_takes_defaults_and_stops_where_it_is_told() {
 }
 
 #[tokio::test]
+async fn an_optional_part_that_is_null_counts_as_absent() {
+    let cluster = Cluster::start(1).await;
+    cluster.write([reader("ana").grant()]).await;
+    let single = with(reads("ana", "4"), "evaluations", Value::Null);
+    assert_eq!(evaluate(&cluster, "evaluations", &single).await.1["decision"], true);
+    for options in [Value::Null, json!({"evaluations_semantic": null})] {
+        let batch = with(with(reads("ana", "4"), "evaluations", json!([{}])), "options", options);
+        let answers = evaluate(&cluster, "evaluations", &batch).await.1;
+        assert_eq!(answers["evaluations"][0]["decision"], true, "{answers}");
+    }
+    for (sought, part, unset) in [
+        ("subject", "subject", json!({"type": "user", "id": null})),
+        ("action", "action", Value::Null),
+    ] {
+        let asked = with(with(reads("ana", "4"), "page", Value::Null), part, unset);
+        let request = cluster.http(0, Method::POST, &format!("/access/v1/search/{sought}"));
+        let (_, page) = reply(request.json(&asked)).await;
+        assert_eq!(page["results"].as_array().map(Vec::len), Some(1), "{page}");
+    }
+}
+
+#[tokio::test]
 async fn a_malformed_item_of_a_batch_is_false_and_spoils_no_other() {
     let cluster = Cluster::start(1).await;
     cluster.write([reader("ana").grant()]).await;
