@@ -44,6 +44,12 @@ async fn guards_an_application(command: &str, configuration: &str) {
     assert_eq!(proxy.status("ana", Method::GET, "/ward/4%0A").await, 404);
     assert_eq!(proxy.status("bo", Method::GET, "/ward/4").await, 403);
     assert_eq!(proxy.status("cy", Method::GET, "/ward/4").await, 401);
+    // It is over nginx's own limit, and must be answered, not taken for a refusal.
+    let upload = http(Method::PUT, format!("http://{}/ward/4", proxy.port.address()));
+    let upload = upload.basic_auth("bo", Some("example")).body(vec![0; 1_100_000]);
+    if configuration == "nginx.conf" {
+        assert_eq!(upload.send().await.unwrap().status(), 403);
+    }
 
     cluster.write([reader("ana").revoke()]).await;
     assert_eq!(ana_reads().await, 403);
@@ -114,6 +120,8 @@ impl Proxy {
         tokio::spawn(axum::serve(application, Router::new().fallback(CHART)).into_future());
 
         let example = fs::read_to_string(Path::new(EXAMPLES).join(configuration)).unwrap();
+        let guard = "auth_request /inforce;";
+        let example = example.replace(guard, &format!("{guard} client_max_body_size 2m;"));
         let line = |line: &str| match ports.iter().find(|(usual, _)| line.contains(usual)) {
             Some((usual, here)) => line.replace(usual, here),
             None => line.to_owned(),
