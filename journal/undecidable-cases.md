@@ -20,12 +20,30 @@
   So grants end by the earlier time, and from the later one on, servers and nodes refuse the checks that depend on them. Fewer can outvote only [a clock that has jumped or gone back](../docs/grants.md).
   If the clocks are over 1 day apart, the later node also [signs no certificates](../docs/certificates.md). An emergency access must be longer than the gap. Set the wrong clock, or start another node.
   A token cannot be judged either, if it has expired by the later time alone, or if a node has not heard a majority's clocks since it started. Its requests get a 503, and the root token still works.
-- **A held cluster cannot know who was dismissed after its backup.** So it obeys only root, and takes only lock-outs from others, even from somebody who had been dismissed.
-  A provider that reads a user before it deactivates her gets no further than the read, so [`suspend` such people yourself](../docs/backups.md) before the release.
-- **A late request that states no age looks like a new one.** If a proxy or a client of your own sends a grant again after an hour, it can undo a revocation. So can a resent [SCIM request](../docs/scim.md), or [an OpenFGA write](../docs/openfga.md) without a key after 10 minutes, or after its own sender's revocation, since those protocols have no ids.
 - **A clock that is past a certificate's expiry cannot be told from an expired certificate.** A member whose clock is that far ahead makes no new link to the holder, until its clock is set. After a power cut, the other nodes wait for such a node as for a dead one.
   That node sees just what one with a right clock sees if it has been off for years, and thieves dial it with its peers' old keys. Its own certificate has expired in both cases, and nobody whom it could trust can tell it the time.
   So to let its peers in would hand the log to those thieves. Nor can the others go on without its word, since [one of their own disks may be old](../docs/nodes.md). Set the clock, or excuse the node. [A clock that is behind](../docs/certificates.md) keeps no member out.
+
+## Requests and rights
+
+- **A late request with no id and no age is, byte for byte, a new one.** Say that a grant is revoked at noon, and the same grant arrives at two. If a proxy kept it, it must be refused. If its sender wants the person back, it must apply. SCIM and OpenFGA give a node nothing else to go by.
+
+  | option | why not |
+  | --- | --- |
+  | Refuse for ever what would undo another's change. | A provider could never reactivate anybody twice, nor an OpenFGA application grant again what was once revoked. Neither can be taught to send a key. |
+  | Demand a version, by SCIM's `If-Match`. | The standard leaves it optional, so a provider that sends none could activate nobody. |
+  | Go by the header `Date`. | Clients rarely send one, and a retry may set it anew. |
+  | Demand `Inforce-Age` of every request with an id. | A client that keeps no age would send 0, which says as little. |
+  | Keep every id for ever. | It costs 40 bytes a request without end, and does nothing for an attempt that never arrived. |
+
+  What can be told is told. A delay inside a node is caught, an id is kept for an hour, and a stated age is obeyed for ever. A keyless write is [remembered for 10 minutes from its last attempt](openfga-retries.md), so a client that keeps retrying never gets through.
+- **A block on a group ends with the membership, also if that expires.** Take `user:ana member group:agency` until Friday, and a block on that group. If the block is of the agency's present staff, Ana must get in on Saturday, when she is the hospital's own. If it is of whoever has worked there, she must not. The tuples are the same.
+  A tombstone at each such expiry would choose the second for everybody. It would also break promise 15, by which a tuple decides no check after its time, and no rota of the form `but not on_leave` could end by itself.
+  So an expiry means what its writer said. What nobody may have meant is caught: a write that brings the end of such a membership forward is [`unverified`](bugs/import_shortens_a_block.md), and an import leaves it out.
+- **A held cluster cannot know who was dismissed after its backup.** The entry that said so is what the restore has lost. A lock-out from somebody who is still in office must apply, and one from somebody who was dismissed must not, and their tokens are equally good.
+  So it obeys only root, and takes only lock-outs from others. Refusing those too would lose real ones, since a provider gives up, and that errs towards access. Taking a false one errs towards denial, and no check is answered before root can have read the trail and undone it.
+- **A provider that may be a leaver goes on removing people.** This concerns only the sole provider, if it was appointed without `--outside-directory`, once somebody else has deactivated a user. If its token is that user's, it must stop. If it is the real provider's, stopping it keeps every later leaver in.
+  Nothing in the state tells which, so it may only remove, and look up whom to remove. An operator settles it either way: a suspension, a dismissal or a revoked token stops it wholly, and that flag restores it.
 
 ## Where the promises conflict
 
