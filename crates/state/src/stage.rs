@@ -200,8 +200,10 @@ impl State {
         rest: Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        if self.after_skip.is_some() && matches!(command, StageCommand::Open { .. }) {
-            self.clear_last_stage(at, consequences)?;
+        if self.after_skip.is_some()
+            && let StageCommand::Open { id, .. } = command
+        {
+            self.clear_last_stage(at, id, consequences)?;
         }
         match command {
             StageCommand::Open { id, bytes, sender } if self.staging.is_none() => {

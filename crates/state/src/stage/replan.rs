@@ -127,12 +127,17 @@ impl State {
             }
     }
 
-    /// The log has only as many sweeps as the last stage needed before the skip.
+    /// Makes way for the stage `id`. The skipped entry may have been the last one's commit, and the log
+    /// has only the sweeps that it needed before the skip.
     pub(super) fn clear_last_stage(
         &mut self,
         at: At,
+        id: u64,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
+        if self.open_staging(id).is_none() {
+            self.abort_stage();
+        }
         if self.sweeps_for_stage() == 0 {
             return Ok(());
         }

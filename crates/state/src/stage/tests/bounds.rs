@@ -1,5 +1,7 @@
 //! Fuel, searches that are done off the log, and the limits of the index.
 
+mod skips;
+
 use super::*;
 
 /// `ana` is directly in so many `groups`, and somebody else is suspended.
