@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 pub struct Version(u32);
 
 impl Version {
-    /// The oldest that this release speaks. Release 0.1 spoke 7 and 8: its logs and snapshots are
-    /// still read, but its members are turned away.
-    pub const OLDEST: Self = Self(9);
+    /// The oldest that this release speaks. Releases 0.1 and 0.2 spoke 7 to 10: their logs and
+    /// snapshots are still read, but their members are turned away.
+    pub const OLDEST: Self = Self(11);
     /// The newest that this release speaks. It adds nothing to the oldest, and is there so that
     /// negotiation and the rise of the cluster version run before a later release depends on them.
-    pub const NEWEST: Self = Self(10);
+    pub const NEWEST: Self = Self(12);
 
     /// This version, and each earlier one that this release speaks.
     pub fn and_older(self) -> impl Iterator<Item = Self> {

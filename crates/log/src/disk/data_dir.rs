@@ -24,10 +24,10 @@ use crate::Stopped;
 use crate::error::Halt;
 
 /// Raised whenever the data directory changes in a way that a release cannot read.
-const FORMAT: &str = "inforce log 8";
+const FORMAT: &str = "inforce log 9";
 
-/// That of release 0.1. Opening such a log only marks it as newer, so that 0.1 leaves it alone.
-const OLD_FORMAT: &str = "inforce log 7";
+/// Those of releases 0.1 and 0.2. Opening such a log only marks it as newer, so that they leave it alone.
+const OLD_FORMATS: [&str; 2] = ["inforce log 7", "inforce log 8"];
 
 const FORMAT_FILE: &str = "format";
 const LOG_PREFIX: &str = "log-";
@@ -154,12 +154,10 @@ fn upgrade_format(log: &Path) -> io::Result<()> {
 
 fn read_format(log: &Path) -> io::Result<&'static str> {
     let text = fs::read_to_string(log.join(FORMAT_FILE))?;
-    match text.lines().next().filter(|format| with_checksum(format) == text) {
-        Some(FORMAT) => Ok(FORMAT),
-        Some(OLD_FORMAT) => Ok(OLD_FORMAT),
-        Some(other) => Err(inforce_files::other_format(other, FORMAT)),
-        None => Err(damaged("its format file is unreadable")),
-    }
+    let format = text.lines().next().filter(|format| with_checksum(format) == text);
+    let format = format.ok_or_else(|| damaged("its format file is unreadable"))?;
+    let known = OLD_FORMATS.into_iter().chain([FORMAT]).find(|it| *it == format);
+    known.ok_or_else(|| inforce_files::other_format(format, FORMAT))
 }
 
 /// Whether the error means corrupt data. A full or failing disk is not corrupt.
