@@ -4,6 +4,7 @@
 //! needs no copy of an old state, and works however much of the older trail has been trimmed. Only
 //! the facts that the check would have walked are rebuilt, and the real evaluator judges those.
 
+mod people;
 mod stores;
 
 use std::collections::{BTreeSet, HashSet};
@@ -13,6 +14,7 @@ use inforce_ledger::{Fact, Ledger, Op, Pin, Request, Triple};
 use inforce_model::spellings;
 use inforce_protocol::Position;
 
+use self::people::others;
 use crate::bloom::Probe;
 use crate::{ReadError, Reader};
 
@@ -32,10 +34,14 @@ impl Reader {
     ) -> Result<Explanation, ReadError> {
         let position = self.position_at(unix_ms(at), present.position())?;
         let mut starts = subject_starts(&check.subject);
+        let person = self.person_at(position, &check.subject, present)?;
+        starts.extend(others(person.as_ref()).flat_map(|it| lock_out_starts(it)));
         starts.push((FactKind::Role, check.action.to_string()));
         starts.push((FactKind::Parent, check.resource.to_string()));
         let (facts, _) = self.walk(position, starts, present, onward)?;
-        let explanation = ledger_of(&facts)?.pin().explain(check);
+        let mut ledger = ledger_of(&facts)?;
+        person.map_or(Ok(()), |it| it.add_to(&mut ledger))?;
+        let explanation = ledger.pin().explain(check);
         Ok(Explanation { position, stores_not_asked: present.has_had_models(), ..explanation })
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A subject may do an action on a resource if it, or a group that it is in, holds the action, or
 //! a role that includes it, on the resource or one of its ancestors; and neither it nor any of its
-//! groups is suspended. No walk has a bound, so every question has an answer.
+//! groups is suspended, under any [spelling](people). No walk has a bound, so every question has an
+//! answer.
 
 use inforce_model::Tuple;
 
@@ -10,9 +11,9 @@ use crate::edge::{IdLimits, Key};
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::relate::{self, Scope, Stop, Unanswerable};
+use crate::relate::{self, Scope, Stop, Stored, Unanswerable};
 use crate::walk::{Reached, Walk, visit_all};
-use crate::{Edge, Id, Relation, Space, View};
+use crate::{Edge, Id, Relation, Space, View, people};
 
 /// The units of work after which a call evaluates no further model: enough for about 100
 /// checks that each follow 5,000 usersets.
@@ -142,7 +143,21 @@ pub(crate) fn decide<'a>(
         }
         Ok(())
     })?;
+    if matches!(verdict, Verdict::Granted(_)) && subject.1.set(Relation::Person)?.is_some() {
+        return Ok(
+            suspension_of_another_spelling(state, subject)?.map_or(verdict, Verdict::Suspended)
+        );
+    }
     Ok(verdict)
+}
+
+/// Apart, so that a name with one spelling does not pay for its stack.
+#[inline(never)]
+fn suspension_of_another_spelling<'a>(
+    state: State<'a>,
+    (id, record): (Id, Record<'a>),
+) -> Result<Option<Id>, Damaged> {
+    relate::suspension(&state, None, &people::others_of(&state, (id, Stored(record)))?)
 }
 
 /// A grant in `holder`'s record of one of `roles` on one of `resources`, which are sorted.

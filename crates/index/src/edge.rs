@@ -85,11 +85,15 @@ pub enum Relation {
     Committed,
     /// Only a scoped copy has these, which say what it lacks.
     Withheld,
+    /// Holds an [`Edge::person`], and each [`Edge::spelling`] of that person's name.
+    Spellings,
+    /// From a subject to that record, if the person has several: [`Edge::spelling_of`].
+    Person,
 }
 
 impl Relation {
     /// Every relation, in order.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::Grants,
         Self::Groups,
         Self::Suspended,
@@ -114,6 +118,8 @@ impl Relation {
         Self::Departures,
         Self::Committed,
         Self::Withheld,
+        Self::Spellings,
+        Self::Person,
     ];
 
     /// The relations whose reverses every region holds too. Checks walk roles both ways, and
@@ -129,6 +135,8 @@ impl Relation {
             Self::Departing | Self::Traits | Self::Committed | Self::Withheld => Space::Action,
             Self::Roles | Self::Actions | Self::Plan | Self::Text | Self::Clock => Space::Action,
             Self::Parents | Self::Holders | Self::Children => Space::Resource,
+            Self::Spellings => Space::Action,
+            Self::Person => Space::Subject,
         }
     }
 
@@ -157,7 +165,7 @@ impl Relation {
         match self {
             Self::Suspended | Self::Links | Self::Nestings | Self::Plan | Self::Text => None,
             Self::Tombstones | Self::Departing | Self::Traits | Self::Departures => None,
-            Self::Withheld => None,
+            Self::Withheld | Self::Spellings | Self::Person => None,
             Self::Clock | Self::Committed => Some(self),
             Self::Objects => Some(Self::Users),
             Self::Usersets => Some(Self::Shares),
@@ -295,7 +303,8 @@ pub fn mentioned_by(edge: Edge) -> impl Iterator<Item = (Space, Id)> {
         | Relation::Tombstones => &[Subject, Action, Subject],
         Relation::Plan => &[Action],
         Relation::Clock | Relation::Departing | Relation::Traits | Relation::Committed => &[],
-        Relation::Withheld => &[],
+        Relation::Spellings if edge == Edge::person(edge.from) => &[Action],
+        Relation::Withheld | Relation::Spellings | Relation::Person => &[],
         Relation::Text => &[Action, Action],
     };
     // The target of a text's edge is only a number.

@@ -20,6 +20,7 @@
 //! | `lifetime` | how any number of edges are staged in pieces, and change at one position |
 //! | `scoping` | what a server holds that has only some of the stores |
 //! | [`machine`] | whether the machine can be paused, and its host's clock |
+//! | [`people`] | which subjects are spellings of one person |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
 //! | [`relate`] | what tuples mean under a model |
@@ -42,6 +43,7 @@ mod lens;
 mod lifetime;
 mod lookahead;
 pub mod machine;
+pub mod people;
 mod reader;
 mod region;
 pub mod relate;

@@ -8,9 +8,11 @@
 //!    as much for other relations that only list users.
 //! 4. A tuple that is found counts only as far as its [`conditions`] hold, and it is no tombstone.
 //! 5. A step that needs a supplied link, which the check did not bring, fails as a condition can.
+//! 6. The suspensions and the blocks of a person's other [`spellings`] deny her too.
 //!
-//! It does not recurse, and allocates only for a condition, for tuples that are given, or for a circuit
-//! of hundreds of gates. It reads only through a [`Source`], and tells a [`Recorder`] what it does.
+//! It does not recurse, and allocates only for a condition, for tuples that are given, for a name with
+//! several spellings or beyond ASCII, or for a circuit of hundreds of gates.
+//! It reads only through a [`Source`], and tells a [`Recorder`] what it does.
 
 mod circuit;
 mod conditions;
@@ -23,12 +25,13 @@ pub mod plan;
 mod records;
 mod sieve;
 mod source;
+mod spellings;
 pub mod text;
 mod truth;
 mod visited;
 
 pub use inforce_model::Unanswerable;
-use inforce_model::{Given, Step, Tuple};
+use inforce_model::{Given, Step, Tuple, User};
 
 pub use self::circuit::GateId;
 use self::conditions::Conditions;
@@ -38,9 +41,10 @@ use self::machine::Machine;
 pub use self::overlay::Overlay;
 pub(crate) use self::source::Stored;
 pub use self::source::{Lookup, Source};
+use self::spellings::Spellings;
 pub use self::truth::Truth;
 use crate::walk::Reached;
-use crate::{Damaged, Edge, Id, Relation, Space};
+use crate::{Damaged, Edge, Id, Relation, Space, people};
 
 /// The work that a check does not count towards its call's, so that any number of ordinary ones fit.
 const FREE_WORK: usize = 256;
@@ -127,12 +131,22 @@ pub struct Goal {
 
 /// The user of a check.
 #[derive(Clone, Copy)]
-struct Asker<Record> {
+struct Asker<'a, Record> {
     id: Id,
     /// Absent for a wildcard, and for a name that nothing mentions.
     record: Option<Record>,
     /// The definition of its type or, for a userset, of its relation.
     kind: Id,
+    spellings: &'a Spellings,
+}
+
+impl<Record> Asker<'_, Record> {
+    /// The most that a tuple on the way to the user counts as. It is given at its home.
+    #[inline]
+    fn share_in(&self, tuple: Edge) -> Truth {
+        let is_anothers = tuple.relation == Relation::Objects && tuple.from != self.id;
+        if is_anothers { Spellings::TRUTH } else { Truth::Yes }
+    }
 }
 
 /// Watches an evaluation build its circuit. Tuples are given at their homes.
@@ -231,10 +245,12 @@ fn evaluate<S: Source, R: Recorder>(
     let target = source.finish(&subjects, 1)?;
 
     let holder = holder.filter(|_| !user.is_wildcard());
-    if let Some(suspended) = holder.map(|it| suspension(source, it)).transpose()?.flatten() {
+    let others = other_spellings(source, user, names[0], holder)?;
+    if let Some(suspended) = suspension(source, holder, &others)? {
         recorder.suspended(suspended);
         return Ok(false);
     }
+    let spellings = &Spellings::of(source, &others)?;
     // Names that the source lacks get ids that nothing has, so that they can still be compared.
     let object_id = target.map_or(UNKNOWN_OBJECT, |it| it.0);
     let stranger = || if user.object == object { object_id } else { Id(u32::MAX - 1) };
@@ -243,7 +259,7 @@ fn evaluate<S: Source, R: Recorder>(
     let mut conditions = Conditions::under(chosen, scope);
     let (truth, work) = {
         let mut machine =
-            Machine::new(source, recorder, &mut conditions, Asker { id, record, kind });
+            Machine::new(source, recorder, &mut conditions, Asker { id, record, kind, spellings });
         (machine.run((object_id, target.map(|it| it.1)), definition)?, machine.work())
     };
     *spent += work.saturating_sub(FREE_WORK) + conditions.spent();
@@ -255,12 +271,30 @@ fn evaluate<S: Source, R: Recorder>(
     }
 }
 
-/// The user, or the nearest directory group above it, that is suspended.
-fn suspension<S: Source>(source: &S, user: (Id, S::Record)) -> Result<Option<Id>, Damaged> {
-    let (mut id, mut record) = user;
+/// The other subjects that are the same person as `user`, whose own is `name`.
+#[inline]
+fn other_spellings<S: Source>(
+    source: &S,
+    user: User<'_>,
+    name: &str,
+    found: Option<(Id, S::Record)>,
+) -> Result<Vec<Id>, Damaged> {
+    if user.is_wildcard() { Ok(Vec::new()) } else { people::other_spellings(source, name, found) }
+}
+
+/// The user or one of the `others` of her spellings, or else the nearest directory group above
+/// those, that is suspended.
+pub(crate) fn suspension<S: Source>(
+    source: &S,
+    mut user: Option<(Id, S::Record)>,
+    others: &[Id],
+) -> Result<Option<Id>, Damaged> {
     let mut reached = Reached::new();
-    reached.push(id);
-    for visited in 1.. {
+    user.iter().map(|it| &it.0).chain(others).for_each(|&id| reached.push(id));
+    for visited in 0.. {
+        let Some(&id) = reached.ids().get(visited) else { break };
+        let record =
+            user.take().map_or_else(|| source.record(Space::Subject, id), |it| Ok(it.1))?;
         if source.seek(record, Edge::suspension(id))?.is_some() {
             return Ok(Some(id));
         }
@@ -271,9 +305,6 @@ fn suspension<S: Source>(source: &S, user: (Id, S::Record)) -> Result<Option<Id>
             }
             from.to = Id(group.0 + 1);
         }
-        let Some(&next) = reached.ids().get(visited) else { break };
-        id = next;
-        record = source.record(Space::Subject, next)?;
     }
     Ok(None)
 }

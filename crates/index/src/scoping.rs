@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | grants, roles and parents | `Grants` |
 //! | tuples, their tombstones, terms and renewals; labels, models and stores | their store |
-//! | suspensions, memberships, departures, bound tuples, the clock and the commit | `Common` |
+//! | suspensions, memberships, departures, bound tuples, people, the clock and the commit | `Common` |
 //!
 //! A name goes wherever an edge that mentions it does, except that a common edge names no `group/…`.
 //! [`split`] applies these rules to a delta, and [`selection`] to a snapshot.
@@ -88,6 +88,7 @@ impl<'a> Audiences<'a> {
         match edge.relation {
             Grants | Holders | Roles | Actions | Parents | Children => Some(Audience::Grants),
             Groups | Members | Suspended | Clock | Departing | Committed => Some(Audience::Common),
+            Spellings | Person => Some(Audience::Common),
             Objects | Usersets | Links | Nestings | Users | Shares | Tombstones => {
                 self.of_label(edge.to)
             }

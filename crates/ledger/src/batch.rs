@@ -25,6 +25,7 @@ use self::fresh::FreshNames;
 use self::lookups::look_up;
 pub(crate) use self::preview::Preview;
 pub(crate) use self::staging::Draft;
+use crate::case::people::others_of;
 use crate::effects::{Ending, Implication};
 use crate::fact::kind_of;
 use crate::names::Names;
@@ -282,7 +283,12 @@ impl<'a> Batch<'a> {
             Op::Suspend { subject } => self.suspension(subject, PRESENT),
             Op::Resume { subject } => self.suspension(subject, None),
             Op::Join { subject, group } => self.membership(spelled(), [subject, group], PRESENT),
-            Op::Leave { subject, group } => self.membership(spelled(), [subject, group], None),
+            Op::Leave { subject, group } => {
+                if group == DEACTIVATED {
+                    self.reactivate_other_spellings(spelled());
+                }
+                self.membership(spelled(), [subject, group], None);
+            }
             Op::DefineRole { role, ref actions } => self.define_role(role, actions),
             Op::SetParent { .. } => self.step(spelled(), PRESENT),
             Op::WriteTuple { expires_unix_ms, condition, tombstone, .. } => {
@@ -385,6 +391,17 @@ impl<'a> Batch<'a> {
             }
         }
         self.step(membership, outcome);
+    }
+
+    /// A provider's deactivation takes several spellings of a person, and any one locks her out. So
+    /// they end together.
+    fn reactivate_other_spellings(&mut self, deactivation: Edge) {
+        let view = self.view;
+        if view.contains(deactivation) {
+            let others = others_of(view, deactivation.from).into_iter();
+            let locks = others.map(|from| Edge { from, ..deactivation });
+            locks.filter(|&it| view.contains(it)).for_each(|it| self.remove(it));
+        }
     }
 
     fn revoke_all(&mut self, subject: &str) {

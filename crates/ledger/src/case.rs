@@ -1,50 +1,19 @@
 //! Names without regard to letter case, which is how an identity provider compares them.
 
-use std::borrow::Cow;
+pub(crate) mod people;
+
 use std::hash::BuildHasher;
 use std::thread;
 
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
-use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use inforce_api::{DEACTIVATED, Name};
+pub use inforce_index::people::{fold_case, fold_subject};
 use inforce_index::{Delta, Edge, Id, Relation, Space, View};
-use unicase::UniCase;
 
 use crate::Ledger;
 use crate::reads::{checked_name, name_of, prefetched};
 use crate::sorted_map::SortedMap;
-
-/// The one spelling that stands for `text` in any case, with its accents composed or not: Unicode's
-/// canonical caseless match. For nearly every name that is its lower case.
-///
-/// Turkish `İ` and `ı` count as `i`, since which letters they pair with depends on the locale.
-pub fn fold_case(text: &str) -> Cow<'_, str> {
-    if text.is_ascii() {
-        let has_capitals = text.bytes().fold(false, |any, it| any | it.is_ascii_uppercase());
-        return if has_capitals { text.to_ascii_lowercase().into() } else { text.into() };
-    }
-    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
-    let folded = UniCase::unicode(decomposed).to_folded_case();
-    let mut letters = String::with_capacity(folded.len());
-    for letter in folded.chars() {
-        match letter {
-            'ı' => letters.push('i'),
-            '\u{307}' if letters.ends_with('i') => {}
-            _ => letters.push(letter),
-        }
-    }
-    ComposingNormalizerBorrowed::new_nfc().normalize(&letters).into_owned().into()
-}
-
-/// The same for a subject that a provider could send: `Ana` and `user:Ana` fold to `ana`, and
-/// `group/Nurses` to `group/nurses`. Any other name stays as it is.
-pub fn fold_subject(name: &str) -> Cow<'_, str> {
-    if name.contains('/') {
-        return if name.starts_with("group/") { fold_case(name) } else { name.into() };
-    }
-    fold_case(name.strip_prefix("user:").filter(|&id| id != "*").unwrap_or(name))
-}
 
 /// The subjects that differ from their [folded](fold_subject) spelling, by a hash of that. The folded
 /// one is found by its name, so a state whose people are in lower case has nothing here. It is in no
@@ -58,6 +27,8 @@ pub(crate) struct CaseIndex {
     /// A fork goes without those.
     is_fork: bool,
     hasher: RandomState,
+    /// Who become [`people`] with the entry that is being applied.
+    new_people: Vec<Name>,
 }
 
 /// After a power cut, every check waits until the index has been built.
@@ -98,7 +69,7 @@ impl CaseIndex {
     pub(crate) fn fork(&self) -> Self {
         let entries = self.entries.clone();
         let hasher = self.hasher.clone();
-        Self { entries, leavers: HashSet::default(), is_fork: true, hasher }
+        Self { entries, leavers: HashSet::default(), is_fork: true, hasher, new_people: Vec::new() }
     }
 
     /// Notes whom these `edges`, which `view` has or has staged, deactivate.
@@ -125,6 +96,24 @@ impl CaseIndex {
         let mut changes = Vec::from_iter(freed.into_iter().map(|it| (it, None)).chain(added));
         changes.sort_unstable();
         self.entries.assign(&changes, |_, _, _| ());
+    }
+
+    /// The subjects of `view` that [fold](fold_subject) as `name` does, in the same order on every node.
+    pub(crate) fn spellings<'a>(
+        &'a self,
+        view: View<'a>,
+        name: &'a str,
+    ) -> impl Iterator<Item = (Id, Name)> + 'a {
+        let folded = fold_subject(name);
+        let hash = self.hash(&folded);
+        // G2: a plan must have read the folded name, since any new spelling touches that.
+        let plain =
+            view.id(Space::Subject, &folded).and_then(|id| Some((id, Name::new(&*folded).ok()?)));
+        let entries = self.entries.onward((hash, Id(0))).map(|(entry, ())| entry);
+        let ids = entries.take_while(move |it| it.0 == hash).map(|(_, id)| id);
+        let ids = ids.filter(move |&id| !view.hides(Space::Subject, id));
+        let names = ids.map(move |id| (id, checked_name(view, Space::Subject, id)));
+        names.filter(move |it| fold_subject(&it.1) == folded).chain(plain)
     }
 
     fn entries_of(
@@ -166,19 +155,8 @@ impl Ledger {
 
     /// The other subjects that [fold](fold_subject) as `name` does, in the same order on every node.
     pub fn other_spellings<'a>(&'a self, name: &'a str) -> impl Iterator<Item = Name> + 'a {
-        let view = self.index.view();
-        let folded = fold_subject(name);
-        let hash = self.case_index.hash(&folded);
-        // G2: a plan must have read the folded name, since any new spelling touches that.
-        let plain =
-            (self.knows_subject(&folded) && folded != name).then(|| Name::new(&*folded).ok());
-        let entries = self.case_index.entries.onward((hash, Id(0))).map(|(entry, ())| entry);
-        let ids = entries.take_while(move |it| it.0 == hash).map(|(_, id)| id);
-        let ids = ids.filter(move |&id| !view.hides(Space::Subject, id));
-        let names = ids.map(move |id| checked_name(view, Space::Subject, id));
-        names
-            .filter(move |it| it.as_str() != name && fold_subject(it) == folded)
-            .chain(plain.flatten())
+        let all = self.case_index.spellings(self.index.view(), name);
+        all.map(|it| it.1).filter(move |it| it.as_str() != name)
     }
 }
 

@@ -7,6 +7,7 @@ use inforce_api::{Change, HeldGrant};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use crate::Pin;
+use crate::case::people::Spellings;
 use crate::reads::{checked_name, held_grant, prefetched};
 
 impl Pin {
@@ -46,7 +47,20 @@ impl Pin {
             // The typed name has an edge of its own, and suspending it brings this one back.
             (edge == Edge::suspension(edge.from)).then_some(Change::Suspend { subject: name })
         });
-        suspensions.chain(self.locking_memberships().map(|it| self.join(it)))
+        let memberships = self.locking_memberships().map(|it| self.join(it));
+        suspensions.chain(self.lockouts_of_other_spellings()).chain(memberships)
+    }
+
+    /// The other cluster has no directory yet, to tell it which names are one person's.
+    fn lockouts_of_other_spellings(&self) -> impl Iterator<Item = Change> {
+        let view = self.index.view();
+        let is_locked_out = |&subject: &Id| self.own_suspension(subject).is_some();
+        let people =
+            Spellings::of_all(view).filter(move |it| it.subjects.iter().any(is_locked_out));
+        let names = people.flat_map(move |it| it.names(view));
+        let free = names
+            .filter(move |it| !view.id(Space::Subject, it).as_ref().is_some_and(is_locked_out));
+        free.map(|subject| Change::Suspend { subject })
     }
 
     /// From the top down, so that nobody joins a group before that is locked out.

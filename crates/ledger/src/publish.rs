@@ -4,7 +4,9 @@ use foldhash::HashSet;
 use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Relation, Space};
 
 use crate::batch::Finished;
+use crate::case::people::is_person;
 use crate::names::mentioned_by;
+use crate::reads::name_of;
 use crate::size::{bytes_of_name, name_bytes_after};
 use crate::stage::Touch;
 use crate::{Effects, Error, Ledger};
@@ -44,7 +46,7 @@ impl Ledger {
             (!is_unused).then_some((space, id, Some(name)))
         }));
         delta.find_emptied_sets(self.index.bare_view());
-        self.write(&delta)?;
+        let delta = self.write(delta)?;
         let states = before.map(|before| [before, self.index.pin()]);
         self.effects = Effects { states, ..effects };
         Ok(delta)
@@ -75,6 +77,13 @@ impl Ledger {
             let erased = HashSet::from_iter(entries.map(|it| (Space::Action, it.edge.from)));
             let spare = freed.extract_if(.., |it| !erased.contains(it));
             spare.for_each(|(space, id)| stage.spare.insert(space, id));
+        } else if let Some(stage) = &mut self.stage {
+            // Freeing a person's name takes more, for which the last piece of a sweep has no room.
+            let view = self.index.bare_view();
+            let is_persons = |&mut (space, id): &mut _| {
+                space == Space::Subject && is_person(view, &name_of(view, space, id))
+            };
+            freed.extract_if(.., is_persons).for_each(|(space, id)| stage.spare.insert(space, id));
         }
         self.free_names(freed, &mut delta);
         delta
@@ -101,8 +110,10 @@ impl Ledger {
         }
     }
 
-    /// Applies `delta` to both regions, and to all that follows from their names.
-    pub(crate) fn write(&mut self, delta: &Delta) -> Result<(), Error> {
+    /// Applies `delta` to both regions, and to all that follows from their names. Returns it with
+    /// the edges that do.
+    pub(crate) fn write(&mut self, mut delta: Delta) -> Result<Delta, Error> {
+        self.follow_people(&mut delta);
         if !delta.is_empty() {
             let view = self.index.bare_view();
             self.watches.tell(|| {
@@ -112,19 +123,19 @@ impl Ledger {
                 });
                 touches.flatten()
             });
-            self.name_bytes = name_bytes_after(self.name_bytes, view, delta);
-            self.case_index.follow(view, delta);
-            self.reverse.follow(delta)?;
+            self.name_bytes = name_bytes_after(self.name_bytes, view, &delta);
+            self.case_index.follow(view, &delta);
+            self.reverse.follow(&delta)?;
             let position = self.position();
             self.index.writer().apply(&delta.encode(), position)?;
-            self.search_cache.follow(self.index.bare_view(), delta);
+            self.search_cache.follow(self.index.bare_view(), &delta);
             self.case_index.note_leavers(self.index.bare_view(), delta.edges());
         }
         if let Some(stage) = &self.stage {
             self.index.hide(Some(&stage.hidden));
         }
         self.reverse.forward = self.stores.remains.has_sets().then(|| self.index.pin());
-        Ok(())
+        Ok(delta)
     }
 }
 

@@ -23,8 +23,15 @@ pub(crate) use self::access::End;
 pub(crate) use self::long_lists::LongLists;
 pub(crate) use self::sorted::Sorter;
 use crate::Pin;
+use crate::case::people::{others_called, others_of};
 use crate::reads::checked_name;
 use crate::suspensions::{is_suspended, suspended_name};
+
+/// A spelling of a name, and the suspended subject that it is, or is in.
+struct LockOut {
+    spelling: Id,
+    suspended: Id,
+}
 
 impl Pin {
     fn view(&self) -> View<'_> {
@@ -45,8 +52,23 @@ impl Pin {
         self.names_above(Space::Subject, subject)
     }
 
+    /// What is suspended, if any spelling of `subject` is locked out.
+    pub(crate) fn suspension(&self, subject: Id) -> Option<Id> {
+        let others = || others_of(self.view(), subject).into_iter();
+        self.own_suspension(subject).or_else(|| others().find_map(|it| self.own_suspension(it)))
+    }
+
+    /// The same for a name that no fact need mention, with the spelling that is locked out.
+    fn suspension_of_name(&self, name: &str) -> Option<LockOut> {
+        let own = self.view().id(Space::Subject, name);
+        let mut spellings = own.into_iter().chain(others_called(self.view(), name));
+        spellings.find_map(|spelling| {
+            Some(LockOut { spelling, suspended: self.own_suspension(spelling)? })
+        })
+    }
+
     /// The subject, or the nearest group of it, that is suspended.
-    fn suspension(&self, subject: Id) -> Option<Id> {
+    pub(crate) fn own_suspension(&self, subject: Id) -> Option<Id> {
         let groups = self.above(Space::Subject, subject);
         groups.into_iter().find(|&group| is_suspended(self.view(), group))
     }

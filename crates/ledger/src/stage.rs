@@ -152,7 +152,7 @@ impl Ledger {
             Content::Names(names) => self.stage_names(names),
             Content::Steps(steps) => self.stage_steps(steps),
         };
-        self.write(&delta).map(|()| delta)
+        self.write(delta)
     }
 
     fn stage_names(&mut self, names: &[(u8, String)]) -> Delta {
@@ -290,6 +290,6 @@ impl Ledger {
                 delta.set_edge(Edge::COMMITTED, false);
             }
         }
-        self.write(&delta).map(|()| delta)
+        self.write(delta)
     }
 }

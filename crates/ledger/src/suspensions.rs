@@ -8,6 +8,7 @@ use inforce_index::{Edge, Id, Pinned, Relation, Space, View};
 use inforce_model::spellings;
 
 use crate::Ledger;
+use crate::case::people::others_called;
 
 /// The memberships that one walk may read: about 1 ms, and 100 times what anybody has above them.
 const MAX_STEPS: usize = 20_000;
@@ -51,9 +52,9 @@ pub(crate) fn is_suspended(view: View<'_>, subject: Id) -> bool {
 pub struct Suspensions(Pinned);
 
 impl Suspensions {
-    /// Whether `subject`, or any group above it, is suspended.
+    /// Whether `subject`, or any group above it, is suspended. For a person, any spelling counts.
     pub fn lock_out(&self, subject: &str) -> bool {
-        lock_out(self.0.view(), subject, &[])
+        lock_out_any_spelling(self.0.view(), subject)
     }
 
     /// Whether `subject` has joined any group.
@@ -70,24 +71,29 @@ impl Ledger {
         Suspensions(self.index.pin())
     }
 
-    /// Whether `subject`, or any group above it, is suspended.
+    /// Whether `subject`, or any group above it, is suspended. For a person, any spelling counts.
     pub fn locks_out(&self, subject: &str) -> bool {
-        lock_out(self.index.view(), subject, &[])
+        lock_out_any_spelling(self.index.view(), subject)
     }
 
-    /// The same, if neither its own suspension nor an identity provider's deactivation counts.
+    /// The same for just this spelling, if neither its own suspension nor an identity provider's deactivation counts.
     pub fn is_in_suspended_group(&self, subject: &str) -> bool {
         let view = self.index.view();
         let ignored =
             [subject, DEACTIVATED].into_iter().filter_map(|it| view.id(Space::Subject, it));
-        lock_out(view, subject, &Vec::from_iter(ignored))
+        lock_out(view, Vec::from_iter(view.id(Space::Subject, subject)), &Vec::from_iter(ignored))
     }
 }
 
+fn lock_out_any_spelling(view: View<'_>, subject: &str) -> bool {
+    let mut spellings = others_called(view, subject);
+    spellings.extend(view.id(Space::Subject, subject));
+    lock_out(view, spellings, &[])
+}
+
 /// A walk that runs out of steps says "locked out", so joining many groups hides no suspension.
-fn lock_out(view: View<'_>, subject: &str, ignored: &[Id]) -> bool {
+fn lock_out(view: View<'_>, mut unvisited: Vec<Id>, ignored: &[Id]) -> bool {
     let mut steps = MAX_STEPS;
-    let mut unvisited = Vec::from_iter(view.id(Space::Subject, subject));
     let mut seen = HashSet::from_iter(ignored.iter().copied());
     while let Some(next) = unvisited.pop() {
         if is_suspended(view, next) && !ignored.contains(&next) {

@@ -52,6 +52,10 @@ impl State {
             Some(InDirectory::User(user)) if !self.directory.has_user(user) => {
                 Err(Refusal::NoSuch("user in the directory".to_owned()))
             }
+            Some(InDirectory::Outside) if self.directory.has_lost_match(name) => invalid(format!(
+                "{name:?} was a user who has been deleted, or whose name another has now: say which \
+                 user they are (--user), or dismiss them first"
+            )),
             Some(_) if is_own && stated != known.as_ref() => invalid(
                 "nobody may say who they are themselves, even with a token that they issued".into(),
             ),
@@ -81,10 +85,14 @@ impl State {
             (Some(InDirectory::Outside), known) => known.or(Some(InDirectory::Outside)),
             (stated, known) => stated.cloned().or(known),
         };
-        if is_provider(rights, will_be)
-            && !self.is_provider(name)
-            && let Some(group) = self.ledger.groups_of(name).next()
-        {
+        let becomes_provider = is_provider(rights, will_be) && !self.is_provider(name);
+        if becomes_provider && self.ledger.is_person(name) {
+            return invalid(format!(
+                "{name:?} is a spelling of a user's name, whose lock-out would stop the identity \
+                 provider: choose another name"
+            ));
+        }
+        if becomes_provider && let Some(group) = self.ledger.groups_of(name).next() {
             return invalid(format!(
                 "{name:?} is in the group {group:?}, whose lock-out would stop the identity \
                  provider: take it out first"
@@ -101,6 +109,7 @@ impl State {
             } else if !rights.provision && self.directory.is_sole_sender(name) {
                 self.directory.dismiss(name);
             }
+            self.match_administrator(name);
         } else if let Administration::Rights(RightsChange::Dismiss { name }) = action {
             self.directory.dismiss(name);
         }
@@ -155,7 +164,7 @@ impl State {
     }
 
     /// The holders of `provision`.
-    fn provisioners(&self) -> impl Iterator<Item = &Name> {
+    pub(super) fn provisioners(&self) -> impl Iterator<Item = &Name> {
         self.administrators.all().filter(|(_, rights)| rights.provision).map(|(name, _)| name)
     }
 }

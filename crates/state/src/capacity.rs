@@ -62,7 +62,9 @@ impl State {
     pub fn size(&self) -> StateSize {
         StateSize {
             bytes: self.ledger.size(),
-            reserved_bytes: self.directory.reserved_bytes(self.old_leavers == OldLeavers::Done),
+            reserved_bytes: self
+                .directory
+                .reserved_bytes(!matches!(self.old_leavers, OldLeavers::From(_))),
             ceiling_bytes: self.ceiling.0,
             directory_bytes: self.directory.size(),
             expiry_bytes: self.ledger.expiry_bytes(),

@@ -15,6 +15,7 @@ mod first_edition;
 mod founding;
 pub mod mode;
 mod old_leavers;
+mod people;
 pub mod provision;
 mod repeats;
 mod scopes;

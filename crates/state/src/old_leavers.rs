@@ -1,13 +1,17 @@
-//! Extends the deactivations that release 0.1 made to the other spellings of their names.
+//! Extends what earlier releases did to their users to the other spellings of their names.
 //!
-//! It goes once through the members of [`DEACTIVATED`], a piece in each entry of the sweep.
+//! Each pass takes a piece in each entry of the sweep. The first repeats the deactivations that release
+//! 0.1 made. The others make [people](super::people) of the users and the leavers of 0.1 and 0.2.
 
 use std::io;
 
 use inforce_api::{AuditOutcome, DEACTIVATED};
 use inforce_audit::{Event, EventKind, InForceStamp};
+use inforce_index::Delta;
 use inforce_ledger::{Op, Request};
+use inforce_protocol::Position;
 use inforce_rights::EXPIRY_ACTOR;
+use inforce_scim::Id;
 use serde::{Deserialize, Serialize};
 
 use super::command::Edition;
@@ -15,12 +19,18 @@ use super::{At, Consequences, State};
 
 const LEAVERS_PER_ENTRY: usize = 2_000;
 
-/// How far that pass has come.
+/// How far those passes have come.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum OldLeavers {
     /// The id of the next subject to look at.
     From(u32),
+    /// The first pass has ended, which was the only one before the third edition.
     Done,
+    /// The next user to make a person of.
+    Users(Option<Id>),
+    /// The next subject to do that for, if it is deactivated.
+    FormerUsers(u32),
+    AllDone,
 }
 
 impl Default for OldLeavers {
@@ -32,17 +42,32 @@ impl Default for OldLeavers {
 impl State {
     /// Whether an entry of the sweep has something to do.
     pub fn needs_sweep(&self) -> bool {
-        self.sweeps_for_stage() > 0 || self.has_old_leavers() || self.ledger.needs_sweep()
+        self.sweeps_for_stage() > 0
+            || self.has_old_leavers()
+            || (self.old_leavers != OldLeavers::AllDone && self.directory.is_in_use())
+            || self.ledger.needs_sweep()
     }
 
     pub(super) fn has_old_leavers(&self) -> bool {
-        self.old_leavers != OldLeavers::Done && self.directory.may_have_leavers(&self.ledger)
+        match self.old_leavers {
+            OldLeavers::From(_) => self.directory.may_have_leavers(&self.ledger),
+            OldLeavers::Users(_) | OldLeavers::FormerUsers(_) => true,
+            OldLeavers::Done | OldLeavers::AllDone => false,
+        }
     }
 
     /// There is no pass to make if nobody had left before the first entry of a later `edition`.
     pub(super) fn note_edition(&mut self, edition: Edition) {
-        if edition != Edition::First && !self.has_old_leavers() {
+        let is_in_first_pass = matches!(self.old_leavers, OldLeavers::From(_));
+        if edition != Edition::First && is_in_first_pass && !self.has_old_leavers() {
             self.old_leavers = OldLeavers::Done;
+        }
+        if edition >= Edition::Third && self.old_leavers == OldLeavers::Done {
+            self.old_leavers = match self.directory.is_in_use() {
+                true => OldLeavers::Users(None),
+                false => OldLeavers::AllDone,
+            };
+            self.match_old_administrators();
         }
     }
 
@@ -52,7 +77,10 @@ impl State {
         in_force: InForceStamp,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
-        let OldLeavers::From(first) = self.old_leavers else { return Ok(()) };
+        let OldLeavers::From(first) = self.old_leavers else {
+            consequences.delta.merge(self.sweep_old_people(position).map_err(io::Error::other)?);
+            return Ok(());
+        };
         let (leavers, next) = self.ledger.page_of_members(DEACTIVATED, first, LEAVERS_PER_ENTRY);
         self.old_leavers = next.map_or(OldLeavers::Done, OldLeavers::From);
         let changes = self
@@ -75,5 +103,23 @@ impl State {
             .news
             .push(Event { position, unix_ms, in_force, outcome, kind, api_token: None }.into());
         Ok(())
+    }
+
+    fn sweep_old_people(&mut self, position: Position) -> Result<Delta, inforce_ledger::Error> {
+        let mut names = Vec::new();
+        self.old_leavers = match self.old_leavers {
+            OldLeavers::Users(first) => {
+                let rest;
+                (names, rest) = self.directory.page_of_users(first, LEAVERS_PER_ENTRY);
+                rest.map_or(OldLeavers::FormerUsers(0), |it| OldLeavers::Users(Some(it)))
+            }
+            OldLeavers::FormerUsers(first) => {
+                let rest;
+                (names, rest) = self.ledger.page_of_members(DEACTIVATED, first, LEAVERS_PER_ENTRY);
+                rest.map_or(OldLeavers::AllDone, OldLeavers::FormerUsers)
+            }
+            other => other,
+        };
+        self.ledger.add_people(position, self.new_people_among(names, &self.directory))
     }
 }

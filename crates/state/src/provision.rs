@@ -119,6 +119,7 @@ impl State {
             if !only_removes && self.administrators.contains(&actor.name) {
                 directory.note_sender(&actor.name, &self.directory);
             }
+            self.match_administrators(directory);
             // Only the last part takes the command's own idempotency key.
             if *is_partial {
                 id = format!("{id}-{position}");
@@ -150,8 +151,9 @@ impl State {
                 return Ok(Bytes::new());
             }
             // A rename writes grants and blocks again, with their expiries.
-            let applied =
-                self.ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ());
+            let applied = self.ledger.with_new_people(self.new_people(directory), |ledger| {
+                ledger.apply_with(position, at.witnessed_ms(), &request, None, |_| ())
+            });
             match applied.map_err(io::Error::other)? {
                 Some((Outcome::Applied, delta)) => consequences.delta.merge(delta),
                 Some(_) => return Ok(encode_answer(&Err(Refusal::IdReused))),

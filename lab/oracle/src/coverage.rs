@@ -19,6 +19,8 @@ pub(crate) enum Seen {
     CheckDenied,
     CheckWithoutAnswer,
     PinnedCheck,
+    LockedOutInCapitals,
+    BlockedInCapitals,
     OverdueCheckRefused,
     FilteredRow,
     FilterDuringDeparture,
@@ -139,7 +141,7 @@ impl Coverage {
         self.missing_of(SeenScoped::VARIANTS.to_vec())
     }
 
-    fn missing_of(&self, kinds: Vec<&'static str>) -> Vec<&'static str> {
+    pub(crate) fn missing_of(&self, kinds: Vec<&'static str>) -> Vec<&'static str> {
         kinds.into_iter().filter(|kind| self.0.get(kind).is_none_or(|&times| times == 0)).collect()
     }
 }

@@ -268,6 +268,16 @@ impl Product {
         }
     }
 
+    /// The same, with the user's name in capitals.
+    pub(crate) fn check_in_capitals(&self, venue: Venue, tuple: Tuple) -> Result<bool, Stop> {
+        let mut question = question(tuple);
+        let capitals = question.user.object.id.to_uppercase();
+        question.user.object.id = &capitals;
+        self.within(venue, Context::Full, |scope| {
+            relate::check(&self.cache.view(), scope, question, &mut ())
+        })
+    }
+
     /// A reader of the cache, whose clock has come to `now_ms`.
     pub(crate) fn reader_at(&self, now_ms: u64) -> Reader {
         reader_of(&self.cache, now_ms)

@@ -29,6 +29,8 @@ pub(crate) struct World {
     pub(crate) stores: BTreeMap<StoreName, Store>,
     /// The identity provider's users and groups.
     pub(crate) provisioned: BTreeSet<Entity>,
+    /// Whoever is one of those users, or has been. What denies one of their spellings denies all.
+    pub(crate) people: BTreeSet<Entity>,
     /// The provider's own lists of members, which an administrator's changes do not alter.
     pub(crate) listed: BTreeSet<Link<Entity>>,
 }
@@ -43,6 +45,8 @@ pub(crate) struct Store {
     pub(crate) is_bound: bool,
     /// The kinds of membership that could deny in any bound store, since there last was none.
     denying_anywhere: BTreeSet<Label>,
+    /// Those of the world.
+    pub(crate) people: BTreeSet<Entity>,
 }
 
 /// What a store keeps beside a tuple's names.
@@ -76,7 +80,17 @@ impl World {
         self.suspended.iter().any(|it| it.covers(name))
     }
 
+    /// `name`, and its other spelling if it is a person's.
+    pub(crate) fn same_person(&self, name: Name) -> impl Iterator<Item = Name> {
+        let other = Name { is_typed: !name.is_typed, ..name };
+        [name].into_iter().chain(self.people.contains(&name.entity).then_some(other))
+    }
+
     pub(crate) fn is_locked_out(&self, name: Name) -> bool {
+        self.same_person(name).any(|it| self.has_suspension_above(it))
+    }
+
+    pub(crate) fn has_suspension_above(&self, name: Name) -> bool {
         self.groups_of(name).into_iter().any(|it| self.is_suspended(it))
     }
 
@@ -96,6 +110,7 @@ impl World {
         let mut world = self.clone();
         world.stores.values_mut().for_each(|it| it.denying.clear());
         world.stores.values_mut().for_each(|it| it.denying_anywhere.clear());
+        world.stores.values_mut().for_each(|it| it.people.clear());
         world
     }
 

@@ -8,6 +8,7 @@ use inforce_ledger::{Fact, Ledger, Op, Pin, TupleKey};
 use inforce_model::{DIRECTORY, Label, Plan, Tuple};
 use inforce_protocol::Position;
 
+use super::people::others;
 use super::{MAX_STARTS, apply, ledger_of, lock_out_starts};
 use crate::bloom::Probe;
 use crate::{ReadError, Reader};
@@ -67,11 +68,14 @@ impl Reader {
         let onward = |it: &Fact<String>| {
             if it.kind == FactKind::Membership { lock_out_starts(&it.to) } else { Vec::new() }
         };
-        let (lock_outs, is_whole) = self.walk(position, lock_out_starts(&user), present, onward)?;
+        let person = self.person_at(position, &user, present)?;
+        let spellings = Vec::from_iter(others(person.as_ref()).cloned().chain([user]));
+        let starts = spellings.iter().flat_map(|it| lock_out_starts(it)).collect();
+        let (lock_outs, is_whole) = self.walk(position, starts, present, onward)?;
         if !is_whole {
             return Err(Unanswerable::TooComplex.into());
         }
-        let tuples = self.tuples_at(position, &model, [user, object], present)?;
+        let tuples = self.tuples_at(position, &model, &spellings, object, present)?;
 
         let mut ledger = ledger_of(&lock_outs)?;
         let store = model.store.as_str();
@@ -87,6 +91,7 @@ impl Reader {
             apply(&mut ledger, vec![Op::Supply { store, relation, is_supplied: true }])?;
         }
         write_tuples(&mut ledger, &model, &tuples)?;
+        person.map_or(Ok(()), |it| it.add_to(&mut ledger))?;
         let mut explanation = ledger.pin().explain_in(Scope::new(store), question)?;
         if let Some(store) = owned {
             explanation.because =
@@ -143,13 +148,14 @@ impl Reader {
         Err(ReadError::Trimmed(self.trail.trimmed().position))
     }
 
-    /// Every tuple that a check could come to from `object`: the user's own, and on each object its
-    /// usersets, wildcards and links.
+    /// Every tuple that a check could come to from `object`: those of the user's `spellings`, and on each
+    /// object its usersets, wildcards and links.
     fn tuples_at(
         &self,
         position: Position,
         model: &PastModel,
-        [user, object]: [String; 2],
+        spellings: &[String],
+        object: String,
         present: &Pin,
     ) -> Result<Vec<Fact<String>>, ReadError> {
         let leads_on = |tuple: &Fact<&str>| {
@@ -177,8 +183,8 @@ impl Reader {
                 .extend(found.iter().map(|it| it.from.clone()).filter(|it| !walked.contains(it)));
             tuples.extend(found);
         }
-        let own =
-            self.facts_at(position, TUPLES.map(|kind| (kind, user.clone())).into(), present)?;
+        let starts = spellings.iter().flat_map(|user| TUPLES.map(|kind| (kind, user.clone())));
+        let own = self.facts_at(position, starts.collect(), present)?;
         tuples.extend(own.into_iter().filter(|it| walked.contains(&it.to)));
         let may_have_condition = |it: &Fact<String>| {
             model.label(&it.borrowed()).is_some_and(|it| model.conditional.contains(&it.name))

@@ -23,7 +23,9 @@ use inforce_model::{ColumnFault, Object, Parameter, User, WILDCARD};
 use self::columns::Places;
 use self::network::Network;
 use super::hidden::HiddenGroups;
-use super::{Overlay, Scope, Source, Stop, Unanswerable, plan, suspension};
+use super::{
+    Overlay, Scope, Source, Spellings, Stop, Unanswerable, other_spellings, plan, suspension,
+};
 use crate::edge::IdLimits;
 use crate::layout::state::State;
 use crate::{Damaged, Edge, Id, Space, View};
@@ -102,12 +104,15 @@ impl FilterQuestion<'_> {
 
         let find = |object: Object<'_>| source.find(Space::Subject, &object.subject());
         let holder = find(user.object)?.filter(|_| !user.is_wildcard());
-        if holder.map(|it| suspension(source, it)).transpose()?.flatten().is_some() {
+        let others = other_spellings(source, user, &user.object.subject(), holder)?;
+        if suspension(source, holder, &others)?.is_some() {
             return Ok(Filter::Nothing);
         }
         let asker = fill::Asker {
             id: holder.map_or(STRANGER, |it| it.0),
             wildcard: find(Object { id: WILDCARD, ..user.object })?.map(|it| it.0),
+            others: &if user.relation.is_none() { named(source, &others)? } else { Vec::new() },
+            spellings: &Spellings::of(source, &others)?,
         };
         let sets = fill::sets(&network, scope, asker, &mut budget)?;
         let mut tree = shape.filled(&sets, &mut budget)?;
@@ -150,6 +155,16 @@ fn invalid(column: &str, fault: ColumnFault) -> Stop {
 /// The edge of the same set that would come right after `edge`.
 const fn after(edge: Edge) -> Edge {
     Edge { action: Id(edge.action.0 + 1), ..edge }
+}
+
+/// Those `subjects` that have names. A scoped copy lacks that of a spelling which only other stores use.
+fn named(source: &impl Source, subjects: &[Id]) -> Result<Vec<Id>, Damaged> {
+    let mut ids = subjects.iter();
+    let mut named = Vec::new();
+    each_name(source, Space::Subject, subjects, |name| {
+        named.extend(ids.next().filter(|_| !name.is_empty()));
+    })?;
+    Ok(named)
 }
 
 /// Visits the name of each of `ids`, a few of which wait for their cache misses together.

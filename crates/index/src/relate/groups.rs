@@ -118,7 +118,9 @@ impl<S: Source> Collector<'_, S> {
         if self.groups.may_lack_links && self.is_supplied(definition)? {
             return Ok(false);
         }
-        let Some(record) = user.record else { return Ok(true) };
+        if user.record.is_none() && user.spellings.is_empty() {
+            return Ok(true);
+        }
         let steps = (definition, self.source.record(Space::Action, definition)?);
         let mut fits = user.kind != definition || self.add(user.id, None);
         let mut nesting = None;
@@ -130,8 +132,14 @@ impl<S: Source> Collector<'_, S> {
             }
             match plan::step(self.source, steps, nth)? {
                 Step::Direct { label, kind } if Id(kind) == user.kind => {
-                    fits &=
-                        self.add_all(record, Edge::link(Relation::Objects, user.id, Id(label)))?;
+                    let first = |of| Edge::link(Relation::Objects, of, Id(label));
+                    if let Some(record) = user.record {
+                        fits &= self.add_all(record, first(user.id))?;
+                    }
+                    for other in user.spellings.with(Id(label)) {
+                        let record = self.source.record(Space::Subject, other)?;
+                        fits = fits && self.add_all(record, first(other))?;
+                    }
                 }
                 Step::Userset { label, .. } => nesting = Some(Id(label)),
                 _ => {}

@@ -76,7 +76,7 @@ struct Lead {
 pub(super) struct Machine<'a, 'c, S: Source, R> {
     source: &'a S,
     conditions: &'a mut Conditions<'c>,
-    user: Asker<S::Record>,
+    user: Asker<'a, S::Record>,
     circuit: Circuit<'a, R>,
     visited: Visited,
     frames: ArrayVec<Frame, MAX_FRAMES>,
@@ -98,7 +98,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         source: &'a S,
         recorder: &'a mut R,
         conditions: &'a mut Conditions<'c>,
-        user: Asker<S::Record>,
+        user: Asker<'a, S::Record>,
     ) -> Self {
         Self {
             source,
@@ -297,6 +297,9 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
                 let tuple = if is_of_kind { self.direct(Id(label), goal.object)? } else { None };
                 self.circuit.recorder.seek_user(gate);
                 self.judge(gate, tuple)?;
+                if is_of_kind && !self.user.spellings.is_empty() {
+                    self.judge_other_spellings(gate, Id(label), goal.object)?;
+                }
             }
             Step::Wildcard { label, kind } if Id(kind) == self.user.kind => {
                 let tuple = self.records.tuple_from(first(Relation::Usersets, label))?;
@@ -356,6 +359,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         for tuple in tuples.clone() {
             self.work += 1;
             let holds = self.conditions.holds(self.source, self.records.home_of(tuple)?, tuple)?;
+            let holds = holds.and(self.user.share_in(tuple));
             self.circuit.recorder.judge(tuple, holds);
             truth = truth.and(holds);
         }
@@ -371,8 +375,24 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
     fn judge(&mut self, gate: GateId, tuple: Option<Edge>) -> Result<(), Damaged> {
         if let Some(tuple) = tuple {
             let truth = self.conditions.holds(self.source, self.records.home_of(tuple)?, tuple)?;
+            let truth = truth.and(self.user.share_in(tuple));
             self.circuit.recorder.judge(tuple, truth);
             self.found(gate, Some(tuple), truth);
+        }
+        Ok(())
+    }
+
+    /// The same for the tuples of `label` on `object` that name her in another spelling.
+    #[inline(never)]
+    fn judge_other_spellings(&mut self, gate: GateId, label: Id, object: Id) -> Result<(), Stop> {
+        for other in self.user.spellings.with(label) {
+            if self.circuit.truth(gate).is_some() {
+                break;
+            }
+            self.spend(1)?;
+            let tuple = Edge::tuple(Relation::Objects, other, label, object);
+            let found = self.records.tuple_from(tuple)?;
+            self.judge(gate, found.filter(|&it| it == tuple))?;
         }
         Ok(())
     }
@@ -435,7 +455,7 @@ impl<'a, 'c, S: Source, R: Recorder> Machine<'a, 'c, S, R> {
         };
         // Past the limit, following the next tuple ends the check.
         while let Some(tuple) = next.filter(|_| *work <= MAX_WORK) {
-            *work += sieve.cost();
+            *work += sieve.cost(user);
             let Some(action) = sieve.first_from(records, *user, tuple.action)? else {
                 return Ok(None);
             };

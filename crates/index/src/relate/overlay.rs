@@ -10,6 +10,7 @@ use super::conditions::{Terms, admits};
 use super::hidden::HiddenGroups;
 use super::plan::{self, Chosen};
 use super::{Scope, Source, Stop, Unanswerable};
+use crate::people::NewSpelling;
 use crate::{Damaged, Edge, Id, Relation, Space};
 
 /// It has each tuple that is given at its home, in its mirror and in reverse.
@@ -49,7 +50,18 @@ impl<'a, S: Source> Overlay<'a, S> {
             let linked = if are_few { overlay.link(&store, model, relation, users)? } else { None };
             linked.ok_or_else(|| Unanswerable::InvalidLink(Parameter::new(relation)))?;
         }
+        overlay.list_strangers()?;
         Ok(overlay)
+    }
+
+    /// A block that is given reaches the other spellings of its user too.
+    fn list_strangers(&mut self) -> Result<(), Damaged> {
+        let mut spellings = Vec::new();
+        for (id, name) in (Id::LIMIT..).map(Id).zip(&self.strangers) {
+            spellings.extend(NewSpelling::of(self.below, id, name)?);
+        }
+        self.edges.extend(NewSpelling::edges(spellings));
+        Ok(())
     }
 
     fn add_contextual(

@@ -56,8 +56,8 @@ impl Sieve {
     }
 
     /// The seeks that [`first_from`](Self::first_from) takes.
-    pub(super) fn cost(&self) -> usize {
-        self.0.len()
+    pub(super) fn cost<Record>(&self, user: &Asker<Record>) -> usize {
+        self.0.iter().map(|&label| 1 + user.spellings.with(label).count()).sum()
     }
 
     /// The first object from `lowest` on, on which `user` may have the relation.
@@ -69,9 +69,11 @@ impl Sieve {
     ) -> Result<Option<Id>, Damaged> {
         // A userset has its relation on its own object without any tuple.
         let mut first = Some(user.id).filter(|&it| it >= lowest);
-        for &label in self.0.iter().filter(|_| user.record.is_some()) {
-            let own = records.tuple_from(Edge::tuple(Relation::Objects, user.id, label, lowest))?;
-            first = first.into_iter().chain(own.map(|it| it.action)).min();
+        for &label in &self.0 {
+            for id in user.record.map(|_| user.id).into_iter().chain(user.spellings.with(label)) {
+                let own = records.tuple_from(Edge::tuple(Relation::Objects, id, label, lowest))?;
+                first = first.into_iter().chain(own.map(|it| it.action)).min();
+            }
         }
         Ok(first)
     }

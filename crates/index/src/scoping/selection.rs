@@ -87,6 +87,8 @@ impl<'a> Selection<'a> {
             out.extend([Edge::STORES_WITHHELD].into_iter().chain(grants).map(|mark| {
                 (mark.relation, Entry { key: mark.key(), child: 0, lifetime: Lifetime::LASTING })
             }));
+            // The same record may be a person's, whose set comes after these marks.
+            out.sort_by_key(|it| it.0);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! Under a model that is all that the evaluator has read, since a new tuple may be a block. Among grants
 //! only a suspension blocks. So it is the one way by which the check was allowed, and the groups and
-//! suspensions above the subject. Checks themselves carry no hook for any of this.
+//! suspensions above each spelling of the subject. Checks themselves carry no hook for any of this.
 
 use std::cell::RefCell;
 
@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::layout::state::ExpiryTracker;
 use crate::relate::{self, Scope, Source, Stop, Stored, Unanswerable};
-use crate::{Damaged, Edge, Expiry, Id, Question, Relation, Space, Verdict, View};
+use crate::{Damaged, Edge, Expiry, Id, Question, Relation, Space, Verdict, View, people};
 
 /// The most groups, roles or parents above a held check of grants. The cache's one thread files it, and
 /// renews no lease meanwhile. A check under a model has a budget already.
@@ -103,7 +103,7 @@ impl Tracer<'_> {
         relate::check(self, scope, tuple, &mut ())
     }
 
-    fn grants(&self, question: &Question<'_>, resource: &str) -> Result<bool, Unanswerable> {
+    fn grants(&self, question: &Question<'_>, resource: &str) -> Result<bool, Stop> {
         let view = self.view;
         let names = [question.subject, question.action, resource];
         let ids = Space::ALL.map(|space| view.id(space, names[space as usize]));
@@ -112,9 +112,17 @@ impl Tracer<'_> {
             [(Relation::Groups, subject), (Relation::Roles, action), (Relation::Parents, resource)]
                 .map(|(relation, from)| view.reach_nearest(relation, from, MOST_ABOVE + 2));
         if above.iter().any(|it| it[1..].len() > MOST_ABOVE) {
-            return Err(Unanswerable::TooComplex);
+            return Err(Unanswerable::TooComplex.into());
         }
         let [holders, ..] = above;
+        let others = people::others_of(self, (subject, self.record(Space::Subject, subject)?))?;
+        let above_others = others
+            .into_iter()
+            .flat_map(|it| view.reach_nearest(Relation::Groups, it, MOST_ABOVE + 1));
+        let above_others = Vec::from_iter(above_others.take(MOST_ABOVE + 1));
+        if above_others.len() > MOST_ABOVE {
+            return Err(Unanswerable::TooComplex.into());
+        }
         let Verdict::Granted(grant) = view.decide(subject, action, resource) else {
             return Ok(false);
         };
@@ -122,7 +130,7 @@ impl Tracer<'_> {
             self.note_all(Place::name(space, id));
         }
         self.note_edge(grant);
-        for holder in holders {
+        for holder in holders.into_iter().chain(above_others) {
             self.note_all(Place::set(Relation::Groups, holder));
             self.note_all(Place::set(Relation::Suspended, holder));
         }

@@ -66,8 +66,8 @@ impl Pin {
             only_stores,
         };
         let page = self.access(window, is_late);
-        let ids = page.covers.iter().filter_map(|name| self.view().id(Space::Subject, name));
-        let suspended = ids.filter_map(|id| self.suspension(id)).next();
+        let suspended =
+            page.covers.iter().find_map(|it| Some(self.suspension_of_name(it)?.suspended));
         let name = |id| if self.is_confined() { subject.clone() } else { self.suspended_as(id) };
         AccessPage { suspended: suspended.map(name), ..page }
     }

@@ -3,7 +3,7 @@
 use inforce_api::{Because, Explanation, Grant, Name, Verdict};
 use inforce_index::{Edge, Id, Space};
 
-use super::upward;
+use super::{LockOut, upward};
 use crate::reads::{edge_of, held_grant};
 use crate::{Pin, Triple};
 
@@ -38,11 +38,10 @@ impl Pin {
 
     /// The suspension that locks `subject` out, if one does.
     pub(crate) fn lock_out(&self, subject: &str) -> Option<Because> {
-        let subject = self.view().id(Space::Subject, subject)?;
-        let suspended = self.suspension(subject)?;
+        let LockOut { spelling, suspended } = self.suspension_of_name(subject)?;
         Some(Because::Suspended {
             suspended: self.suspended_as(suspended),
-            groups: self.chain(Space::Subject, subject, suspended),
+            groups: self.chain(Space::Subject, spelling, suspended),
         })
     }
 

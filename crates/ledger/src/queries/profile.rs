@@ -11,6 +11,7 @@ use inforce_index::Relation::{
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
+use crate::case::people::others_of;
 use crate::reads::held_grant;
 use crate::suspensions::covered;
 use crate::{Pin, Store};
@@ -27,10 +28,16 @@ impl Pin {
         let is_known = |name: &Name| self.view().id(space, name).is_some();
         let others = query.name.spellings().into_iter().skip(1);
         let also_spelled = others.filter(|_| space != Space::Action).find(is_known);
+        let lock_out = (space == Space::Subject).then(|| self.suspension_of_name(&query.name));
+        let suspended = lock_out.flatten().map(|it| self.suspended_as(it.suspended));
         let Some(id) = self.view().id(space, &query.name) else {
-            return Profile { position: self.position, also_spelled, ..Profile::default() };
+            return Profile {
+                position: self.position,
+                suspended,
+                also_spelled,
+                ..Profile::default()
+            };
         };
-        let suspended = if space == Space::Subject { self.suspension(id) } else { None };
         let neighbours = |relation| self.edges(relation, id).map(|edge| edge.to).collect();
         let sources = self.above(space, id);
         let grants = granted.map(|(granted, _)| {
@@ -40,7 +47,7 @@ impl Pin {
         let reach = granted.map(|(granted, onward)| self.reach(&sources, granted, onward));
         Profile {
             position: self.position,
-            suspended: suspended.map(|id| self.suspended_as(id)),
+            suspended,
             also_spelled,
             above: self.sample_names(space, neighbours(upward(space))),
             below: self.sample_names(space, neighbours(downward)),
@@ -77,7 +84,8 @@ impl Pin {
         let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(is_group);
         let is_suspended = |id: &&Id| self.suspension(**id).is_some();
 
-        let holders = self.closure(Groups, locked_out);
+        let others = people.iter().flat_map(|&id| others_of(self.view(), id));
+        let holders = self.closure(Groups, locked_out.into_iter().chain(others).collect());
         let grants = || holders.iter().flat_map(|&id| self.edges(Grants, id));
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
         let tuples = || holders.iter().flat_map(|&id| self.live_tuples(id, [Objects, Shares]));

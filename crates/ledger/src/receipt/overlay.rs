@@ -4,10 +4,12 @@ use std::cell::Cell;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
+use inforce_index::people::NewSpelling;
 use inforce_index::relate::{Source, Terms, plan};
 use inforce_index::{Damaged, Edge, Id, Probe, Relation, Space, View};
 
 use crate::batch::{Presence, Preview, Step};
+use crate::case::people::new_spelling;
 use crate::reads::name_of;
 use crate::stores::Stores;
 use crate::stores::proof::Speller;
@@ -82,6 +84,11 @@ impl<'a> Overlay<'a> {
                 after.added[edge.relation as usize].push(edge);
             }
         }
+        let subjects = batch.fresh.iter().filter(|it| it.0 == Space::Subject);
+        let spellings = subjects.filter_map(|(_, id, name)| new_spelling(self.before, id, name));
+        for edge in NewSpelling::edges(spellings.collect()) {
+            after.added[edge.relation as usize].push(edge);
+        }
         after.added.iter_mut().for_each(|edges| edges.sort_unstable());
         after
     }
@@ -102,6 +109,19 @@ impl<'a> Overlay<'a> {
 
     pub(super) fn is_suspended(&self, subject: Id) -> bool {
         self.first_from(Edge::suspension(subject)).is_some()
+    }
+
+    /// The other subjects that are the same person.
+    pub(super) fn other_spellings(&self, subject: Id) -> impl Iterator<Item = Id> {
+        let first = Edge::spelling_of(subject, Id(0));
+        // Nearly every name has none, and that costs no step.
+        let stored = self.before.probe(first).and_then(Probe::edge);
+        let person = stored.or_else(|| self.added_from(first).next());
+        let listed = person
+            .into_iter()
+            .flat_map(|it| self.edges_while(Edge::spelling(it.to, Id(0)), |_| true));
+        let others = listed.map(|it| it.action);
+        others.filter(move |&it| it != subject && !self.before.hides(Space::Subject, it))
     }
 
     /// Whether `subject` has a grant, a tuple, or a group other than the deactivated.

@@ -157,8 +157,13 @@ impl<'a> Paths<'a> {
         })
     }
 
-    /// The nearest suspension above `subject`.
+    /// The nearest suspension above `subject`, or else above another spelling of that person.
     pub(super) fn locking_out(&mut self, subject: Id) -> Option<Path> {
+        let mut spellings = [subject].into_iter().chain(self.state.other_spellings(subject));
+        spellings.find_map(|it| self.suspension_above(it))
+    }
+
+    fn suspension_above(&mut self, subject: Id) -> Option<Path> {
         let state = self.state;
         if self.free.contains(&subject) {
             return None;

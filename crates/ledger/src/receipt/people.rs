@@ -40,8 +40,11 @@ pub(super) fn count_people(
         let is_suspended = state.contains(suspension);
         let has_members = state.edges(Relation::Members, subject).next().is_some();
         let is_known = || !known.is_empty() && known.contains(&state.name(Space::Subject, subject));
-        let is_person =
-            || (state.holds_anything(subject) || is_known()) && !is_team(state, subject);
+        let holds_anything = || {
+            state.holds_anything(subject)
+                || state.other_spellings(subject).any(|it| state.holds_anything(it))
+        };
+        let is_person = || (holds_anything() || is_known()) && !is_team(state, subject);
         let is_somebody = has_members || is_person();
         let is_complete = match is_suspended && is_somebody {
             true => census.count_under(subject),

@@ -7,6 +7,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::spellings;
 
 use super::overlay::Overlay;
+use crate::case::people::{others_called, others_of};
 use crate::queries::upward;
 use crate::reads::edge_of;
 use crate::{Ledger, Op, Triple};
@@ -36,6 +37,7 @@ impl Ledger {
 
     fn is_new_and_admits(&self, grant: Triple<'_>) -> Option<bool> {
         let view = self.index.view();
+        others_called(view, grant.subject).is_empty().then_some(())?;
         let Some(subject) = view.id(Space::Subject, grant.subject) else { return Some(true) };
         let state = Overlay::new(view, None, &self.stores);
         let holders = above(view, Space::Subject, subject)?;
@@ -63,6 +65,7 @@ impl Ledger {
             !has_parts
                 && holders.len() * roles.len() * resources.len() <= MAX_PROBES
                 && !holders.iter().any(holds_another)
+                && others_of(view, edge.from).is_empty()
                 && !is_respelled(Space::Subject, grant.subject)
                 && !is_respelled(Space::Resource, grant.resource),
         )

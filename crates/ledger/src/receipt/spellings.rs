@@ -2,18 +2,28 @@
 //!
 //! To a grant or a membership, `ana` and `user:ana` are two names. To an administrator, and in every
 //! list, they are one person. So a removal under one is verified only if it also holds under the other.
+//! The same goes for every spelling of a provider's user.
 
-use inforce_index::{Edge, Id, Space};
+use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::spellings;
 
 use super::claims::Intent;
 use super::overlay::Overlay;
+use super::people::loser;
 use crate::Op;
-use crate::suspensions::covered;
+use crate::suspensions::{also_covered, covered};
+
+/// The other cases of one person's name under which a removal is followed. Beyond those it is unchecked.
+const MAX_CASES: usize = 8;
 
 pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
+    let name = loser(op).filter(|_| !matches!(op, Op::Suspend { .. }));
+    let cases = name.map(|it| other_cases(state, it)).unwrap_or_default();
+    if cases.len() > MAX_CASES {
+        return vec![Intent::Unknowable];
+    }
     let outside = |space, below, above| {
-        let pairs = other_pairs(state, (space, below), (space, above)).into_iter();
+        let pairs = other_pairs(state, (space, below), &cases, (space, above)).into_iter();
         pairs.map(|[below, above]| Intent::Outside { space, below, above }).collect()
     };
     let uncovered = |name| {
@@ -25,6 +35,7 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
             let pairs = other_pairs(
                 state,
                 (Space::Subject, grant.subject),
+                &cases,
                 (Space::Resource, grant.resource),
             );
             let revoke = |[subject, resource]: [Id; 2]| {
@@ -35,23 +46,56 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         }
         Op::Leave { subject, group } => outside(Space::Subject, subject, group),
         Op::UnsetParent { resource, parent } => outside(Space::Resource, resource, parent),
-        Op::RevokeAll { subject } => Vec::from_iter(uncovered(subject).map(Intent::HoldsNothing)),
+        Op::RevokeAll { subject } => {
+            let mut intents = Vec::from_iter(uncovered(subject).map(Intent::HoldsNothing));
+            intents.extend(cases.into_iter().map(Intent::HoldsNothing));
+            intents
+        }
         Op::Suspend { subject } => {
             let intents = |it| [Intent::HoldsNothing(it), Intent::AdmitsNobody(it)];
             uncovered(subject).into_iter().flat_map(intents).collect()
+        }
+        Op::DeleteTuple { tuple, .. } if !cases.is_empty() => {
+            let home = state.stores.home(state.before, tuple);
+            let edge = home.and_then(|it| it.edge(|name| state.known(Space::Subject, name)));
+            let Some(edge) = edge.filter(|it| it.relation == Relation::Objects) else {
+                return Vec::new();
+            };
+            let removal = |from| Intent::Tuple { tuple: Edge { from, ..edge }, is_written: false };
+            cases.into_iter().map(removal).collect()
         }
         _ => Vec::new(),
     }
 }
 
+/// Some other spellings of the person `name`, but for the one that only adds or drops the type.
+fn other_cases(state: &Overlay<'_>, name: &str) -> Vec<Id> {
+    let id = |name: &str| state.known(Space::Subject, name);
+    let own = also_covered(name).and_then(|it| id(&it)).or_else(|| id(name));
+    let others = own.into_iter().flat_map(|it| state.other_spellings(it));
+    let others = others.filter(|&other| spellings(name).all(|it| id(&it) != Some(other)));
+    others.take(MAX_CASES + 1).collect()
+}
+
 /// The ids of the 2 names in each combination of spellings but the given one, if the state has both.
-fn other_pairs(state: &Overlay<'_>, first: (Space, &str), second: (Space, &str)) -> Vec<[Id; 2]> {
+/// The first has other `cases` too.
+fn other_pairs(
+    state: &Overlay<'_>,
+    first: (Space, &str),
+    cases: &[Id],
+    second: (Space, &str),
+) -> Vec<[Id; 2]> {
     let other = |(space, name)| state.known(space, &spellings(name).nth(1)?);
     let others = [first, second].map(other);
-    if others == [None; 2] {
+    if others == [None; 2] && cases.is_empty() {
         return Vec::new();
     }
     let given = [first, second].map(|(space, name)| state.known(space, name));
     let pairs = [(others[0], given[1]), (given[0], others[1]), (others[0], others[1])];
-    pairs.into_iter().filter_map(|(first, second)| Some([first?, second?])).collect()
+    let of_cases = cases.iter().flat_map(|&it| [(Some(it), given[1]), (Some(it), others[1])]);
+    pairs
+        .into_iter()
+        .chain(of_cases)
+        .filter_map(|(first, second)| Some([first?, second?]))
+        .collect()
 }

@@ -6,7 +6,17 @@ use inforce_index::{Edge, Id, Relation, Space};
 
 use super::{HOMES, Model, Store, StoredTuple};
 use crate::Pin;
+use crate::case::people::Spellings;
 use crate::reads::{name_of, prefetched};
+
+/// What the changes of a store are for.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Export,
+    Report,
+    /// For a cluster that does not know who the people are.
+    Copy,
+}
 
 impl Pin {
     /// [`export`](Self::export), with what denies from outside the store: the lock-outs, and the
@@ -21,7 +31,7 @@ impl Pin {
             self.bound_labels(store).iter().any(|&it| self.stores.label_in(store, Id(it)).can_deny);
         let memberships = can_deny.then(|| view.all_edges(Relation::Groups)).into_iter().flatten();
         let joins = memberships.filter(is_bound).map(|it| self.join(it));
-        let mut export = self.changes_of(store, false);
+        let mut export = self.changes_of(store, Purpose::Copy);
         // The store comes first, so that an import which finds it there already applies nothing.
         export.next().into_iter().chain(self.lockouts()).chain(joins).chain(export)
     }
@@ -41,19 +51,20 @@ impl Pin {
     /// A tuple that can deny is there even if no model admits it: an import must stop at it, since
     /// an old model may come back.
     pub fn export<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
-        self.changes_of(store, false)
+        self.changes_of(store, Purpose::Export)
     }
 
     /// The same without the tombstones of the groups that the store hides, so it is no copy.
     pub fn report<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
-        self.changes_of(store, true)
+        self.changes_of(store, Purpose::Report)
     }
 
     fn changes_of<'a>(
         &'a self,
         store: &'a Store,
-        hides: bool,
+        purpose: Purpose,
     ) -> impl Iterator<Item = Change> + use<'a> {
+        let hides = purpose == Purpose::Report;
         let info = store.info();
         let id = || info.id.parse().expect("an id is a name");
         let name = info.name.clone();
@@ -83,9 +94,13 @@ impl Pin {
         // tombstones, and later as they are. A binding brings tuples too, but needs an empty relation.
         let early = |is_bound: bool| {
             let early = labels().filter(|it| can_deny(it) && bound.contains(it) == is_bound);
+            let early = HashSet::from_iter(early);
+            let respelled =
+                (purpose == Purpose::Copy).then(|| self.respelled(store, &early & &subtracted));
             let blockable = blockable.clone();
             let subtracted = subtracted.clone();
-            self.tuples_with(store, early.collect(), hides).filter_map(move |(label, mut tuple)| {
+            let tuples = self.tuples_with(store, early, hides);
+            respelled.into_iter().flatten().chain(tuples).filter_map(move |(label, mut tuple)| {
                 if blockable.contains(&label.0) && !tuple.is_tombstone {
                     // Otherwise it blocks nothing in the copy, and a tombstone would say that it can.
                     subtracted.get(&label.0)?;
@@ -126,6 +141,33 @@ impl Pin {
             .filter(move |&edge| !(hides && store.hides_tuple(view, edge)))
             .map(|edge| (edge.to, self.stored_in(store, edge)))
             .filter(|(_, tuple)| !tuple.is_bound)
+    }
+
+    /// For each tuple of `labels` that names a person, a tombstone under her other spellings.
+    fn respelled<'a>(
+        &'a self,
+        store: &'a Store,
+        labels: HashSet<u32>,
+    ) -> impl Iterator<Item = (Id, StoredTuple)> + use<'a> {
+        let view = self.index.view();
+        Spellings::of_all(view).flat_map(move |person| {
+            let tuples = person.subjects.iter().flat_map(|&it| view.edges(Relation::Objects, it));
+            let tuples = Vec::from_iter(tuples.filter(|it| labels.contains(&it.to.0)));
+            let names = if tuples.is_empty() { Default::default() } else { person.names(view) };
+            let users = names.into_iter().filter(|it| !it.contains(':'));
+            users.flat_map(move |name| {
+                let own = view.id(Space::Subject, &name);
+                let is_lacking =
+                    move |&it: &Edge| own.is_none_or(|from| !view.contains(Edge { from, ..it }));
+                tuples.clone().into_iter().filter(is_lacking).map(move |edge| {
+                    let user = format!("user:{name}");
+                    (
+                        edge.to,
+                        StoredTuple { user, is_tombstone: true, ..self.stored_in(store, edge) },
+                    )
+                })
+            })
+        })
     }
 
     /// A tuple names its model only if the newest does not admit it.

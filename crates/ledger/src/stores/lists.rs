@@ -11,10 +11,12 @@ pub(crate) mod walk;
 use std::collections::BTreeSet;
 
 use inforce_index::relate::{Scope, Unanswerable};
+use inforce_index::{Id, Space};
 use inforce_model::{Malformed, Object, Tuple, User, WILDCARD};
 
 use self::graph::Graph;
 use self::walk::Sign;
+use crate::case::people::others_of;
 use crate::{Model, Pin};
 
 /// The most objects or users of one list.
@@ -125,7 +127,9 @@ impl Lister<'_> {
         let root = self.definition(object.kind, Some(relation))?;
         self.graph.is_whole_below(root)?;
         let mut ids = UserIds::default();
-        for (candidate, sign) in walk::users(&mut self.graph, object, root, kind)? {
+        let candidates = walk::users(&mut self.graph, object, root, kind)?;
+        let others = self.other_spellings(&candidates, wanted);
+        for (candidate, sign) in candidates.into_iter().chain(others) {
             let Some(name) = self.graph.name(candidate) else { continue };
             let who = Object::of_subject(wanted.kind, &name);
             let user = User { object: who, relation: wanted.relation };
@@ -142,6 +146,26 @@ impl Lister<'_> {
         ids.allowed.sort_unstable();
         ids.excluded.sort_unstable();
         (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(ListError::TooLong)
+    }
+
+    /// The spellings that are not among the sorted `candidates`, and that their blocks would reach.
+    fn other_spellings(&self, candidates: &[(Id, Sign)], wanted: UserKind<'_>) -> Vec<(Id, Sign)> {
+        let view = self.pin.index.view();
+        let wildcard = view.id(Space::Subject, WILDCARD);
+        let is_candidate = |id: &Id| candidates.binary_search_by_key(id, |it| it.0).is_ok();
+        if wanted.relation.is_some() || !wildcard.as_ref().is_some_and(is_candidate) {
+            return Vec::new();
+        }
+        let mut seen = BTreeSet::new();
+        for &(id, _) in candidates.iter().filter(|it| it.0.0 < Id::LIMIT) {
+            if !seen.contains(&id) {
+                seen.extend(others_of(view, id));
+            }
+        }
+        // No check can name the subject `user:ana`.
+        let is_user = |&id: &Id| self.graph.name(id).is_some_and(|it| !it.contains(':'));
+        let others = seen.into_iter().filter(|it| !is_candidate(it)).filter(is_user);
+        others.map(|id| (id, Sign::Negative)).collect()
     }
 
     /// The users that the live tuples of one relation on `object` name, if the model admits them. Sorted.

@@ -1,7 +1,7 @@
 //! Which user each administrator is, so that no deactivation misses anybody's rights.
 //!
-//! An administrator is the user whom her appointment names, or else the one whose `userName` or
-//! `externalId` is her name. One who is neither, and was not said to be outside the directory, is
+//! An administrator is the user whom her appointment names, or else the first whose `userName` or
+//! `externalId` was her name. One who is neither, and was not said to be outside the directory, is
 //! *unidentified*. She could be any user, so the first deactivation locks her out, unless she sent
 //! it herself: a provider must not stop itself.
 
@@ -20,12 +20,24 @@ pub(super) enum Stated {
     /// By the id, which follows a rename, and never passes to the next holder of a name.
     User(Id),
     Outside,
+    /// The user who had her name first.
+    Matched(Id),
+    /// Release 0.2 had locked her out, as one whose user may have left, and kept no record of who that was.
+    Lost,
 }
 
 impl Directory {
     fn stated(&self, name: &str) -> Option<&Stated> {
         self.note(Aspect::Administrator(name));
-        self.administrators.get(name)
+        let stated = self.administrators.get(name);
+        // While the name is both that user's and another's, she could be either.
+        stated.filter(|it| !matches!(it, &&Stated::Matched(id) if self.is_shared_by(id, name)))
+    }
+
+    fn is_shared_by(&self, user: Id, name: &str) -> bool {
+        let own = self.subject(user);
+        self.users_called(name).any(|it| Some(it) != own)
+            && self.users_called(name).any(|it| Some(it) == own)
     }
 
     /// Whether the provider has sent any user, even if it has deleted them all since.
@@ -38,9 +50,9 @@ impl Directory {
         self.is_in_use() && ledger.knows_subject(DEACTIVATED)
     }
 
-    /// Whether the administrator `name` was said to be some user, even one who has been deleted since.
+    /// Whether the administrator `name` was said or found to be some user, even one who has been deleted since.
     pub fn is_stated_user(&self, name: &str) -> bool {
-        matches!(self.stated(name), Some(Stated::User(_)))
+        matches!(self.stated(name), Some(Stated::User(_) | Stated::Matched(_)))
     }
 
     /// Who the administrator `name` is, unless she is unidentified or her user has been deleted.
@@ -48,6 +60,10 @@ impl Directory {
         let stated = self.stated(name);
         let user = match stated {
             Some(&Stated::User(id)) => self.subject(id),
+            Some(&Stated::Matched(id)) => {
+                self.subject(id).filter(|&own| self.users_called(name).all(|it| it == own))
+            }
+            Some(Stated::Lost) => None,
             _ => self.only_user_called(name),
         };
         let is_outside = stated == Some(&Stated::Outside);
@@ -61,10 +77,64 @@ impl Directory {
         by_external_id.all(|it| it == user).then_some(user)
     }
 
+    /// The users whose `userName`, in any case, or `externalId` is `name`.
+    fn users_called<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Name> {
+        let ids = self.with_name(Kind::User, name).into_iter();
+        ids.filter_map(|id| self.subject(id)).chain(self.with_external_id(name))
+    }
+
+    /// Ties the administrator `name` to the one user who has that name, unless she is tied already. Her
+    /// rights then end with that user, and never pass to the name's next holder.
+    pub fn match_administrator(&mut self, name: &Name, is_provider: bool) {
+        let is_free = match self.stated(name) {
+            None => {
+                !self.is_sole_sender(name)
+                    && (!is_provider || self.only_user_called(name).is_some())
+            }
+            Some(stated) => *stated == Stated::Outside && !is_provider,
+        };
+        let only_user = || {
+            let mut users = self.users_called(name);
+            let first = users.next()?;
+            users.all(|it| it == first).then(|| self.user(first))?
+        };
+        if let Some((id, _)) = is_free.then(only_user).flatten() {
+            self.administrators.insert(name.clone(), Stated::Matched(id));
+        }
+    }
+
+    /// Whether the administrator `name` was matched to a user who has gone, or whose name has passed to another.
+    pub fn has_lost_match(&self, name: &str) -> bool {
+        matches!(self.stated(name), Some(Stated::Matched(_))) && self.identify(name).is_none()
+    }
+
+    /// Keeps the administrator `name` locked out until she is appointed again, if she is so because
+    /// her user may have left.
+    pub fn keep_lost(&mut self, name: &Name) {
+        if self.stated(name).is_none() && self.may_have_left(name) {
+            self.administrators.insert(name.clone(), Stated::Lost);
+        }
+    }
+
+    /// The `userName`s and `externalId`s that users have here, and did not have `before`.
+    pub fn names_gained(&self, before: &Self) -> Vec<String> {
+        let names = |directory: &Self, id| {
+            let attributes = directory.record(id).map(|it| it.attributes()).unwrap_or_default();
+            [Kind::User.named_by(), EXTERNAL_ID]
+                .map(|it| Some(attributes.get(it)?.as_str()?.to_owned()))
+        };
+        let pairs = self
+            .users_unlike(before)
+            .flat_map(|id| names(self, id).into_iter().zip(names(before, id)));
+        pairs.filter(|(new, old)| new != old).filter_map(|(new, _)| new).collect()
+    }
+
     /// Records who the administrator `name` is. It does nothing if there is no such user.
     pub fn state(&mut self, name: &Name, is: &InDirectory) {
         let stated = match is {
             InDirectory::User(user) => self.user(user).map(|(id, _)| Stated::User(id)),
+            // One who has had a user's name counts as that user all the same.
+            InDirectory::Outside if matches!(self.stated(name), Some(Stated::Matched(_))) => None,
             InDirectory::Outside => Some(Stated::Outside),
         };
         self.administrators.extend(stated.map(|it| (name.clone(), it)));
@@ -130,7 +200,7 @@ impl Directory {
     /// or may be. She could otherwise end any lock-out that the provider had not made.
     pub fn locks_out(&self, name: &str, subject_is_locked_out: impl Fn(&str) -> bool) -> bool {
         let stated = match self.stated(name) {
-            Some(&Stated::User(id)) => self.subject(id),
+            Some(&(Stated::User(id) | Stated::Matched(id))) => self.subject(id),
             _ => None,
         };
         subject_is_locked_out(name)

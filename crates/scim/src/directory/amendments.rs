@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::administrators::Stated;
 use super::{Aspect, Directory, Record};
-use crate::Id;
+use crate::{Id, Kind};
 
 /// The [cost](Amendment::cost) of one piece: a millisecond or two.
 const PIECE_COST: usize = 2_000;
@@ -96,6 +96,11 @@ impl Directory {
             .then(|| Assignment::Leavers { has_had_leaver, sole_sender: sole_sender.clone() });
         let all = records.chain(members).chain(by_hand).chain(plain_groups).chain(removals);
         all.chain(administrators).chain(leavers).map(Amendment)
+    }
+
+    /// The users whose records differ from those `before`.
+    pub(super) fn users_unlike<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = Id> + 'a {
+        map_changes(before.all(Kind::User), self.all(Kind::User)).map(|(id, _)| id)
     }
 
     /// The pieces that make `staged` into this directory. Whatever they overwrite counts as read, since

@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use inforce_api::DEACTIVATED;
-use inforce_ledger::{Ledger, Op};
+use inforce_ledger::{Ledger, Op, fold_subject};
 
 use super::{Directory, active_text};
+use crate::{Id, Kind};
 
 impl Directory {
     /// Takes note of an administrator's `changes`, which apply: of the groups that they give members,
@@ -40,8 +41,8 @@ impl Directory {
             _ => None,
         }));
         self.forget_vacated(of_root, ledger);
-        self.note_deactivations(changes, is_deactivated);
-        self.note_reactivations(changes, is_deactivated);
+        self.note_deactivations(changes, is_deactivated, ledger);
+        self.note_reactivations(changes, is_deactivated, ledger);
     }
 
     /// Forgets the users whose rename or deletion is being repeated by hand, as after a restore.
@@ -66,9 +67,22 @@ impl Directory {
         }
     }
 
+    /// The user who is locked out with `subject`.
+    fn user_spelt(&self, subject: &str, ledger: &Ledger) -> Option<Id> {
+        let folded = fold_subject(subject);
+        let of_person =
+            || self.named(Kind::User, &folded).next().filter(|_| ledger.is_person(subject));
+        Some(self.user(subject).or_else(of_person)?.0)
+    }
+
     /// Shows as inactive the users whom `changes` have deactivated. A provider that sends back what
     /// it read then lets nobody in.
-    fn note_deactivations(&mut self, changes: &[Op<'_>], is_deactivated: &dyn Fn(&str) -> bool) {
+    fn note_deactivations(
+        &mut self,
+        changes: &[Op<'_>],
+        is_deactivated: &dyn Fn(&str) -> bool,
+        ledger: &Ledger,
+    ) {
         let mut seen = HashSet::new();
         for change in changes {
             let Op::Join { subject, group: DEACTIVATED } = *change else { continue };
@@ -77,7 +91,7 @@ impl Directory {
                 self.note_departure();
             }
             if seen.insert(subject)
-                && let Some((id, _)) = self.user(subject)
+                && let Some(id) = self.user_spelt(subject, ledger)
                 && let Some(record) = self.record(id)
                 && is_deactivated(subject)
                 && !record.attributes.contains(active_text(false))
@@ -92,10 +106,15 @@ impl Directory {
 
     /// Undoes that for those whom `changes` have let back in. Or a provider that sends only what
     /// differs would never deactivate them.
-    fn note_reactivations(&mut self, changes: &[Op<'_>], is_deactivated: &dyn Fn(&str) -> bool) {
+    fn note_reactivations(
+        &mut self,
+        changes: &[Op<'_>],
+        is_deactivated: &dyn Fn(&str) -> bool,
+        ledger: &Ledger,
+    ) {
         for change in changes {
             if let Op::Leave { subject, group: DEACTIVATED } = *change
-                && let Some((id, _)) = self.user(subject)
+                && let Some(id) = self.user_spelt(subject, ledger)
                 && let Some(record) = self.record(id)
                 && self.deactivated_by_hand.contains(&id)
                 && !is_deactivated(subject)

@@ -1,10 +1,11 @@
 //! Makes what a provider does to a name reach the other spellings of that name.
 //!
-//! To a provider, `Ana` and `ana` are one person, but a check compares bytes. So each removal, rename
-//! and activation is repeated for every spelling that the ledger knows. A deactivation also takes the
-//! folded spelling, known or not. That one is what most applications check, and its deactivation tells
-//! a later write, in one lookup, to refuse a new spelling. A spelling that is an administrator's group
-//! is never the provider's, so neither side may make such a pair.
+//! To a provider, `Ana` and `ana` are one person. The ledger is told of each such person, and
+//! whatever denies her then reaches every spelling. But each spelling holds its own facts, so each
+//! removal, rename and activation is repeated for every one that the ledger knows. So is a deactivation,
+//! for the audit trail and exports, which have only facts. It also takes the folded spelling, which tells
+//! a later write, in one lookup, to refuse a new one. A spelling that is an administrator's group is
+//! never the provider's, so neither side may make such a pair.
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
@@ -12,15 +13,53 @@ use std::collections::HashSet;
 use inforce_api::{Change, DEACTIVATED, Name};
 use inforce_ledger::{Hazard, Ledger, Objection, Op, also_covered, fold_subject};
 
-use super::{Directory, MAX_UNLISTED};
+use super::{Directory, MAX_UNLISTED, active_text};
 use crate::access::{Access, Staff};
 use crate::removals::Entitlement;
-use crate::{Error, Kind, LogEntry};
+use crate::{Error, Id, Kind, LogEntry};
 
 /// Each spelling takes up to 4 changes, besides what it holds.
 const MAX_AT_ONCE: usize = MAX_UNLISTED / 4;
 
 impl Directory {
+    /// The old and the new names of the users who differ from those `before`.
+    pub fn names_unlike(&self, before: &Self) -> Vec<Name> {
+        let subjects =
+            self.users_unlike(before).flat_map(|id| [before.subject(id), self.subject(id)]);
+        let mut names = Vec::from_iter(subjects.flatten().cloned());
+        names.dedup();
+        names
+    }
+
+    /// Whether all the spellings of a present or former user's `name` are one person, once `ledger` and
+    /// the directory `before` have come to this one. Only earlier releases let a spelling be another
+    /// user or a group, or stay deactivated while she is active.
+    pub fn is_one_person(&self, name: &Name, before: &Self, ledger: &Ledger) -> bool {
+        let access = &Access::new(ledger, Staff::NOBODY, true);
+        let mut spellings = access.known_spellings(name);
+        spellings.push(name.clone());
+        let mut users = self.named(Kind::User, name);
+        let user = users.next();
+        let is_leaving = |id| {
+            let new = self.record(id).filter(|&it| Some(it) != before.record(id));
+            new.is_some_and(|it| it.attributes.contains(active_text(false)))
+        };
+        let stays_active = user.is_some_and(|(id, _)| !is_leaving(id))
+            && before.named(Kind::User, name).any(|it| !access.is_deactivated(it.1));
+        let is_anothers = |it: &Name| {
+            self.is_administrators_group(Kind::User, it, access)
+                || (stays_active && access.is_deactivated(it))
+        };
+        !name.contains('/') && users.next().is_none() && !spellings.iter().any(is_anothers)
+    }
+
+    /// The subjects of at most `limit` users from the id `first` on, and the id of the next.
+    pub fn page_of_users(&self, first: Option<Id>, limit: usize) -> (Vec<Name>, Option<Id>) {
+        let mut users = self.all(Kind::User).range(first.unwrap_or(*Id::ALL.start())..);
+        let page = users.by_ref().take(limit).map(|(_, user)| user.subject.clone()).collect();
+        (page, users.next().map(|(&id, _)| id))
+    }
+
     /// The subjects besides `name` that are the same user or group.
     pub(super) fn other_spellings(
         &self,

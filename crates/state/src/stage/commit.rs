@@ -182,7 +182,12 @@ impl State {
             consequences.receipts.as_ref().filter(|_| matches!(judgement, Judgement::Write { .. }));
         let mut fork = None;
         let keep = |it: &Ledger| fork = receipts.map(|_| it.fork(request.actor, request.id));
-        let committed = self.ledger.commit_stage(at.position, unix_ms, &heading, ending, keep);
+        let staged = self.staging.as_ref().and_then(|it| it.directory.as_ref());
+        let provisioned = staged.filter(|_| matches!(judgement, Judgement::Provision { .. }));
+        let people = provisioned.map(|it| self.new_people(it)).unwrap_or_default();
+        let committed = self.ledger.with_new_people(people, |ledger| {
+            ledger.commit_stage(at.position, unix_ms, &heading, ending, keep)
+        });
         let (outcome, delta) = committed.map_err(io::Error::other)?;
         consequences.delta.merge(delta);
         if let Some((receipts, ledger)) = receipts.zip(fork) {

@@ -7,11 +7,17 @@ use super::*;
 
 impl Node {
     /// Has `sender` give `who` the right `change`, and say who they are.
-    fn identify(&mut self, sender: &Actor, who: &str, directory: Value) -> Reply {
+    pub(super) fn identify(&mut self, sender: &Actor, who: &str, directory: Value) -> Reply {
         self.appoint_as(sender, who, json!({"change": true, "operate": true}), directory)
     }
 
-    fn appoint_as(&mut self, sender: &Actor, who: &str, rights: Value, directory: Value) -> Reply {
+    pub(super) fn appoint_as(
+        &mut self,
+        sender: &Actor,
+        who: &str,
+        rights: Value,
+        directory: Value,
+    ) -> Reply {
         let appoint = json!({"name": who, "rights": rights, "directory": directory});
         let change = serde_json::from_value(json!({"appoint": appoint})).unwrap();
         self.act(sender, "", Administration::Rights(change))
@@ -34,7 +40,7 @@ impl Node {
         self.state.applied_rights().admit(actor, Need::Provision, self.now_ms).is_ok()
     }
 
-    fn issue(&mut self, issuer: &Actor, holder: &str) -> Result<Actor, Refusal> {
+    pub(super) fn issue(&mut self, issuer: &Actor, holder: &str) -> Result<Actor, Refusal> {
         let expires_at = inforce_api::time(self.now_ms + 3_600_000);
         self.act(issuer, "", Administration::IssueToken { name: name(holder), expires_at })?;
         Ok(Actor {
@@ -43,7 +49,7 @@ impl Node {
         })
     }
 
-    fn has_rights(&mut self, actor: &Actor) -> bool {
+    pub(super) fn has_rights(&mut self, actor: &Actor) -> bool {
         let id = self.state.ledger.position().to_string();
         let may_write = self.write(actor, &id, json!([])).is_ok();
         assert_eq!(self.state.applied_rights().locks_out(&actor.name), !may_write);

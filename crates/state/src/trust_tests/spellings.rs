@@ -1,5 +1,8 @@
 //! Tests that whoever a provider removes is out under every spelling of their name.
 
+mod people;
+mod rights;
+
 use inforce_api::DEACTIVATED;
 use inforce_ledger::{Hazard, Objection};
 
@@ -13,11 +16,15 @@ impl Node {
     }
 
     fn provision_as_released(&mut self, operation: &Operation) {
+        self.provision_in(command::Edition::First, operation);
+    }
+
+    fn provision_in(&mut self, edition: command::Edition, operation: &Operation) {
         let arrived = self.state.ledger.position();
         let mut entry =
             command::provision(&Actor::root(), operation, arrived, InForceStamp::default())
                 .to_vec();
-        entry[0] = command::Edition::First as u8;
+        entry[0] = edition as u8;
         assert!(matches!(self.run::<Answer>(&entry), Ok(Ok(_))));
     }
 }

@@ -30,7 +30,34 @@ impl Scene<'_> {
         for check in world.checks().filter(|it| !it.is_pinned() && world.has_conditions(*it)) {
             self.is_right(check, Context::Empty, self.product.check(check, Context::Empty))?;
         }
+        self.checks_in_capitals()?;
         self.absent_stores()
+    }
+
+    /// What denies a person reaches a spelling that no fact mentions, and what grants does not.
+    fn checks_in_capitals(&mut self) -> Result<()> {
+        let world = &self.after.world;
+        for check in world.checks().filter(|it| !it.is_pinned()) {
+            let Check::Tuple(venue, tuple @ Tuple { user: User::One(person), .. }) = check else {
+                continue;
+            };
+            let truth = world.truth_in_capitals(venue, tuple);
+            let answer = self.product.check_in_capitals(venue, tuple);
+            let may_fail = truth == Truth::Undecided && world.has_conditions(check);
+            ensure!(
+                answer.map_or(may_fail, |it| it == (truth == Truth::Yes)),
+                "{check} in capitals gives {answer:?} and should be {truth:?}"
+            );
+            if truth != Truth::Yes && self.is_everybodys(check) {
+                let is_locked_out = world.is_locked_out(person.plain());
+                self.coverage.note(if is_locked_out {
+                    Seen::LockedOutInCapitals
+                } else {
+                    Seen::BlockedInCapitals
+                });
+            }
+        }
+        Ok(())
     }
 
     /// L3: no hold outlives its check, and each allowed check can be held.

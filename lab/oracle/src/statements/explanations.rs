@@ -42,10 +42,11 @@ pub(super) fn spelled(Grant { subject, action, resource }: Grant) -> inforce_api
 pub(super) fn reason(world: &World, check: Check, because: &Because) -> Result<Seen> {
     let judged = match (check, because) {
         (_, Because::Suspended { suspended, groups }) => {
-            let top = chain(check.subject(), groups, &world.memberships)?;
+            let spellings = world.same_person(check.subject());
+            let mut tops = spellings.filter_map(|it| chain(it, groups, &world.memberships).ok());
             let suspended = suspended.parse()?;
             ensure!(
-                world.suspended.contains(&suspended) && suspended.covers(top),
+                world.suspended.contains(&suspended) && tops.any(|it| suspended.covers(it)),
                 "{suspended} is not the name to resume"
             );
             Ok(Seen::BecauseSuspended)
@@ -132,6 +133,7 @@ fn goal(check: Tuple, text: &str) -> Result<Tuple> {
 /// A store with nothing but the `shown` tuples, each of which must be in `store` as it is shown.
 fn only(shown: &[HeldTuple], store: &Store, is_tombstone: bool) -> Result<Store> {
     let mut proof = Store::default();
+    proof.people.clone_from(&store.people);
     for held in shown {
         let tuple = held_tuple(held, store, is_tombstone)?;
         proof.tuples.insert(tuple, store.tuples[&tuple]);

@@ -174,7 +174,11 @@ impl World {
 
     /// An ordinary `leave` is a real removal, even of a tombstone.
     pub(super) fn leave(&mut self, membership: Link) {
-        self.memberships.remove(&membership);
+        if self.memberships.remove(&membership) && membership.above == Entity::Deactivated.plain() {
+            for below in Vec::from_iter(self.same_person(membership.below)) {
+                self.memberships.remove(&Link { below, ..membership });
+            }
+        }
         for store in self.stores.values_mut().filter(|it| it.is_bound) {
             store.tuples.retain(|&tuple, _| Some(tuple) != bound_tuple(membership));
         }
@@ -218,6 +222,7 @@ impl World {
     pub(super) fn settle(&mut self) {
         self.pass(0);
         self.follow_directory();
+        self.stores.values_mut().for_each(|it| it.people.clone_from(&self.people));
     }
 }
 

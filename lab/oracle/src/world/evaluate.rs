@@ -95,6 +95,20 @@ impl World {
         if self.is_locked_out(check.subject()) { Truth::No } else { self.holds(check, context) }
     }
 
+    /// The answer to a person's check under a spelling that nothing mentions. She has what a stranger
+    /// has, and whatever denies her.
+    pub(crate) fn truth_in_capitals(&self, venue: Venue, question: Tuple) -> Truth {
+        let person = question.user.entity().filter(|it| self.people.contains(it));
+        match self.model(venue) {
+            Some(model) if !person.is_some_and(|it| self.is_locked_out(it.plain())) => {
+                let store = &self.stores[&venue.store];
+                let question = Tuple { user: User::One(Entity::Stranger), ..question };
+                Walk { store, model, context: Context::Full, person }.relation(question, None)
+            }
+            _ => Truth::No,
+        }
+    }
+
     /// Whether the check is of a store in which some tuple has a condition.
     pub(crate) fn has_conditions(&self, check: Check) -> bool {
         let Check::Tuple(venue, _) = check else { return false };
@@ -137,7 +151,8 @@ impl World {
 
 impl Store {
     pub(crate) fn truth(&self, model: &Model, question: Tuple, context: Context) -> Truth {
-        Walk { store: self, model, context }.relation(question, None)
+        let person = question.user.entity().filter(|it| self.people.contains(it));
+        Walk { store: self, model, context, person }.relation(question, None)
     }
 }
 
@@ -153,6 +168,8 @@ struct Walk<'a> {
     store: &'a Store,
     model: &'a Model,
     context: Context,
+    /// Whose tuples block the user, under any spelling.
+    person: Option<Entity>,
 }
 
 /// The questions that wait for the current one.
@@ -183,7 +200,9 @@ impl Walk<'_> {
         match rule {
             Rule::This => self.any_tuple(question.object, question.relation, |user| match user {
                 User::Members(group) => ask(group, Relation::Member),
-                User::One(_) | User::Literal(_) => (user == question.user).into(),
+                User::One(_) | User::Literal(_) if user == question.user => Truth::Yes,
+                User::One(it) | User::Literal(it) if Some(it) == self.person => Truth::Undecided,
+                User::One(_) | User::Literal(_) => Truth::No,
                 User::Everybody => (Label::of(question).user == UserKind::One(Type::User)).into(),
             }),
             &Rule::Computed(relation) => ask(question.object, relation),

@@ -55,6 +55,7 @@ impl World {
                 .any(|it| it.above == name || it.below == name && *it != deactivation(new))
             || self.stores.values().flat_map(Store::live_tuples).any(|it| it.0.mentions(new));
         let is_taken = !self.provisioned.insert(new);
+        self.people.extend((new.kind() == Type::User).then_some(new));
         refuse_if(is_taken).max(if is_mentioned { Duty::Either } else { Duty::Accept })
     }
 

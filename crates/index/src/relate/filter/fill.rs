@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use super::network::{Network, Rule, Seed, Wire};
 use super::{Budget, STRANGER, after};
 use crate::relate::conditions::Conditions;
-use crate::relate::{Scope, Source, Stop, Truth};
+use crate::relate::{Scope, Source, Spellings, Stop, Truth};
 use crate::{Edge, Id, Relation, Space};
 
 /// Where a gate is `Yes` or `Undecided`. Everywhere else it is `No`.
@@ -20,10 +20,13 @@ pub(super) type Objects = HashMap<Id, Truth>;
 const CONDITION_UNITS_PER_READ: usize = 8;
 
 #[derive(Clone, Copy)]
-pub(super) struct Asker {
+pub(super) struct Asker<'a> {
     pub(super) id: Id,
     /// That of the wildcard of its type, if any tuple names that.
     pub(super) wildcard: Option<Id>,
+    /// The other subjects that are the same person, and their blocks.
+    pub(super) others: &'a [Id],
+    pub(super) spellings: &'a Spellings,
 }
 
 /// The objects of each gate.
@@ -78,7 +81,7 @@ fn above_exclusions<S>(Network { gates, .. }: &Network<'_, S>) -> Vec<bool> {
 struct Filler<'a, 'n, S> {
     network: &'a Network<'n, S>,
     scope: Scope<'a>,
-    asker: Asker,
+    asker: Asker<'a>,
     budget: &'a mut Budget,
     sets: Vec<Objects>,
     /// Whether each gate is filled in rounds.
@@ -111,13 +114,20 @@ impl<S: Source> Filler<'_, '_, S> {
     }
 
     fn sow(&mut self, gate: usize, seed: Seed) -> Result<(), Stop> {
-        let Asker { id, wildcard } = self.asker;
+        let Asker { id, wildcard, others, spellings } = self.asker;
         let first = match seed {
             Seed::Own => {
                 self.raise(gate, id, Truth::Yes);
+                others.iter().for_each(|&other| self.raise(gate, other, Spellings::TRUTH));
                 None
             }
-            Seed::Direct(label) => Some(Edge::link(Relation::Objects, id, label)),
+            Seed::Direct(label) => {
+                let first = |of| Edge::link(Relation::Objects, of, label);
+                for other in spellings.with(label) {
+                    self.follow(gate, first(other), Spellings::TRUTH)?;
+                }
+                Some(first(id))
+            }
             Seed::Wildcard(label) => wildcard.map(|id| Edge::link(Relation::Shares, id, label)),
         };
         first.map_or(Ok(()), |first| self.follow(gate, first, Truth::Yes))

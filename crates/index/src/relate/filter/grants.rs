@@ -6,7 +6,7 @@ use inforce_model::filter::{Filter, ID, MAX_IDS};
 
 use super::{Budget, FilterQuestion, after, each_name, invalid};
 use crate::relate::{Source, Stop, Unanswerable, suspension};
-use crate::{Edge, Id, Relation, Space};
+use crate::{Edge, Id, Relation, Space, people};
 
 pub(super) fn plan<S: Source>(source: &S, question: &FilterQuestion<'_>) -> Result<Filter, Stop> {
     let mut lists = vec![(ID, question.kind, Vec::new())];
@@ -35,7 +35,7 @@ fn reachable<S: Source>(source: &S, question: &FilterQuestion<'_>) -> Result<Vec
     let subject = source.find(Space::Subject, question.subject)?;
     let action = source.find(Space::Action, question.action)?;
     let (Some(subject), Some((action, _))) = (subject, action) else { return Ok(Vec::new()) };
-    if suspension(source, subject)?.is_some() {
+    if suspension(source, Some(subject), &people::others_of(source, subject)?)?.is_some() {
         return Ok(Vec::new());
     }
     let mut walker = Walker { source, budget: Budget::new() };

@@ -1,60 +1,57 @@
 //! A removal that removed nothing, or a lock-out, has missed if it would still take something
-//! under another letter case. That holds even where both cases are in use.
+//! under another letter case. That holds even where both cases are in use. For a provider's user it
+//! holds of every removal, and of no lock-out, since those reach all her spellings.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use inforce_api::{Change, Name, Receipt};
 use inforce_index::{Id, Relation, Space};
 use inforce_model::{Tuple, spellings};
 
 use super::{Search, Target, leaving};
+use crate::case::CaseIndex;
+use crate::case::people::is_person;
 use crate::receipt::overlay::Overlay;
 use crate::receipt::paths::Paths;
 use crate::receipt::people::loser;
-use crate::receipt::{MAX_LOOKED_UP, STEPS};
+use crate::receipt::{MAX_LOOKED_UP, STEPS, STEPS_PER_CHANGE};
 use crate::stores::Home;
-use crate::{Ledger, Op, TupleKey, also_covered, fold_case};
-
-/// The other cases of one name that are tried.
-const MAX_CASES: usize = 8;
-
-/// For a request's subjects, the subjects that differ from them only in case.
-pub(in crate::receipt) type OtherCases = HashMap<String, Vec<Name>>;
-
-impl Ledger {
-    /// This holds the log, and a large request goes without.
-    pub(in crate::receipt) fn other_cases(&self, ops: &[Op<'_>]) -> Option<OtherCases> {
-        let entry = |name: &str| {
-            let subject = also_covered(name).unwrap_or(name.into());
-            let is_other = |other: &Name| spellings(name).all(|it| it != other.as_str());
-            let others = self.other_spellings(&subject).filter(is_other);
-            let others = Vec::from_iter(others.take(MAX_CASES));
-            (!others.is_empty()).then(|| (name.to_owned(), others))
-        };
-        let subjects = ops.iter().filter_map(subject_of);
-        (ops.len() <= MAX_LOOKED_UP).then(|| subjects.filter_map(entry).collect())
-    }
-}
-
-fn subject_of<'a>(op: &Op<'a>) -> Option<&'a str> {
-    loser(op).or_else(|| Some(op.tuple()?.user))
-}
+use crate::{Op, TupleKey, also_covered, fold_case};
 
 /// Reports the changes that missed by their case, among those that nothing else has spoilt.
 pub(in crate::receipt) fn find_other_cases(
     [before, state]: [&Overlay<'_>; 2],
-    cases: &OtherCases,
+    cases: &CaseIndex,
     ops: &[Op<'_>],
     receipt: &mut Receipt,
 ) {
-    state.allow_steps(STEPS);
+    state.allow_steps(STEPS + STEPS_PER_CHANGE * ops.len());
     before.allow_steps(STEPS);
     let search = Search { state, before };
     let spoilt = HashSet::from_iter(receipt.unverified.iter().copied());
     for (change, op) in (0..).zip(ops).filter(|it| !spoilt.contains(&it.0)) {
-        let others = subject_of(op).and_then(|it| cases.get(it)).map_or(&[][..], Vec::as_slice);
-        let meant = match Target::of(op) {
-            Some(_) if receipt.unchanged.binary_search(&change).is_err() => continue,
-            Some(target) => search.removal_in_any_case(target, others),
+        let target = Target::of(op);
+        let is_unchanged = || receipt.unchanged.binary_search(&change).is_ok();
+        let name = subject_of(op, state);
+        let subject = name.map(|it| also_covered(it).unwrap_or(it.into()));
+        let is_person = || subject.as_ref().is_some_and(|it| is_person(state.before, it));
+        let is_sought = match *op {
+            _ if target.is_some() => is_unchanged() || is_person(),
+            Op::RevokeAll { .. } => true,
+            _ => !is_person(),
+        };
+        let others =
+            subject.iter().filter(|_| is_sought).flat_map(|it| cases.spellings(state.before, it));
+        let is_other =
+            |other: &Name| name.into_iter().flat_map(spellings).all(|it| it != other.as_str());
+        let mut others = others.map(|it| it.1).filter(is_other).peekable();
+        let has_others = others.peek().is_some();
+        let others = Vec::from_iter(others.take_while(|_| state.step()));
+        let meant = match target {
+            Some(target) if is_unchanged() && (has_others || ops.len() <= MAX_LOOKED_UP) => {
+                search.removal_in_any_case(target, &others)
+            }
+            Some(target) if has_others => search.removal_for(target, &others),
+            Some(_) => continue,
             None => others.iter().find_map(|other| search.lock_out_of(op, other)),
         };
         if before.was_hurried() || state.was_hurried() {
@@ -62,8 +59,23 @@ pub(in crate::receipt) fn find_other_cases(
         } else if let Some(meant) = meant {
             receipt.unverified.push(change);
             receipt.note_miss(change, meant);
+        } else if has_others && state.is_exhausted() {
+            receipt.unchecked.push(change);
+            receipt.unverified.push(change);
         }
     }
+}
+
+/// Whom a removal, a lock-out or a block is about.
+fn subject_of<'a>(op: &Op<'a>, state: &Overlay<'_>) -> Option<&'a str> {
+    let is_block = |key| {
+        let home = state.stores.home(state.before, key);
+        let store = state.stores.find(key.store);
+        store
+            .zip(home)
+            .is_some_and(|(store, home)| state.stores.label_in(store, home.label).is_block())
+    };
+    loser(op).or_else(|| Some(op.tuple().filter(|&it| is_block(it))?.user))
 }
 
 impl Search<'_> {
@@ -78,6 +90,13 @@ impl Search<'_> {
         let mut upper = self.called(target.above);
         upper.extend(self.neighbours(&lower, leaving, is_same));
         self.removal_between(&lower, target.verb, &upper)
+    }
+
+    /// The same removal for one of the `others`, if that would remove anything.
+    fn removal_for(&self, target: Target<'_>, others: &[Name]) -> Option<Change> {
+        let lower =
+            others.iter().filter_map(|it| Some((Space::Subject, self.in_use(Space::Subject, it)?)));
+        self.removal_between(&Vec::from_iter(lower), target.verb, &self.called(target.above))
     }
 
     /// The lock-out `op` for `other` in place of its subject, if that has anything to lose by it.

@@ -137,6 +137,10 @@ impl Source for Proposal<'_> {
     }
 
     fn seek(&self, (space, id): (Space, Id), first: Edge) -> Result<Option<Edge>, Damaged> {
+        // Any label may be one that this model is the first to subtract.
+        if first == Edge::denial(id) {
+            return Ok(Some(first));
+        }
         if self.added_name(space, id).is_some() {
             let next = self.edges.range(first..).next().copied();
             return Ok(next.filter(|it| it.relation == first.relation && it.from == first.from));

@@ -1,0 +1,303 @@
+//! Tests that whatever denies a provider's user reaches every spelling, and that nothing grants more.
+
+use inforce_api::{Change, Given, Receipt, Verdict, WriteVerdict};
+use inforce_index::relate::Scope;
+use inforce_ledger::{Request, UserKind};
+use inforce_model::Tuple;
+
+use super::*;
+use crate::command::Edition;
+
+impl Node {
+    /// Everybody reads an open chart, unless they are blocked. The groups are the directory's.
+    fn with_charts() -> Self {
+        let mut node = Self::new();
+        charts().into_iter().for_each(|it| node.given([it]));
+        node.sweep();
+        node
+    }
+
+    fn sweep(&mut self) {
+        while self.state.needs_sweep() {
+            self.run::<()>(&Command::Sweep(InForceStamp::default()).encode());
+        }
+    }
+
+    fn reads(&self, user: &str) -> bool {
+        self.reads_given(user, "chart:17", &json!([]))
+    }
+
+    fn reads_given(&self, user: &str, chart: &str, tuples: &Value) -> bool {
+        let given: Given = serde_json::from_value(json!({"contextual_tuples": tuples})).unwrap();
+        let scope = Scope { given: Some(&given), ..Scope::new("s") };
+        let user = format!("user:{user}");
+        let question = Tuple::parse(&user, "reader", chart).unwrap();
+        let pin = self.state.ledger.pin();
+        let is_allowed = pin.relates(scope, question, &mut ()).unwrap();
+        if given.is_empty() {
+            assert_eq!(pin.explain_in(scope, question).unwrap().decision, Verdict::of(is_allowed));
+        }
+        is_allowed
+    }
+
+    fn receipt(&self, changes: impl IntoIterator<Item = Value>) -> Receipt {
+        let changes = serde_json::from_value(Value::from_iter(changes)).unwrap();
+        let request = WriteRequest::new(changes);
+        let request = Request::new(&request, "root");
+        self.state.baseline(&request).receipt(&request.changes, self.now_ms)
+    }
+
+    fn is_verified(&self, change: Value) -> bool {
+        self.receipt([change]).verdict() == WriteVerdict::Verified
+    }
+
+    fn write_in(&mut self, edition: Edition, change: Value) {
+        let request = WriteRequest::new(vec![serde_json::from_value(change).unwrap()]);
+        let mut entry = command::write(&Actor::root(), &request, InForceStamp::default()).to_vec();
+        entry[0] = edition as u8;
+        assert_eq!(self.run::<Reply>(&entry), APPLIED);
+    }
+}
+
+fn charts() -> [Value; 4] {
+    let user = json!({"type": "user"});
+    let members = json!({"type": "group", "relation": "member"});
+    let admits = |kinds: Value| json!({"directly_related_user_types": kinds});
+    let computed = |relation: &str| json!({"computedUserset": {"relation": relation}});
+    let reader = json!({"difference": {"base": computed("open"), "subtract": computed("blocked")}});
+    let types = json!([
+        user,
+        {"type": "group", "relations": {"member": {"this": {}}},
+         "metadata": {"relations": {"member": admits(json!([user, members]))}}},
+        {"type": "chart", "relations": {"open": {"this": {}}, "blocked": {"this": {}}, "reader": reader},
+         "metadata": {"relations": {
+            "open": admits(json!([user, {"type": "user", "wildcard": {}}, members])),
+            "blocked": admits(json!([user, members])),
+         }}},
+    ]);
+    [
+        json!({"op": "create_store", "name": "s"}),
+        json!({"op": "write_model", "store": "s", "definition": {"schema_version": "1.1", "type_definitions": types}}),
+        json!({"op": "bind_groups", "store": "s", "relation": "member"}),
+        write("user:*", "open", "chart:17"),
+    ]
+}
+
+fn key(user: &str, relation: &str, object: &str) -> Value {
+    json!({"user": user, "relation": relation, "object": object})
+}
+
+fn write(user: &str, relation: &str, object: &str) -> Value {
+    json!({"op": "write_tuple", "store": "s", "user": user, "relation": relation, "object": object})
+}
+
+fn delete(user: &str, relation: &str, object: &str) -> Value {
+    json!({"op": "delete_tuple", "store": "s", "user": user, "relation": relation, "object": object})
+}
+
+fn of(op: &str, subject: &str) -> Value {
+    json!({"op": op, "subject": subject})
+}
+
+fn leave(subject: &str, group: &str) -> Value {
+    json!({"op": "leave", "subject": subject, "group": group})
+}
+
+const NAMES: [[&str; 3]; 4] = [
+    ["Ana.Ruiz", "ana.ruiz", "ANA.RUIZ"],
+    ["ana", "Ana", "aNA"],
+    ["Jana.Weiß", "jana.weiß", "JANA.WEISS"],
+    ["Ece.Aydın", "ece.aydın", "ECE.AYDIN"],
+];
+
+#[test]
+fn a_deactivation_reaches_spellings_that_no_fact_mentions() {
+    for names in NAMES {
+        let mut node = Node::with_charts();
+        let leaves = node.hire(json!({"userName": names[0]}));
+        let brought = |node: &Node, name: &str| {
+            let tuple = key(&format!("user:{name}"), "open", "chart:18");
+            node.reads_given(name, "chart:18", &json!([tuple]))
+        };
+        let back = revision(&leaves, json!({"active": true}));
+        let deletion = Operation::Delete(id_of(&leaves));
+        for (operation, is_in) in [(leaves, false), (back, true), (deletion, false)] {
+            assert!(node.provision(&operation));
+            node.restart();
+            assert_eq!(names.map(|it| [node.reads(it), brought(&node, it)]), [[is_in; 2]; 3]);
+        }
+    }
+}
+
+#[test]
+fn a_suspension_of_any_spelling_or_of_its_group_reaches_them_all() {
+    for names in NAMES {
+        for (suspended, member) in names.into_iter().flat_map(|it| [(it, names[0]), ("firm", it)]) {
+            let mut node = Node::with_charts();
+            node.given([on_ward("grant", names[1])]);
+            node.hire(json!({"userName": names[0]}));
+            node.given([join(member, "firm")]);
+            assert!(node.is_verified(of("suspend", suspended)), "{suspended}");
+            for (op, is_in) in [("suspend", false), ("resume", true)] {
+                node.given([of(op, suspended)]);
+                assert_eq!(names.map(|it| node.reads(it)), [is_in; 3], "{op} {suspended}");
+                assert_eq!(names.map(|it| node.allows(it)), [false, is_in, false]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_block_reaches_every_spelling_and_a_tuple_grants_to_only_its_own() {
+    for names @ [own, ..] in NAMES {
+        for other in names {
+            let user = &format!("user:{other}");
+            let mut node = Node::with_charts();
+            node.hire(json!({"userName": own}));
+            node.given([
+                write(user, "open", "chart:18"),
+                write("group:a#member", "open", "chart:19"),
+            ]);
+            node.given([join(other, "group/a"), write("group:b#member", "blocked", "chart:17")]);
+            for chart in ["chart:18", "chart:19"] {
+                let readers = names.map(|it| node.reads_given(it, chart, &json!([])));
+                assert_eq!(readers, names.map(|it| it == other));
+            }
+            let brought = json!([key(user, "blocked", "chart:17")]);
+            assert_eq!(names.map(|it| node.reads_given(it, "chart:17", &brought)), [false; 3]);
+            for [block, lifting] in [
+                [write(user, "blocked", "chart:17"), delete(user, "blocked", "chart:17")],
+                [join("group/a", "group/b"), delete("group:b#member", "blocked", "chart:17")],
+            ] {
+                node.given([block]);
+                assert_eq!(names.map(|it| node.reads(it)), [false; 3], "{other}");
+                node.given([lifting]);
+                assert_eq!(names.map(|it| node.reads(it)), [true; 3], "{other}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_of_case_lifts_no_block() {
+    let mut node = Node::with_charts();
+    let leaves = node.hire(json!({"userName": "ana"}));
+    node.given([write("user:ana", "blocked", "chart:17"), on_ward("grant", "aNa")]);
+    assert!(node.provision(&revision(&leaves, json!({"userName": "Ana"}))));
+    assert_eq!(["ana", "Ana", "ANA", "bo"].map(|it| node.reads(it)), [false, false, false, true]);
+
+    let pin = node.state.ledger.pin();
+    let mut lister = pin.lister(Scope::new("s"), &|| false).unwrap();
+    let users = lister.users(UserKind { kind: "user", relation: None }, "reader", "chart:17");
+    assert_eq!(users.unwrap().excluded, ["Ana", "aNa"]);
+}
+
+#[test]
+fn names_that_no_provider_manages_are_compared_byte_for_byte() {
+    let mut node = Node::with_charts();
+    node.hire(json!({"userName": "ana"}));
+    node.given([
+        write("user:Bo", "blocked", "chart:17"),
+        of("suspend", "cy"),
+        on_ward("grant", "Cy"),
+    ]);
+    assert_eq!(["Bo", "bo", "cy", "Cy"].map(|it| node.reads(it)), [false, true, false, true]);
+    assert!(node.allows("Cy"));
+}
+
+#[test]
+fn a_spelling_whose_name_has_gone_passes_nothing_to_the_next_holder_of_its_id() {
+    let mut node = Node::with_charts();
+    node.hire(json!({"userName": "ana"}));
+    node.given([on_ward("grant", "ana"), on_ward("grant", "Ana")]);
+    node.given([on_ward("revoke", "Ana")]);
+    node.given([on_ward("grant", "bo")]);
+    for [suspended, other] in [["bo", "ana"], ["ana", "bo"]] {
+        node.given([of("suspend", suspended), of("resume", other)]);
+        assert!(node.allows(other) && !node.allows(suspended));
+    }
+}
+
+#[test]
+fn leaving_the_deactivated_by_hand_lets_a_person_with_capitals_back_in() {
+    let mut node = Node::with_charts();
+    let leaves = node.hire(json!({"userName": "Ana"}));
+    assert!(node.provision(&leaves));
+    node.given([leave("Ana", DEACTIVATED)]);
+    assert_eq!(["Ana", "ana"].map(|it| node.reads(it)), [true; 2]);
+}
+
+#[test]
+fn a_removal_is_not_verified_while_another_spelling_keeps_the_same_access() {
+    let mut node = Node::with_charts();
+    node.hire(json!({"userName": "Tom"}));
+    for [own, other, is_verified] in [["Tom", "tom", "no"], ["Bo", "bo", "yes"]] {
+        let [user, other_user] = [own, other].map(|it| format!("user:{it}"));
+        node.given([join(own, "icu"), join(other, "night"), join("night", "icu")]);
+        node.given([on_ward("grant", own), on_ward("grant", other)]);
+        node.given([&user, &other_user].map(|it| write(it, "open", "chart:18")));
+        for removal in
+            [leave(own, "icu"), on_ward("revoke", own), delete(&user, "open", "chart:18")]
+        {
+            assert_eq!(node.is_verified(removal.clone()), is_verified == "yes", "{removal}");
+        }
+    }
+}
+
+#[test]
+fn a_long_request_is_searched_for_other_cases_too() {
+    let mut node = Node::new();
+    let names = Vec::from_iter((0..1_100).map(|n| format!("temp-{n}")).chain(["Pat".to_owned()]));
+    node.given(names.iter().map(|it| join(it, "canteen")).chain([on_ward("grant", "pat")]));
+    assert_eq!(node.receipt(names.iter().map(|it| of("suspend", it))).unverified, [1_100]);
+}
+
+#[test]
+fn a_copy_denies_the_spellings_that_its_source_denies() {
+    let mut node = Node::with_charts();
+    for name in ["Ana", "Bo", "Cy"] {
+        node.hire(json!({"userName": name}));
+    }
+    node.given([
+        write("user:Ana", "blocked", "chart:17"),
+        of("suspend", "Bo"),
+        join("Cy", "group/b"),
+    ]);
+    node.given([write("group:b#member", "blocked", "chart:17")]);
+    let pin = node.state.ledger.pin();
+    let mut copy = Node::new();
+    for line in Vec::<Change>::from_iter(pin.copy_of_store(pin.store("s").unwrap())) {
+        copy.given([json!(line)]);
+        copy.sweep();
+    }
+    assert_eq!(["ana", "bo", "cy", "di"].map(|it| copy.reads(it)), [false, false, false, true]);
+}
+
+#[test]
+fn the_users_of_the_last_release_become_people_only_by_the_sweep() {
+    let mut node = Node::new();
+    let [store, model, _, open] = charts();
+    for change in
+        [store, model, open, of("suspend", "Ana"), write("user:Bo", "blocked", "chart:17")]
+    {
+        node.write_in(Edition::Second, change);
+    }
+    let users = ["Ana", "Bo", "Cy", "Di", "Eve"].map(|it| creation(json!({"userName": it})));
+    let earlier = (0..2_500).map(|n| creation(json!({"userName": format!("N{n}")})));
+    for operation in earlier
+        .chain(users.clone())
+        .chain([Operation::Delete(id_of(&users[2])), revision(&users[3], json!({"active": false}))])
+    {
+        node.provision_in(Edition::Second, &operation);
+    }
+    node.write_in(Edition::Second, leave("Di", DEACTIVATED));
+    let names = ["ANA", "BO", "CY", "Di", "di", "EVE"];
+    assert_eq!(names.map(|it| node.reads(it)), [true, true, true, true, false, true]);
+
+    while node.state.needs_sweep() {
+        node.run::<()>(&Command::Sweep(InForceStamp::default()).encode());
+        node.restart();
+    }
+    assert_eq!(names.map(|it| node.reads(it)), [false, false, false, true, false, true]);
+    assert!((0..2_500).all(|n| node.state.ledger.is_person(&format!("n{n}"))));
+}
