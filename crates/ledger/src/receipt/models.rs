@@ -7,7 +7,7 @@ use inforce_model::{ALL_GROUPS, Plan, Populated};
 
 use super::Baseline;
 use crate::Op;
-use crate::stores::{Store, Stores};
+use crate::stores::{Label, Store, Stores};
 
 /// The store whose blocks `changes` could lift all at once, by a new model or by unbinding.
 pub(super) fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'_>]) -> Option<&'a Store> {
@@ -36,7 +36,10 @@ impl Baseline {
         }
         let is_evident = match op {
             Op::CreateStore { .. } | Op::DeleteStore { .. } | Op::RetireModel { .. } => true,
-            Op::WriteModel { .. } | Op::RollBackModel { .. } => self.labels_in_use.is_empty(),
+            Op::WriteModel { .. } | Op::RollBackModel { .. } => {
+                let store = remodelled(&self.stores, std::slice::from_ref(op));
+                store.is_none_or(|it| self.populated(it).next().is_none())
+            }
             _ => false,
         };
         let lifted = self.lifted_by(op);
@@ -61,11 +64,18 @@ impl Baseline {
         bound.map(|it| (&*it.relation, it.prefix.as_deref().unwrap_or(ALL_GROUPS))) == wanted
     }
 
+    /// The labels of the remodelled `store` that have tuples, or may have them in an application's rows.
+    fn populated<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = &'a Label> {
+        let label = |id| &self.stores.labels[id];
+        let supplied = store.labels.iter().map(label).filter(|it| it.is_supplied);
+        self.labels_in_use.iter().map(label).chain(supplied)
+    }
+
     /// A relation that may lose a restriction.
     fn lifted_by(&self, op: &Op<'_>) -> Option<Finding> {
         let store = remodelled(&self.stores, std::slice::from_ref(op))?;
-        let model = store.model(None).filter(|_| !self.labels_in_use.is_empty())?;
-        let labels = || self.labels_in_use.iter().map(|id| &self.stores.labels[id]);
+        let labels = || self.populated(store);
+        let model = store.model(None).filter(|_| labels().next().is_some())?;
         let conditional = labels().filter(|it| it.has_conditions).map(|it| it.name.as_str());
         let conditional = HashSet::from_iter(conditional);
         let mut in_use = HashSet::from_iter(labels().map(|it| it.name.as_str()));

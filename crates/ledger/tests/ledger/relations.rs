@@ -3,6 +3,7 @@
 mod access;
 mod alarms;
 mod bindings;
+mod blind_spots;
 mod cases;
 mod conditions;
 mod diffs;

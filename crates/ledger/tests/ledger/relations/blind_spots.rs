@@ -1,0 +1,191 @@
+//! Receipts whose verdict turns on a name, a row or a model that the search can overlook.
+
+use inforce_api::WriteVerdict::{Unverified, Verified};
+use inforce_api::{DEACTIVATED, Given};
+use inforce_ledger::Triple;
+use serde_json::{Value, json};
+
+use super::naive::Model;
+use super::{Node, change};
+
+const CLINIC: [&str; 7] = [
+    "ward#nurse: [user]",
+    "ward#barred: [user]",
+    "chart#ward: [ward]",
+    "chart#author: [user]",
+    "chart#treats: [user]",
+    "chart#blocked: [user]",
+    "chart#reader: treats or nurse/ward but blocked",
+];
+
+/// The clinic's model, with these relations added or replaced.
+fn model(lines: &[&str]) -> Value {
+    Model::parse(&[&CLINIC, lines].concat()).json()
+}
+
+fn clinic(lines: &[&str], tuples: &[&str]) -> Node {
+    let mut node = Node::new();
+    node.model(&model(lines)).unwrap();
+    node.write(tuples).unwrap();
+    node
+}
+
+fn supply(node: &mut Node, relation: &str) {
+    node.send(json!([{"op": "supply", "store": "s", "relation": relation}])).unwrap();
+}
+
+/// Whether Ana may read `chart:1`, whose row has these links.
+fn reads_row(node: &Node, links: Value) -> bool {
+    let mut given: Given = json!({"links": links}).to_string().parse().unwrap();
+    given.links = given.links.about("chart:1");
+    node.check_given(None, "user:ana reader chart:1", &given).unwrap()
+}
+
+fn is_verified(node: &mut Node, change: Value) -> bool {
+    node.receipt(json!([change])).verdict() == Verified
+}
+
+/// Whether a block of `typed` is verified, although `name` still reads the chart.
+fn block_passes(name: &str, typed: &str) -> bool {
+    let mut node = clinic(&[], &[&format!("user:{name} treats chart:1")]);
+    is_verified(&mut node, change("write_tuple", &format!("user:{typed} blocked chart:1")))
+        && node.check(&format!("user:{name} reader chart:1")).unwrap()
+}
+
+/// Whether a revocation of `typed` is verified, although `name` still reads through a group.
+fn revocation_passes(name: &str, typed: &str) -> bool {
+    let mut node = clinic(&[], &[]);
+    let on_ward =
+        |op, subject| json!({"op": op, "subject": subject, "action": "read", "resource": "ward/1"});
+    let join = json!({"op": "join", "subject": name, "group": "staff"});
+    node.send(json!([join, on_ward("grant", "staff")])).unwrap();
+    is_verified(&mut node, on_ward("revoke", typed))
+        && node.ledger.allows(Triple { subject: name, action: "read", resource: "ward/1" })
+}
+
+/// As an identity provider leaves things when it renames `rosa.lind` to `rosa.berg`.
+fn after_a_rename() -> Node {
+    let mut node = clinic(&[], &["user:rosa.berg treats chart:1"]);
+    let suspend = json!({"op": "suspend", "subject": DEACTIVATED});
+    let join = json!({"op": "join", "subject": "rosa.lind", "group": DEACTIVATED});
+    node.send(json!([suspend, join])).unwrap();
+    node
+}
+
+#[test]
+fn a_model_that_lifts_a_block_on_rows_is_unverified() {
+    let strict = ["chart#reader: treats but barred/ward"];
+    for is_rollback in [false, true] {
+        let mut node = clinic(&[], &["user:ana treats chart:1", "user:ana barred ward:2"]);
+        let newest = node.model(&model(&strict)).unwrap();
+        supply(&mut node, "chart#ward");
+        assert!(!reads_row(&node, json!({"ward": ["ward:2"]})));
+        let receipt = node.receipt(match is_rollback {
+            true => json!([{"op": "roll_back_model", "store": "s", "model": newest}]),
+            false => json!([{"op": "write_model", "store": "s", "definition": model(&[])}]),
+        });
+        assert!(reads_row(&node, json!({"ward": ["ward:2"]})));
+        assert_eq!((receipt.verdict(), receipt.now_allowed.len()), (Unverified, 1));
+    }
+}
+
+#[test]
+fn a_model_is_judged_even_if_its_store_has_nothing_but_rows() {
+    let mut node = clinic(&["chart#reader: author but blocked"], &[]);
+    ["chart#author", "chart#blocked"].into_iter().for_each(|it| supply(&mut node, it));
+    for (reader, is_kept) in [("author or treats but blocked", true), ("author", false)] {
+        let definition = model(&[&format!("chart#reader: {reader}")]);
+        let write = json!({"op": "write_model", "store": "s", "definition": definition});
+        assert_eq!(is_verified(&mut node, write), is_kept, "{reader}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a block of a former name is verified")]
+fn known_issue_a_block_of_a_renamed_users_old_name_is_verified() {
+    let block = change("write_tuple", "user:rosa.lind blocked chart:1");
+    assert!(!is_verified(&mut after_a_rename(), block), "a block of a former name is verified");
+}
+
+#[test]
+fn a_suspension_of_a_renamed_users_old_name_is_unverified() {
+    let suspend = json!({"op": "suspend", "subject": "rosa.lind"});
+    let passes = is_verified(&mut after_a_rename(), suspend);
+    assert!(!passes, "a suspension of a former name is verified");
+}
+
+#[test]
+#[should_panic(expected = "misspelt blocks are verified")]
+fn known_issue_a_block_that_drops_a_domain_or_an_accent_is_verified() {
+    let slips = [["tom@clinic.example", "tom"], ["zoë", "zoe"], ["d'arcy", "darcy"]];
+    let passed = Vec::from_iter(slips.iter().filter(|[name, typed]| block_passes(name, typed)));
+    assert!(passed.is_empty(), "misspelt blocks are verified: {passed:?}");
+}
+
+#[test]
+#[should_panic(expected = "misspelt revocations are verified")]
+fn known_issue_a_misspelt_revocation_of_access_through_a_group_is_verified() {
+    let slips = [["tom@clinic.example", "tom"], ["zoë", "zoe"]];
+    let passed = Vec::from_iter(slips.iter().filter(|[name, it]| revocation_passes(name, it)));
+    assert!(passed.is_empty(), "misspelt revocations are verified: {passed:?}");
+}
+
+#[test]
+#[should_panic(expected = "a change for nobody's number is verified")]
+fn known_issue_a_staff_number_with_swapped_digits_is_verified() {
+    let passes = block_passes("n1234", "n1243") || revocation_passes("n1234", "n1243");
+    assert!(!passes, "a change for nobody's number is verified");
+}
+
+#[test]
+#[should_panic(expected = "verified, although her rows still let her in")]
+fn known_issue_offboarding_the_author_of_a_row_is_verified() {
+    let mut node = clinic(&["chart#reader: author"], &["user:ana nurse ward:2"]);
+    supply(&mut node, "chart#author");
+    let passes = is_verified(&mut node, json!({"op": "revoke_all", "subject": "ana"}));
+    let reads = reads_row(&node, json!({"author": ["user:ana"]}));
+    assert!(!(passes && reads), "verified, although her rows still let her in");
+}
+
+#[test]
+#[should_panic(expected = "verified, although she still reads a row of that ward")]
+fn known_issue_a_supplied_link_hides_the_access_that_a_removal_leaves() {
+    let mut node = clinic(&[], &["user:ana nurse ward:2", "user:ana treats chart:1"]);
+    supply(&mut node, "chart#ward");
+    let passes = is_verified(&mut node, change("delete_tuple", "user:ana nurse ward:2"));
+    let reads = reads_row(&node, json!({"ward": ["ward:2"]}));
+    assert!(!(passes && reads), "verified, although she still reads a row of that ward");
+}
+
+#[test]
+#[should_panic(expected = "verified, although a pinned model lets her in")]
+fn known_issue_a_block_that_an_older_model_ignores_is_verified() {
+    let mut node = Node::new();
+    let older = node.model(&model(&["chart#reader: treats"])).unwrap();
+    node.model(&model(&[])).unwrap();
+    node.write(["user:ana treats chart:1"]).unwrap();
+    let passes = is_verified(&mut node, change("write_tuple", "user:ana blocked chart:1"));
+    let reads = node.check_pinned(Some(&older), "user:ana reader chart:1").unwrap();
+    assert!(!(passes && reads), "verified, although a pinned model lets her in");
+}
+
+/// Applications check `author` for edits, and the model has it only to keep authors from signing.
+#[test]
+#[should_panic(expected = "verified, although it let her sign")]
+fn known_issue_deleting_a_permission_that_the_model_only_subtracts_is_verified() {
+    let tuples = ["user:ana treats chart:1", "user:ana author chart:1"];
+    let mut node = clinic(&["chart#signer: treats but author"], &tuples);
+    let passes = is_verified(&mut node, change("delete_tuple", tuples[1]));
+    let signs = node.check("user:ana signer chart:1").unwrap();
+    assert!(!(passes && signs), "verified, although it let her sign");
+}
+
+#[test]
+#[should_panic(expected = "a sound offboarding is not verified")]
+fn known_issue_offboarding_a_user_with_many_tuples_is_unverified() {
+    let mut node = clinic(&[], &[]);
+    node.write((0..30_000).map(|chart| format!("user:ana treats chart:{chart}"))).unwrap();
+    let passes = is_verified(&mut node, json!({"op": "revoke_all", "subject": "ana"}));
+    assert_eq!(node.check("user:ana reader chart:7"), Ok(false));
+    assert!(passes, "a sound offboarding is not verified");
+}
