@@ -56,6 +56,9 @@ pub struct Directory {
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
     by_subject: OrdSet<(u64, Id)>,
+    /// By the [`key`] of each folded email that is not ASCII, since that alone folds only ASCII.
+    #[serde(skip)]
+    by_folded_email: OrdSet<(u64, Id)>,
     /// Keys `by_subject` at random, so that no names can be chosen to collide.
     #[serde(skip)]
     hasher: RandomState,
@@ -88,6 +91,8 @@ impl<'de> Deserialize<'de> for Directory {
         let mut keys: Vec<_> = keys.collect();
         keys.sort_unstable();
         directory.by_subject = keys.into_iter().collect();
+        let records = directory.records.iter().flatten();
+        directory.by_folded_email = records.flat_map(|(&id, it)| it.folded_emails(id)).collect();
         directory.record_bytes = directory.records.iter().flatten().map(|it| it.1.bytes()).sum();
         let users = directory.all(Kind::User).iter();
         directory.reserved_bytes = users.map(|(&id, user)| user.reserved_bytes(id)).sum();
@@ -190,6 +195,13 @@ impl Directory {
         paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
     }
 
+    /// Every resource that has this email in any case, and now and then some other.
+    pub(crate) fn with_email(&self, kind: Kind, email: &str) -> Vec<Id> {
+        let folded = fold_case(email);
+        let beyond_ascii = paired(&self.by_folded_email, key(&folded));
+        self.called(kind, &folded).chain(beyond_ascii.filter(|id| id.kind == kind)).collect()
+    }
+
     /// The resources that have this name, in any case.
     pub(crate) fn with_name(&self, kind: Kind, name: &str) -> Vec<Id> {
         let Ok(subject) = TypedId { kind: kind.subject_type(), id: name }.subject() else {
@@ -225,6 +237,7 @@ impl Directory {
 
     fn insert(&mut self, id: Id, record: Record) {
         self.by_key.extend(record.keys(id));
+        self.by_folded_email.extend(record.folded_emails(id));
         self.by_subject.insert((self.subject_key(&record.subject), id));
         self.store(id, record);
     }
@@ -249,6 +262,9 @@ impl Directory {
         self.by_subject.remove(&(self.subject_key(&record.subject), id));
         for key in record.keys(id) {
             self.by_key.remove(&key);
+        }
+        for key in record.folded_emails(id) {
+            self.by_folded_email.remove(&key);
         }
         Some(record)
     }
@@ -304,6 +320,16 @@ impl Record {
             let value = String::deserialize(&mut serde_json::Deserializer::from_str(value));
             value.is_ok_and(|it| it == id)
         })
+    }
+
+    fn folded_emails(&self, id: Id) -> Vec<(u64, Id)> {
+        if self.attributes.is_ascii() {
+            return Vec::new();
+        }
+        let attributes = self.attributes();
+        let emails = attributes.get(EMAILS).into_iter().flat_map(items);
+        let texts = emails.filter_map(|it| it.get("value")?.as_str());
+        texts.filter(|it| !it.is_ascii()).map(|it| (key(&fold_case(it)), id)).collect()
     }
 
     fn keys(&self, id: Id) -> Vec<(u64, Id)> {

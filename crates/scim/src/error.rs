@@ -49,8 +49,8 @@ pub enum Error {
     /// A user's subject must be their `userName`, and one with a slash could pass for a group.
     #[error("a `userName` may not have a slash")]
     Slash,
-    /// A removal names a member by something else than an id, so it would remove nobody.
-    #[error("a member to remove must be named by their `id`")]
+    /// A member is named by something else than an id, so nobody would join, stay or leave.
+    #[error("a member must be named by their `id`")]
     NoId,
     /// A patch edits a user's `groups`.
     #[error("`groups` is read-only; patch the group's `members` instead")]

@@ -1,5 +1,7 @@
 //! Lists of users and groups: filtered, and a page at a time.
 
+mod parameters;
+
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
@@ -17,9 +19,8 @@ const DEFAULT_COUNT: i64 = 100;
 pub(crate) const MAX_COUNT: i64 = 1_000;
 
 /// Which resources to list.
-#[derive(Debug, Default, Deserialize, IntoParams)]
-#[serde(rename_all = "camelCase")]
-#[into_params(parameter_in = Query)]
+#[derive(Debug, Default, IntoParams)]
+#[into_params(parameter_in = Query, rename_all = "camelCase")]
 pub struct Query {
     /// A filter, as in RFC 7644.
     #[param(example = "userName eq \"ana\"")]
@@ -38,7 +39,7 @@ impl Query {
             Some(paths.collect::<Vec<_>>().join(","))
         };
         let [attributes, excluded_attributes] = ["attributes", "excludedAttributes"].map(paths);
-        let query = serde_json::from_value(search.into());
+        let query = Self::deserialize(Value::from(search));
         let query = query.map_err(|error| Error::Problem(error.into()))?;
         Ok((query, Projection { attributes, excluded_attributes }))
     }
@@ -101,11 +102,12 @@ fn parse(kind: Kind, filter: &str) -> Option<Filter> {
 
 /// A provider looks each person up before it touches them, so those lookups must not scan.
 fn candidates(directory: &Directory, kind: Kind, filter: &Filter) -> Option<Vec<Id>> {
-    let keyed = [(None, EXTERNAL_ID), (Some(EMAILS), "value")];
     filter.candidates(None, &|within, name, text| match (within, name) {
         (None, ID) => Some(Id::parse(text).into_iter().filter(|id| id.kind == kind).collect()),
         (None, _) if name == kind.named_by() => Some(directory.with_name(kind, text)),
-        compared => keyed.contains(&compared).then(|| directory.called(kind, text).collect()),
+        (None, EXTERNAL_ID) => Some(directory.called(kind, text).collect()),
+        (Some(EMAILS), "value") => Some(directory.with_email(kind, text)),
+        _ => None,
     })
 }
 

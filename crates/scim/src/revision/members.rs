@@ -34,6 +34,13 @@ impl Revision {
                 }
             }
             (None, Op::Add) => {}
+            (None, Op::Remove) if value.as_array().is_some_and(Vec::is_empty) => {
+                return Err(Error::Syntax(
+                    "an empty list to remove may mean everybody or nobody: to empty the group, \
+                     leave `value` out"
+                        .into(),
+                ));
+            }
             // Entra lists the members to remove as the value. Only with no list at all do all go.
             (None, Op::Remove) if !value.is_null() => {}
             (None, Op::Remove | Op::Replace) => self.remove_all_but(Vec::new()),
@@ -42,21 +49,14 @@ impl Revision {
     }
 
     fn edit_member(&mut self, op: Op, item: &Value) -> Result<(), Error> {
-        let part = |name| field(item.as_object()?, name).filter(|it| !it.is_null());
-        let id =
-            part("value").unwrap_or(item).as_str().ok_or_else(|| Error::Value(MEMBERS.into()))?;
+        let id = member_id(item)?;
         // SCIM 1.1 marks a removal in the item itself.
-        let is_in = match part("operation").map(Value::as_str) {
+        let is_in = match part(item, "operation").map(Value::as_str) {
             None => op != Op::Remove,
             Some(Some(word)) if word.eq_ignore_ascii_case("delete") => false,
             Some(_) => return Err(Error::Value("operation".into())),
         };
-        match Id::parse(id) {
-            Some(id) => self.members.push((id, is_in)),
-            // Leaving somebody out gives no access.
-            None if is_in => {}
-            None => return Err(Error::NoId),
-        }
+        self.members.push((id, is_in));
         Ok(())
     }
 
@@ -100,4 +100,14 @@ impl Revision {
         self.clears_members = true;
         self.spared = spared;
     }
+}
+
+/// Whom an item of `members` names.
+pub(super) fn member_id(item: &Value) -> Result<Id, Error> {
+    let text = part(item, "value").unwrap_or(item).as_str();
+    Id::parse(text.ok_or_else(|| Error::Value(MEMBERS.into()))?).ok_or(Error::NoId)
+}
+
+fn part<'a>(item: &'a Value, name: &str) -> Option<&'a Value> {
+    field(item.as_object()?, name).filter(|it| !it.is_null())
 }

@@ -7,6 +7,7 @@
 use serde_json::Value;
 
 use super::Revision;
+use super::members::member_id;
 use crate::edit::{Edit, MAX_ITEMS, Selector};
 use crate::path::{Expression, Operator, Path, is_extension};
 use crate::schema::{ACTIVE, Attribute, GROUPS, ID, MEMBERS, Shape, field, is_dropped, items};
@@ -236,7 +237,10 @@ impl Reader {
             MEMBERS => {
                 self.revision.omits_members = false;
                 let read = self.revision.edit_members(op, &path, value, &mut self.passes);
-                read.inspect_err(|_| self.may_lack_members |= op != Op::Remove)?;
+                // A list that has ids says who stays, even if it has some other name too.
+                let has_ids = || items(value).iter().any(|it| member_id(it).is_ok());
+                let is_clear = |error: &Error| *error == Error::NoId && has_ids();
+                read.inspect_err(|it| self.may_lack_members |= op != Op::Remove && !is_clear(it))?;
             }
             name if name == self.kind.named_by() && op == Op::Remove => {
                 return Err(Error::Required(name.to_owned()));

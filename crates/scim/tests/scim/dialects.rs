@@ -89,7 +89,6 @@ fn each_way_to_change_members_changes_only_those_named() {
             json!({"op": "remove", "path": format!("members[value eq \"{bo}\"]")}),
             [true, false, false],
         ),
-        (json!({"op": "remove", "path": "members", "value": []}), [true, true, false]),
         (
             json!({"op": "remove", "path": "members", "value": list(&Id::random(Kind::User).to_string())}),
             [true, true, false],

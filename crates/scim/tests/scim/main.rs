@@ -6,5 +6,6 @@ mod harness;
 mod locks;
 mod names;
 mod removals;
+mod searches;
 mod stores;
 mod views;

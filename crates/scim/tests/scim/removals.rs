@@ -98,6 +98,10 @@ fn a_removal_that_cannot_be_understood_is_an_error_and_empties_no_group() {
         remove("members/$ana"),
         remove(&format!("{USER}:members[value eq \"$ana\"]")),
         json!({"op": "remove", "path": "members", "value": [{"value": "ana@larkspur.example"}]}),
+        json!({"op": "remove", "path": "members", "value": []}),
+        json!({"op": "replace", "path": "members", "value": [{"value": "ana"}]}),
+        json!({"op": "replace", "value": {"members": ["ana", "bo"]}}),
+        json!({"op": "add", "path": "members", "value": [{"value": "di"}]}),
         json!({"op": "remove", "path": "members", "values": [{"value": "$ana"}]}),
         json!({"op": "add", "path": "members", "value": [{"value": "$ana", "operation": "drop"}]}),
         json!({"op": "replace", "value": {"member": [{"value": "$bo"}]}}),
@@ -165,6 +169,7 @@ fn the_clear_removals_of_a_malformed_patch_add_nobody_and_take_out_nobody_else()
         ),
         (patch(json!([bad_name, members("replace", json!(["$bo", "$di"]))])), "bo"),
         (patch(json!([members("remove", json!(["bo", "$ana"]))])), "bo cy"),
+        (patch(json!([members("replace", json!(["stranger", "$bo"]))])), "bo"),
         (
             patch(json!([
                 members("replace", json!([{"id": "$bo"}])),
