@@ -12,6 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use super::table::Layout;
 use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
 
+/// The text repeats a column's expression for each list, so a short table can make a huge one.
+pub(super) const MAX_TEXT_BYTES: usize = 16 << 20;
+
 /// A database's SQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dialect {
@@ -150,6 +153,9 @@ impl Writer<'_> {
                 '?' => self.bind(*id_type, ids),
                 _ => self.sql.text.push(symbol),
             }
+            if self.sql.text.len() > MAX_TEXT_BYTES {
+                return Err(BadTable::TooLong);
+            }
         }
         Ok(())
     }
@@ -248,4 +254,21 @@ fn json_string(id: &str) -> String {
         }
     }
     json + "\""
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_expression_is_not_repeated_without_bound() {
+        let list = Filter::In { column: ID.into(), ids: vec!["1".into()] };
+        let filter = Filter::Or(vec![list; 1_000]);
+        let render = |expression: String| {
+            let table = Table::from([(ID.into(), Field::new(expression, IdType::Text))]);
+            filter.sql(Dialect::Postgresql, &Columns::new(), &table, None).map(drop)
+        };
+        assert_eq!(render("c.id".into()), Ok(()));
+        assert_eq!(render(format!("c.id{}", " ".repeat(30_000))), Err(BadTable::TooLong));
+    }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 #[cfg(feature = "json")]
 use serde::{Deserialize, Serialize};
 
+use super::sql::MAX_TEXT_BYTES;
 use super::{Columns, ID, is_column_name};
 
 /// By the name of a column, or by [`ID`]. One that is left out is text, under its own name.
@@ -64,7 +65,7 @@ impl IdType {
     }
 }
 
-/// Why a filter cannot be rendered for a table. Only `Inexact` depends on who is asking.
+/// Why a filter cannot be rendered for a table. Only the last two depend on who is asking.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
 pub enum BadTable {
@@ -81,6 +82,8 @@ pub enum BadTable {
          or give the column the type `text` if that is what it is"
     )]
     Inexact(String),
+    #[error("the SQL would take over {} MiB: shorten the table's expressions", MAX_TEXT_BYTES >> 20)]
+    TooLong,
 }
 
 /// A table that names only columns of its plan.

@@ -14,13 +14,15 @@ pub(super) fn plan<S: Source>(source: &S, question: &FilterQuestion<'_>) -> Resu
         let prefix = column.kind.as_deref().ok_or_else(|| invalid(name, ColumnFault::Kind))?;
         lists.push((name, prefix, Vec::new()));
     }
+    let mut count = 0;
     each_name(source, Space::Resource, &reachable(source, question)?, |resource| {
         for (_, prefix, ids) in &mut lists {
-            ids.extend(resource.strip_prefix(*prefix).map(str::to_owned));
+            let id = resource.strip_prefix(*prefix).inspect(|_| count += 1);
+            ids.extend(id.filter(|_| count <= MAX_IDS).map(str::to_owned));
         }
     })?;
     lists.retain(|(.., ids)| !ids.is_empty());
-    if lists.iter().map(|(.., ids)| ids.len()).sum::<usize>() > MAX_IDS {
+    if count > MAX_IDS {
         return Err(Unanswerable::FilterTooLarge.into());
     }
     let mut parts = Vec::from_iter(lists.into_iter().map(|(column, _, mut ids)| {

@@ -283,3 +283,21 @@ fn the_deepest_model_fits_a_small_stack() {
         assert_eq!(planned.unwrap().err(), (!is_planned).then_some(Unanswerable::TooComplex));
     }
 }
+
+#[test]
+fn a_plan_of_grants_copies_no_more_ids_than_it_may_have() {
+    let mut node = Node::new();
+    let grant = |it| json!({"op": "grant", "subject": "ana", "action": "read", "resource": format!("c/{it}")});
+    for thousand in 0..20 {
+        node.send((0..1_000).map(|it| grant(1_000 * thousand + it)).collect()).unwrap();
+    }
+    let columns = Value::from_iter((0..32).map(|it| (format!("p{it}"), json!({"kind": "c/"}))));
+    let columns: &Columns = &serde_json::from_value(columns).unwrap();
+    let question =
+        FilterQuestion { subject: "ana", action: "read", kind: "c/", columns, scope: None };
+    let replica = Replica::of(&node.ledger.pin());
+    let heap = allocation_counter::measure(|| {
+        assert_eq!(replica.plan(&question), Err(Unanswerable::FilterTooLarge));
+    });
+    assert!(heap.count_total < 2 * MAX_IDS as u64, "{heap:?}");
+}
