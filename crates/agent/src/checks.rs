@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use inforce_api::{
-    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, Given, Problem, ProblemKind,
-    Verdict,
+    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, FallbackChecks, Given, Problem,
+    ProblemKind, Verdict,
 };
 use inforce_http::Failures;
 use inforce_protocol::Token;
@@ -42,7 +42,7 @@ pub(crate) async fn one(
 ) -> Result<Json<CheckReply>, Problem> {
     let request @ CheckRequest { at_least, wait_ms, .. } = api.bodies.json(body).await?;
     let checks = vec![request.into()];
-    let reply = api.decide(CHECK, &ChecksRequest { checks, at_least, wait_ms }).await?;
+    let reply = api.decide(CHECK, &ChecksRequest { checks, at_least, wait_ms }, false).await?;
     Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
 }
 
@@ -59,13 +59,14 @@ pub(crate) async fn many(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<ChecksReply>, Problem> {
-    let request = api.bodies.json(body).await?;
-    // The worker that falls back records the check. No header may hide a request altogether.
-    let event = if headers.contains_key(FALLBACK_HEADER) { FALLBACK } else { CHECK };
-    let mut reply = api.decide(event, &request).await?;
-    if event == FALLBACK {
-        reply.replaces = api.replaced_by(reply.token);
+    if !headers.contains_key(FALLBACK_HEADER) {
+        return api.decide(CHECK, &api.bodies.json(body).await?, false).await.map(Json);
     }
+    let FallbackChecks { checks, at_least, wait_ms, shares_given } = api.bodies.json(body).await?;
+    let request = ChecksRequest { checks, at_least, wait_ms };
+    // The worker that falls back records the check. No header may hide a request altogether.
+    let mut reply = api.decide(FALLBACK, &request, shares_given).await?;
+    reply.replaces = api.replaced_by(reply.token);
     Ok(Json(reply))
 }
 
@@ -82,9 +83,16 @@ impl Api {
     }
 
     /// Answers every check at one position, or none. `event` names them in the decision log.
-    async fn decide(&self, event: &str, request: &ChecksRequest) -> Result<ChecksReply, Problem> {
-        let given: Vec<_> = request.checks.iter().map(Check::given).collect::<Result<_, _>>()?;
-        let questions = Vec::from_iter(request.checks.iter().zip(&given).map(question));
+    async fn decide(
+        &self,
+        event: &str,
+        request: &ChecksRequest,
+        shares_given: bool,
+    ) -> Result<ChecksReply, Problem> {
+        let givers = request.checks.iter().take(if shares_given { 1 } else { usize::MAX });
+        let given: Vec<_> = givers.map(Check::given).collect::<Result<_, _>>()?;
+        let questions =
+            Vec::from_iter(request.checks.iter().zip(given.iter().cycle()).map(question));
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
         let asked =
@@ -116,7 +124,7 @@ impl Api {
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.
     pub(crate) async fn decide_plain(&self, checks: Vec<Check>) -> Result<ChecksReply, Problem> {
-        self.decide(CHECK, &ChecksRequest { checks, at_least: None, wait_ms: None }).await
+        self.decide(CHECK, &ChecksRequest { checks, at_least: None, wait_ms: None }, false).await
     }
 
     /// Asks, and enters the outcome in the decision log and the metrics.

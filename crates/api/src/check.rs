@@ -175,6 +175,20 @@ pub struct ChecksRequest {
     pub wait_ms: Option<u32>,
 }
 
+/// The [`ChecksRequest`] of a worker that falls back.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "that request explains them")]
+pub struct FallbackChecks {
+    #[serde(deserialize_with = "bounded::list::<MAX_CHECKS, _, _>")]
+    pub checks: Vec<Check>,
+    pub at_least: Option<Token>,
+    pub wait_ms: Option<u32>,
+    /// Whether what the first check gives counts for all, in place of their own.
+    #[serde(default)]
+    pub shares_given: bool,
+}
+
 /// An answer. A refusal is not one: it is an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

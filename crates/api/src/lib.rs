@@ -49,7 +49,10 @@ pub use break_glass::{
     MAX_BREAK_GLASS_SECONDS, ReviewPage, ReviewQuery, ReviewRequest,
 };
 pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, OldCondition, Precondition};
-pub use check::{Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, MAX_CHECKS, Verdict};
+pub use check::{
+    Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, FallbackChecks, MAX_CHECKS,
+    Verdict,
+};
 pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};

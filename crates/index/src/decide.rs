@@ -11,7 +11,7 @@ use crate::edge::{IdLimits, Key};
 use crate::error::Damaged;
 use crate::layout::record::Record;
 use crate::layout::state::State;
-use crate::relate::{self, Scope, Stop, Stored, Unanswerable};
+use crate::relate::{self, Scope, Stop, Stored, Unanswerable, Work};
 use crate::walk::{Reached, Walk, visit_all};
 use crate::{Edge, Id, Relation, Space, View, people};
 
@@ -54,9 +54,13 @@ pub enum Verdict {
 /// Whether `question` is allowed. A name that the state does not know holds nothing.
 /// `spent` is the work of the models and the conditions in the same call.
 #[inline]
-pub(crate) fn allows(state: State, question: &Question, spent: &mut usize) -> Result<bool, Stop> {
+pub(crate) fn allows<'a>(
+    state: State,
+    question: &Question<'a>,
+    work: &mut Work<'a>,
+) -> Result<bool, Stop> {
     if let Some(scope) = question.scope {
-        return relates(state, scope, question, spent);
+        return relates(state, scope, question, work);
     }
     let names = [question.subject, question.action, question.resource].map(str::as_bytes);
     match state.find_each(names)? {
@@ -69,26 +73,26 @@ pub(crate) fn allows(state: State, question: &Question, spent: &mut usize) -> Re
 
 /// Apart, so that a check of grants does not pay for its stack.
 #[inline(never)]
-fn relates(
+fn relates<'a>(
     state: State,
-    scope: Scope,
+    scope: Scope<'a>,
     question: &Question,
-    spent: &mut usize,
+    work: &mut Work<'a>,
 ) -> Result<bool, Stop> {
-    if *spent > MAX_SPENT {
+    if work.spent > MAX_SPENT {
         return Err(Unanswerable::TooComplex.into());
     }
     if let Some(parents) = scope.parents() {
-        *spent += parents.len();
+        work.spent += parents.len();
         return allows_under(state, question, parents);
     }
     let tuple = Tuple::parse(question.subject, question.action, question.resource);
     let tuple = tuple.or_else(|_| parse_known(state, question))?;
     let is_allowed = if state.has_departures() {
         let view = View::new(state, IdLimits::default(), true);
-        relate::check_and_count(&view, scope, tuple, &mut (), spent)?
+        relate::check_and_count(&view, scope, tuple, &mut (), work)?
     } else {
-        relate::check_and_count(&state, scope, tuple, &mut (), spent)?
+        relate::check_and_count(&state, scope, tuple, &mut (), work)?
     };
     if is_allowed && state.may_hide(tuple.user.object)? {
         return Err(Unanswerable::OutOfScope.into());
@@ -100,7 +104,11 @@ fn relates(
 #[inline(never)]
 fn allows_under(state: State, question: &Question, parents: &[String]) -> Result<bool, Stop> {
     for resource in [question.resource].into_iter().chain(parents.iter().map(String::as_str)) {
-        if allows(state, &Question::new(question.subject, question.action, resource), &mut 0)? {
+        if allows(
+            state,
+            &Question::new(question.subject, question.action, resource),
+            &mut Work::default(),
+        )? {
             return Ok(true);
         }
     }

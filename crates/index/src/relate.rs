@@ -92,6 +92,12 @@ impl<'a> Scope<'a> {
         (!parents.is_empty()).then_some(parents)
     }
 
+    /// Whether `other` is equal, and shares what is given, so that this need not be compared.
+    pub fn is_same(self, other: Scope<'_>) -> bool {
+        (self.store, self.model) == (other.store, other.model)
+            && self.given.map(std::ptr::from_ref) == other.given.map(std::ptr::from_ref)
+    }
+
     /// What is given, if that has tuples or links.
     #[inline]
     fn overlaid(self) -> Option<&'a Given> {
@@ -197,23 +203,40 @@ pub fn check<S: Source>(
     question: Tuple<'_>,
     recorder: &mut impl Recorder,
 ) -> Result<bool, Stop> {
-    check_and_count(source, scope, question, recorder, &mut 0)
+    check_and_count(source, scope, question, recorder, &mut Work::default())
 }
 
-/// The same, and adds its work, and that of its conditions, to `spent`.
+/// What the questions of one call share. All of them must be put to the same source.
+#[derive(Default)]
+pub(crate) struct Work<'a> {
+    /// Their work so far, and that of their conditions.
+    pub(crate) spent: usize,
+    /// The last one's overlay. A page of rows would otherwise lay all its links again for each row.
+    laid: Option<(Scope<'a>, Box<Overlay<'static, ()>>)>,
+}
+
+/// The same, as a part of a call's `work`.
 #[inline]
-pub(crate) fn check_and_count<S: Source>(
+pub(crate) fn check_and_count<'a, S: Source>(
     source: &S,
-    scope: Scope<'_>,
+    scope: Scope<'a>,
     question: Tuple<'_>,
     recorder: &mut impl Recorder,
-    spent: &mut usize,
+    Work { spent, laid }: &mut Work<'a>,
 ) -> Result<bool, Stop> {
     let Some(given) = scope.overlaid() else {
         return evaluate(source, scope, question, recorder, spent);
     };
-    *spent += given.links.len();
-    evaluate(&Overlay::new(source, scope)?, scope, question, recorder, spent)
+    let overlay = match laid.take().filter(|(last, _)| last.is_same(scope)) {
+        Some((_, overlay)) => overlay.over(source),
+        None => {
+            *spent += given.links.len();
+            Overlay::new(source, scope)?
+        }
+    };
+    let outcome = evaluate(&overlay, scope, question, recorder, spent);
+    *laid = Some((scope, Box::new(overlay.over(&()))));
+    outcome
 }
 
 /// Apart, so that the stack holds one machine and not one for each kind of source.

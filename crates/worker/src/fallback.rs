@@ -19,12 +19,14 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
-use crate::spelling::spelled;
+use crate::spelling::{spelled, spelled_checks};
 use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Unanswerable};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// An agent reads no more, and may close the connection before it has said so.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: u64 = 64 << 10;
 /// The most ids that a filter can have fit, at 160 bytes each.
 const MAX_FILTER_BYTES: u64 = 16 << 20;
@@ -174,10 +176,7 @@ enum Verdict {
 
 impl Neighbour for Agent {
     fn ask(&self, questions: &[Question], allowed: &mut [bool]) -> Result<Reply, NoReply> {
-        let check = |&Question { subject, action, resource, scope }: &Question| {
-            spelled(scope, [("subject", subject), ("action", action), ("resource", resource)])
-        };
-        let body = json!({ "checks": Value::from_iter(questions.iter().map(check)), "wait_ms": 0 });
+        let body = spelled_checks(questions);
         let is_whole = |it: &Answers| it.decisions.len() == questions.len();
         let (reply, answers) = self.exchange(&self.checks, &body, is_whole)?;
         allowed
@@ -211,6 +210,10 @@ impl Agent {
         body: &Value,
         is_whole: impl Fn(&Answers) -> bool,
     ) -> Result<(Reply, Answers), NoReply> {
+        let body = &body.to_string();
+        if body.len() > MAX_REQUEST_BYTES {
+            return Err(NoReply::TooLarge);
+        }
         let began = Instant::now();
         let posted = self.post(route, body, &is_whole).or_else(|error| {
             // Only a pause of this thread's own outlasts the timeout so, and that is no fault of the agent's.
@@ -219,8 +222,10 @@ impl Agent {
             if was_paused { self.post(route, body, &is_whole) } else { Err(error) }
         });
         let mut answers = posted.map_err(|error| {
-            if error.downcast_ref() == Some(&Refusal::ExpiryOverdue) {
-                return NoReply::ExpiryOverdue;
+            match error.downcast_ref() {
+                Some(Refusal::ExpiryOverdue) => return NoReply::ExpiryOverdue,
+                Some(Refusal::TooManyQuestions) => return NoReply::TooLarge,
+                _ => {}
             }
             if error.is::<ureq::Error>() {
                 // The other connections are as suspect, and so is the address.
@@ -236,7 +241,7 @@ impl Agent {
     fn post(
         &self,
         route: &Route,
-        body: &Value,
+        body: &str,
         is_whole: impl Fn(&Answers) -> bool,
     ) -> Result<Answers, Box<dyn Error>> {
         let request = self.pool().client.post(&route.uri).content_type("application/json");
@@ -244,13 +249,16 @@ impl Agent {
         if let Some(bearer) = &self.bearer {
             request = request.header(header::AUTHORIZATION, bearer);
         }
-        let mut response = request.send(body.to_string())?;
+        let mut response = request.send(body)?;
         let body = response.body_mut().with_config().limit(route.max_reply_bytes).read_to_vec()?;
         if response.status() != 200 {
             let problem: Value = serde_json::from_slice(&body).unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("this is no agent");
             if detail == Refusal::ExpiryOverdue.to_string() {
                 return Err(Refusal::ExpiryOverdue.into());
+            }
+            if problem["type"] == "too_large" {
+                return Err(Refusal::TooManyQuestions.into());
             }
             return Err(format!("{}: {detail}", response.status()).into());
         }

@@ -1,7 +1,9 @@
 //! Plans and links on a running cluster: the commands, an agent, a neighbour and a restart.
 
 use std::fs;
+use std::time::Duration;
 
+use inforce_worker::{Cache, Demand, Fallback, Given, Question, Refusal, Scope, Wait};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -118,4 +120,43 @@ async fn a_server_without_a_lease_refuses_to_plan() {
     crate::harness::eventually("the lease lapses", async || plan().await.0 == 503).await;
     let line = "plan user:ana can_read chart --store ehr --link ward --wait 0s --cache";
     inforce(line).arg(&cluster.server(0).cache).run().await.ended(75, "refused");
+}
+
+#[tokio::test]
+async fn a_page_of_links_is_answered_and_a_call_that_is_too_large_shuns_no_neighbour() {
+    let cluster = hospital().await;
+    let server = cluster.server(0);
+    let patience = Duration::from_secs(30);
+    let urls = Vec::from_iter(server.url.clone());
+    let agent = Fallback { urls, timeout: Some(patience), ..Fallback::default() };
+    let remote = Cache::detached().with_fallback(&agent).unwrap();
+
+    let charts = Vec::from_iter((0..450).map(|it| format!("chart:{it}")));
+    let mut given = Given::default();
+    for (nth, chart) in charts.iter().enumerate() {
+        given.links.add(&format!("{chart}#ward"), [format!("ward:{}", nth % 5)]);
+    }
+    let mut moved = Given::default();
+    moved.links.add("chart:4#ward", ["ward:5"]);
+    let question = |chart, given| Question {
+        scope: Some(Scope { given: Some(given), ..Scope::new("ehr") }),
+        ..Question::new("user:ana", "can_read", chart)
+    };
+    let ask = |cache: &Cache, questions: &[Question]| {
+        let mut allowed = vec![false; questions.len()];
+        let demand = Demand { at_least: None, wait: Wait::For(patience) };
+        cache.check_many(questions, &mut allowed, demand).map(|_| allowed)
+    };
+    let page = Vec::from_iter(charts.iter().map(|it| question(it, &given)));
+    for cache in [&Cache::open(&server.cache), &remote] {
+        assert_eq!(ask(cache, &page), Ok(Vec::from_iter((0..450).map(|it| it % 5 == 4))));
+        let mixed = [page[4], question("chart:4", &moved), page[4]];
+        assert_eq!(ask(cache, &mixed), Ok(vec![true, false, true]));
+    }
+
+    let unshared = [&page[..], &[question("chart:4", &moved)]].concat();
+    let demand = Demand { at_least: None, wait: Wait::For(Duration::ZERO) };
+    let outcome = remote.check_many(&unshared, &mut [false; 451], demand);
+    assert_eq!(outcome.err(), Some(Refusal::TooManyQuestions.into()));
+    assert!(!remote.explain(Refusal::NoNeighbour).contains(';'), "the neighbour has not failed");
 }

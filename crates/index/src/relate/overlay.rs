@@ -25,6 +25,14 @@ pub struct Overlay<'a, S> {
     hidden: HiddenGroups,
 }
 
+impl<S> Overlay<'_, S> {
+    /// The same tuples over `below`. To be read, that must be the source that they were laid on.
+    pub(super) fn over<T>(self, below: &T) -> Overlay<'_, T> {
+        let Self { strangers, added, edges, linked, hidden, .. } = self;
+        Overlay { below, strangers, added, edges, linked, hidden }
+    }
+}
+
 impl<'a, S: Source> Overlay<'a, S> {
     /// Fails unless the model would admit every contextual tuple and link of `scope` in a write.
     pub fn new(below: &'a S, scope: Scope<'_>) -> Result<Self, Stop> {
