@@ -16,7 +16,7 @@ from django.apps.registry import Apps
 from django.conf import settings
 from django.db import connections, models
 from django.db.models.fields.json import KT
-from django.db.models.functions import Cast, Coalesce
+from django.db.models.functions import Cast, Coalesce, RowNumber
 from inforce import Field, Link, change
 from postgres import running_postgres, url
 from sqlalchemy import orm
@@ -507,6 +507,31 @@ def test_django_is_exact_for_the_fields_that_it_takes_and_refuses_others(engine)
 
     rows.filter(pk=1).update(site=KEYS[0])
     hold_to_checks([4, 5, 6, None], through_a_join)
+
+
+def test_django_refuses_a_queryset_that_picks_among_its_rows(engine, django_models):
+    record, team = django_models
+    store = store_of(["team"], [("user:a", "reads", "team:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+
+    def select(rows):
+        charts = record.objects.using(engine.name).filter(plan.django(id="pk", team=(rows, "team")))
+        return sorted(charts.values_list("id", flat=True))
+
+    teams = team.objects.filter(chart=models.OuterRef("pk"))
+    rank = models.Window(RowNumber(), partition_by="chart", order_by="-team")
+    for highest in [
+        teams.annotate(rank=rank).filter(rank=1),
+        teams.order_by("chart", "-team").distinct("chart"),
+        teams.order_by("-team")[:1],
+    ]:
+        with pytest.raises(inforce.BadArgument):
+            select(highest)
+
+    others = team.objects.filter(chart=models.OuterRef("chart")).order_by("-team")
+    expected = [int(it["id"]) for it in ROWS if it["team"] == ["1"]]
+    assert expected
+    assert select(teams.filter(pk__in=others.values("pk")[:1])) == expected
 
 
 def test_the_form_of_cerbos_keeps_a_block_whose_column_has_no_stated_type(engine):

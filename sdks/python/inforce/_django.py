@@ -47,6 +47,13 @@ class _Test(models.Func):  # type: ignore[misc]
 
 def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
     plan._demand(fields, lambda it: isinstance(it, tuple))
+    for name, source in fields.items():
+        if isinstance(source, tuple) and _picks_among_rows(source[0].all().query):
+            raise BadArgument(
+                f"{name} has a slice, distinct fields or a filter on a window: "
+                "put those in a subquery, as in filter(pk__in=…)",
+                "bad_setting",
+            )
 
     def test(name: str, ids: list[str], selects: bool) -> Any:
         many = isinstance(fields[name], tuple)
@@ -63,6 +70,11 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
         return reduce(operator.and_ if is_and else operator.or_, parts)
 
     return models.Q(pk__in=[]) if plan.filter is False else plan._fold(join, test)
+
+
+def _picks_among_rows(query: Any) -> bool:
+    """The test goes into its WHERE, and so would see the rows that it then leaves out."""
+    return bool(query.is_sliced or query.distinct_fields or query.where.contains_over_clause)
 
 
 def _id_type(field: Any) -> IdType:
