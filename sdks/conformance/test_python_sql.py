@@ -406,6 +406,50 @@ def test_sqlalchemy_refuses_what_it_cannot_hold_to_the_ids():
             plan.sqlalchemy(id=Chart.id, ward=ward)
 
 
+class Membership(Base):
+    __table__ = TEAMS
+    __mapper_args__ = {"primary_key": list(TEAMS.c)}
+
+
+@pytest.mark.parametrize("team", [TEAMS.c, Membership], ids=["core", "orm"])
+def test_sqlalchemy_reads_all_of_a_rows_values_whatever_the_query_joins(engine, team):
+    store = store_of(["team"], [("user:a", "reads", "team:1"), ("user:a", "barred", "team:2")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+    expected = allowed(store, "user:a", ["team"])
+    assert 0 < len(expected) < sum("1" in it["team"] for it in ROWS)
+
+    def visible(rows):
+        return plan.sqlalchemy(id=Chart.id, team=rows)
+
+    charts = sa.select(Chart.id)
+    direct = sa.select(team.team).where(team.chart == Chart.id)
+    search = charts.join(TEAMS, team.chart == Chart.id).where(team.team == 1)
+    assert ids(engine, search.where(visible(direct))) == expected
+
+    link = TEAMS.alias()
+    nested = sa.exists().where(link.c.chart == Chart.id, visible(direct))
+    assert ids(engine, charts.where(nested)) == expected
+
+    bridged = sa.select(team.team).where(team.team == link.c.team, link.c.chart == Chart.id)
+    assert ids(engine, search.where(visible(bridged))) == expected
+    search = charts.join(link, link.c.chart == Chart.id).where(link.c.team == 1)
+    joined = sa.select(team.team).join(link, team.team == link.c.team)
+    for rows in [bridged.correlate(Chart), joined.where(link.c.chart == Chart.id)]:
+        assert ids(engine, search.where(visible(rows))) == expected
+    with pytest.raises(inforce.BadArgument, match="correlate"):
+        ids(engine, search.where(visible(bridged)))
+
+
+def test_sqlalchemy_reaches_many_values_through_a_table_that_the_query_joins(engine):
+    store = store_of(["team"], [("user:a", "reads", "team:1"), ("user:a", "barred", "team:2")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+    parent = orm.aliased(Chart)
+    rows = sa.select(TEAMS.c.team).where(TEAMS.c.chart == parent.id)
+    query = sa.select(Chart.id).outerjoin(parent, parent.id == Chart.id)
+    listed = ids(engine, query.where(plan.sqlalchemy(id=Chart.id, team=rows)))
+    assert listed == allowed(store, "user:a", ["team"])
+
+
 class Paged(Base):
     __table__ = Chart.__table__
     peers = orm.relationship(

@@ -46,6 +46,12 @@ class _Test(FunctionElement[Any]):
     inherit_cache = True
 
 
+class _InferredTest(_Test):
+    """A test in a `select` that does not say which of its tables are the outer query's."""
+
+    inherit_cache = True
+
+
 class _Form(FunctionElement[Any]):
     """Its arguments are the SQL, the column, the ids, and the number in the SQL's comment."""
 
@@ -75,6 +81,21 @@ def _compile(test: _Test, compiler: SQLCompiler, **options: Any) -> str:
     return re.sub("[@?#]", lambda it: compiler.process(marked[it[0]], **options), text.name)
 
 
+@compiles(_InferredTest)
+def _compile_inferred(test: _InferredTest, compiler: SQLCompiler, **options: Any) -> str:
+    """One table ties the `select` to its row. A second may narrow it to what a search joined."""
+    select: Any = compiler.stack[-1]
+    shared = set(select["compile_state"]._get_display_froms()) - select["asfrom_froms"]
+    if len(shared) > 1:
+        names = " and ".join(sorted(it.description for it in shared))
+        raise BadArgument(
+            f"the select of a `many` column shares {names} with the query: name the tables that "
+            "stand for the query's row, as in select(…).correlate(Chart)",
+            "bad_setting",
+        )
+    return _compile(test, compiler, **options)
+
+
 def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     plan._demand(columns, lambda it: isinstance(it, sa.Select))
     values = {name: _value(name, it) for name, it in columns.items()}
@@ -88,12 +109,20 @@ def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
         ]
         if not many:
             return _Test(*forms)
-        exists = columns[name].where(_Test(*forms)).exists()
+        exists = _matching(columns[name], forms, columns["id"]).exists()
         return exists if selects else ~exists
 
     if plan.filter is False:
         return sa.false()
     return plan._fold(lambda is_and, parts: (sa.and_ if is_and else sa.or_)(*parts), test)
+
+
+def _matching(rows: Any, forms: list[_Form], id: Any) -> Any:
+    """Those `rows` that pass a test. They keep their values' table, even if the query joins it."""
+    if not rows._auto_correlate:
+        return rows.where(_Test(*forms))
+    own = set(rows.columns_clause_froms) - set(sa.select(id).columns_clause_froms)
+    return rows.correlate_except(own.pop() if len(own) == 1 else None).where(_InferredTest(*forms))
 
 
 def _value(name: str, column: Any) -> Any:
