@@ -16,7 +16,7 @@ use self::offboarding::Locks;
 pub(crate) use self::offboarding::{Kept, kept_locked_out};
 use crate::reads::{STRIDE, spend};
 use crate::suspensions::{self, covered};
-use crate::{Hazard, Ledger, Op};
+use crate::{Edition, Hazard, Ledger, Op};
 
 /// The memberships that judging one request may read, besides [`STEPS_PER_CHANGE`].
 const STEPS: usize = 500_000;
@@ -57,7 +57,7 @@ impl Ledger {
         let wanted = |safeguard| safeguards.contains(&safeguard).then_some(());
         let unknown = || {
             wanted(Safeguard::UnknownSubject)?;
-            Some((Hazard::UnknownSubject, first_unknown(view, changes, exists)?))
+            Some((Hazard::UnknownSubject, first_unknown(self, changes, exists)?))
         };
         let lifting = || {
             wanted(Safeguard::LiftsLockout)?;
@@ -67,6 +67,20 @@ impl Ledger {
             lifts(view, changes).first().copied().or_else(unblocking)
         };
         unknown().or_else(lifting)
+    }
+
+    /// Whether any fact mentions a `subject` that is stored. A name outlasts its last fact while a
+    /// stage keeps its id, and until the sweep has come to the facts that have ended.
+    fn is_in_a_fact(&self, subject: Id) -> bool {
+        use Relation::{Grants, Groups, Members, Objects, Shares, Suspended, Users, Usersets};
+        let view = self.index.view();
+        let has_any = |view: View<'_>, relations: &[Relation]| {
+            relations.iter().any(|&it| view.edges(it, subject).next().is_some())
+        };
+        self.edition() < Edition::Third
+            || (self.stage.is_none() && !self.stores.remains.are_left(view))
+            || has_any(view, &[Grants, Groups, Suspended, Objects, Usersets])
+            || has_any(self.reverse.pin().view(), &[Members, Users, Shares])
     }
 
     /// The first `leave`, or the unbinding, that deletes a bound tuple through which a block may reach its user.
@@ -140,7 +154,8 @@ impl Ledger {
 }
 
 /// The first change that would lock out a name which neither the state nor an earlier change has.
-fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) -> Option<usize> {
+fn first_unknown(ledger: &Ledger, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) -> Option<usize> {
+    let view = ledger.index.view();
     let locks = |op: &Op<'_>| matches!(op, Op::Suspend { .. } | Op::RevokeAll { .. });
     let mut introduced = HashSet::from_iter([DEACTIVATED]);
     ops[..=ops.iter().rposition(locks)?].iter().position(|op| {
@@ -148,8 +163,8 @@ fn first_unknown(view: View<'_>, ops: &[Op<'_>], exists: impl Fn(&str) -> bool) 
             Op::Grant { grant, .. } => introduced.extend([grant.subject]),
             Op::Join { subject, group } => introduced.extend([subject, group]),
             Op::Suspend { subject } | Op::RevokeAll { subject } => {
-                let is_held =
-                    |it: &str| view.id(Space::Subject, it).is_some_and(|id| !is_vacated(view, id));
+                let is_in_use = |id| !is_vacated(view, id) && ledger.is_in_a_fact(id);
+                let is_held = |it: &str| view.id(Space::Subject, it).is_some_and(is_in_use);
                 let is_known = |it: &str| is_held(it) || introduced.contains(it) || exists(it);
                 return !covered(subject).any(|name| is_known(&name));
             }

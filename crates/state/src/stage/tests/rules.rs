@@ -378,3 +378,25 @@ fn g6_a_spoilt_request_of_modest_size_is_one_entry_before_anybody_waits() {
     }
     assert!(leader.state.staging.is_none());
 }
+
+#[test]
+fn a_name_is_unknown_from_when_its_last_fact_goes_although_a_stage_or_the_sweep_keeps_it() {
+    let is_known = |leader: &mut Leader, name: &str| {
+        let request = json!({"refuse": ["unknown_subject"], "changes": [of("suspend", name)]});
+        let outcome = reply(&leader.log(&write_as(&Actor::root(), request)));
+        assert!([APPLIED, refused(Hazard::UnknownSubject, 0)].contains(&outcome));
+        outcome == APPLIED
+    };
+    let mut leader = furnished();
+    leader.given([on_ward("grant", "typo"), on_ward("grant", "leaver"), join("ana", "night")]);
+    leader.passed_by(write([on_ward("revoke", "leaver")]), |leader| {
+        leader.given([on_ward("revoke", "typo")]);
+        assert_eq!(["typo", "ana", "staff"].map(|it| is_known(leader, it)), [false, true, true]);
+    });
+    assert!(!is_known(&mut leader, "leaver"));
+    leader.sweep();
+    leader.given([of("revoke_all", "rich"), of("revoke_all", "busy")]);
+    assert!(leader.state.needs_sweep());
+    let known = ["rich", "team-8", "night"].map(|it| is_known(&mut leader, it));
+    assert_eq!(known, [false, false, true]);
+}
