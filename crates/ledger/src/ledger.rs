@@ -51,6 +51,8 @@ pub struct Ledger {
     /// That of the entry which is being applied.
     pub(crate) fuel: Option<Arc<Fuel>>,
     pub(crate) edition: Edition,
+    /// The leader's wall clock when it appended that entry.
+    stamp_ms: u64,
     /// [`MOST`], except in tests.
     pub(crate) most: [(u32, u64); 2],
 }
@@ -115,6 +117,7 @@ impl Ledger {
             watches: Watches::default(),
             fuel: None,
             edition: Edition::CURRENT,
+            stamp_ms: 0,
             most: MOST,
         })
     }
@@ -142,6 +145,7 @@ impl Ledger {
             watches: Watches::default(),
             fuel: None,
             edition: Edition::CURRENT,
+            stamp_ms: 0,
             most: self.most,
         }
     }
@@ -197,6 +201,7 @@ impl Ledger {
                 watches: Watches::default(),
                 fuel: None,
                 edition: Edition::CURRENT,
+                stamp_ms: 0,
                 most: MOST,
             })
         })
@@ -223,6 +228,11 @@ impl Ledger {
     /// that leader's monotonic clock read `steady_ms`.
     pub fn tick(&mut self, run_id: u64, steady_ms: u64) {
         self.clock.observe(run_id, steady_ms);
+    }
+
+    /// The next entry was appended when the leader's wall clock read `unix_ms`.
+    pub fn note_stamp(&mut self, unix_ms: u64) {
+        self.stamp_ms = unix_ms;
     }
 
     /// Applies a request that the leader appended when its wall clock read `unix_ms`.
@@ -424,7 +434,7 @@ impl Ledger {
         self.conclude(attempt)
     }
 
-    /// The first half of that. It fails with what a repeat is told.
+    /// The first half of that. It fails with what a repeat is told, or a request that must wait.
     fn attempt(
         &mut self,
         heading: &Heading<'_>,
@@ -436,6 +446,9 @@ impl Ledger {
             return Err(outcome);
         }
         let Heading { key, fingerprint, preconditions } = *heading;
+        if self.edition >= Edition::Third && self.awaits_expiry(preconditions) {
+            return Err(Outcome::Refused(Objection { hazard: Hazard::Expiring, change: 0 }));
+        }
         let outcome = self.unless_precondition_fails(preconditions, outcome);
         Ok(Attempt { key, fingerprint, position: self.position, log_seconds, outcome })
     }
@@ -448,6 +461,18 @@ impl Ledger {
             }
             Err(repeated) => repeated,
         }
+    }
+
+    /// Whether the first precondition that may fail is about a grant whose time has passed, and whose
+    /// expiry is yet to come.
+    fn awaits_expiry(&self, preconditions: &[Precondition<'_>]) -> bool {
+        let view = self.index.view();
+        let is_due = |wanted: &Precondition<'_>| {
+            let grant = edge_of(view, wanted.grant).filter(|&it| view.contains(it));
+            grant.and_then(|it| view.expiry(it)).is_some_and(|it| it <= self.stamp_ms)
+        };
+        let first_due = preconditions.iter().position(is_due);
+        first_due.is_some_and(|it| first_failure(view, &preconditions[..it]).is_none())
     }
 
     fn unless_precondition_fails(

@@ -105,11 +105,15 @@ pub enum Hazard {
     // Writes that are only to add.
     /// The grant or the tuple exists, and counts whenever the new one would, and more.
     Shortens,
+
+    // Preconditions.
+    /// One cannot be judged until an expiry that is due has come. This outcome is not remembered.
+    Expiring,
 }
 
 impl Hazard {
     pub(crate) fn is_passing(self) -> bool {
-        matches!(self, Self::Copying | Self::Sweeping)
+        matches!(self, Self::Copying | Self::Sweeping | Self::Expiring)
     }
 }
 

@@ -6,7 +6,7 @@ use inforce_model::{ALL_GROUPS, Plan};
 use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey, fold_subject};
 
 impl Outcome {
-    /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep), and to come again.
+    /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep) or an expiry, and to come again.
     pub fn must_wait(self) -> bool {
         matches!(self, Self::Refused(objection) if objection.hazard.is_passing())
     }
@@ -22,6 +22,10 @@ impl Outcome {
             Self::PreconditionFailed { index } => {
                 let detail = format!("precondition {index} does not hold");
                 Err(Problem::new(ProblemKind::PreconditionFailed, detail))
+            }
+            Self::Refused(Objection { hazard: Hazard::Expiring, .. }) => {
+                let detail = "a precondition names a grant whose expiry is overdue; send it again";
+                Err(Problem::new(ProblemKind::Unavailable, detail))
             }
             Self::Refused(objection) => {
                 Err(problem(objection, changes.get(objection.change as usize)))

@@ -33,6 +33,7 @@ impl State {
         let (decoded, rest) =
             Command::decode(command).map_err(|error| unreadable(at.position, error))?;
         self.note_edition(at.edition);
+        self.ledger.note_stamp(at.unix_ms);
         let sender = decoded.sender(rest);
         let before = self.usage();
         let news_before = consequences.news.len();

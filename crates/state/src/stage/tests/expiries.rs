@@ -113,3 +113,42 @@ fn a_grant_that_is_added_after_its_time_decides_no_check() {
         assert_eq!(leader.state.ledger.next_expiry(), Some(due_ms));
     }
 }
+
+#[test]
+fn a_fact_that_expires_during_the_search_for_its_request_acts_as_a_removal() {
+    let mut leader = Leader::new();
+    leader.given([on_ward("grant", "ana")]);
+    let whole = leader.twin();
+    let due_ms = leader.now_ms + 500;
+    let entry =
+        write([until(on_ward("grant", "ana"), due_ms), until(on_ward("grant", "bo"), due_ms + 1)]);
+    let last = leader.prepare(&mut Job::new(entry.clone(), 0));
+    assert!(matches!(Command::decode(&last).unwrap().0, Command::Searched(_)));
+    leader.now_ms = due_ms;
+    assert_eq!(reply(&leader.log(&last)), APPLIED);
+    assert_eq!(["ana", "bo"].map(|it| leader.allows(it)), [false, true]);
+    assert_alike(leader, whole, &entry);
+}
+
+/// A request that has waited for a leader can get into the log before that leader's first expiry.
+#[test]
+fn no_precondition_is_judged_by_a_grant_whose_time_has_passed() {
+    let ways: [fn(Bytes, u64) -> Option<Job>; 3] =
+        [|_, _| None, |it, id| Some(Job::new(it, id)), |it, id| Some(Job::with_stage(it, id))];
+    for (way, must) in ways.into_iter().flat_map(|it| [(it, "exist"), (it, "not_exist")]) {
+        let mut leader = Leader::new();
+        let due_ms = leader.now_ms + 500;
+        leader.given([until(on_ward("grant", "locum"), due_ms)]);
+        let wanted =
+            json!({"must": must, "subject": "locum", "action": "read", "resource": "ward"});
+        let request = json!({"preconditions": [wanted], "changes": [on_ward("grant", "ana")]});
+        let entry = write_as(&Actor::root(), request);
+        let last = way(entry.clone(), 0).map_or(entry.clone(), |mut job| leader.prepare(&mut job));
+        leader.now_ms = due_ms;
+        assert!(reply(&leader.log(&last)).unwrap().must_wait() && !leader.allows("ana"));
+        assert_eq!(leader.audited.len(), 1);
+
+        leader.log(&Command::Expire(InForceStamp::default(), due_ms).encode());
+        assert_eq!(reply(&leader.log(&entry)) == APPLIED, must == "not_exist");
+    }
+}
