@@ -181,7 +181,7 @@ impl Generator {
         }
     }
 
-    fn store_change(&mut self, world: &World) -> Change {
+    pub(crate) fn store_change(&mut self, world: &World) -> Change {
         let store = self.store(world);
         match self.random.random_range(0..12) {
             0..2 => Change::CreateStore(self.any_store()),

@@ -24,6 +24,7 @@ use std::thread;
 pub use self::generate::MANY_BINDINGS;
 pub use coverage::Coverage;
 pub use history::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, Failure};
+pub use staging::TROUBLED;
 
 /// Runs the history of each seed, and stops at a failure.
 pub fn run(seeds: Range<u64>, threads: usize) -> Result<Coverage, Failure> {

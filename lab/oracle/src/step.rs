@@ -20,6 +20,7 @@ pub(crate) enum Step {
     Stage {
         request: Request,
         between: u64,
+        trouble: Trouble,
     },
     /// That job ends. It counts as its request's [`Step::Write`].
     Commit,
@@ -36,6 +37,20 @@ pub(crate) enum Step {
     Reimport(StoreName),
     /// Another store has the same name for a while.
     Namesake(StoreName),
+}
+
+/// What befalls a staged request, besides the steps before its commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Trouble {
+    /// If a wait comes and any of its facts can expire, it is abandoned.
+    #[default]
+    None,
+    /// It is committed all the same.
+    Lapses,
+    /// Its sender is dismissed just before its last entry.
+    Dismissal,
+    /// It is one entry after so many plans.
+    FewPlans(u32),
 }
 
 #[derive(Clone, Debug)]
@@ -154,6 +169,16 @@ impl Change {
         )
     }
 
+    /// The same change, as it would be spelled so many `minutes` later.
+    pub(crate) fn age(&mut self, minutes: i64) {
+        use Lifetime::Minutes;
+        if let Self::Grant(_, Minutes(left))
+        | Self::WriteTuple(NewTuple { lifetime: Minutes(left), .. }) = self
+        {
+            *left -= minutes;
+        }
+    }
+
     pub(crate) fn mentions(&self) -> Mentions {
         let of = |subjects: &[Name], resources: &[Name]| Mentions {
             subjects: subjects.iter().map(|it| it.entity).collect(),
@@ -207,7 +232,9 @@ impl Display for Step {
             Self::WriteUnlessThere(new) => write!(f, "{kind} {new}"),
             Self::BreakGlass(emergency) => write!(f, "{emergency:?}"),
             Self::OffboardAndBury(name, new) => write!(f, "{kind} {name}, {new}"),
-            Self::Stage { request, .. } => write!(f, "{kind} {}", Self::Write(request.clone())),
+            Self::Stage { request, trouble, .. } => {
+                write!(f, "{kind} ({trouble:?}) {}", Self::Write(request.clone()))
+            }
             Self::Wait | Self::Restart | Self::Commit => f.write_str(kind),
             Self::Reimport(store) | Self::Namesake(store) => write!(f, "{kind} {store}"),
         }

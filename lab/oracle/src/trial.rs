@@ -17,8 +17,11 @@ use crate::model::Key;
 use crate::names::{Name, StoreName};
 use crate::product::{Product, Staged, read};
 use crate::scopes::Scoper;
+use crate::staging::SeenTroubled;
 use crate::statements::{self, Scene};
-use crate::step::{Change, Emergency, Mentions, NewTuple, Provision, Request, Step, WAIT_MINUTES};
+use crate::step::{
+    Change, Emergency, Mentions, NewTuple, Provision, Request, Step, Trouble, WAIT_MINUTES,
+};
 use crate::world::{Check, Context, Duty, Venue, World};
 
 /// Early in a day, so that the audit trail's first segment stays open.
@@ -108,11 +111,7 @@ impl Trial {
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
-        let committed = self.staged.take_if(|_| matches!(step, Step::Commit));
-        // Its sender has died, if its lifetimes would count from the past.
-        let committed = committed.filter(|(request, _, due_ms)| {
-            world.now_ms <= *due_ms || !request.changes.iter().any(Change::expires)
-        });
+        let committed = matches!(step, Step::Commit).then(|| self.take_staged(&world)).flatten();
         let written = committed.as_ref().map(|(request, _, due_ms)| {
             world.pass(due_ms.saturating_sub(world.now_ms));
             Step::Write(request.clone())
@@ -132,8 +131,8 @@ impl Trial {
                 };
                 receipt.is_some()
             }
-            Step::Stage { ref request, between } => {
-                self.stage(request, world.now_ms + (between + 1) * STEP_MS, salt);
+            Step::Stage { ref request, between, trouble } => {
+                self.stage(request, trouble, world.now_ms + (between + 1) * STEP_MS, salt);
                 false
             }
             Step::Commit => false,
@@ -179,6 +178,20 @@ impl Trial {
         statements::judge(scene, receipt.as_ref(), &overdue.0, &overdue.1)
     }
 
+    /// The request to commit now. If its lifetimes would count from the past, either its sender has
+    /// died, or it is committed a whole number of minutes late.
+    fn take_staged(&mut self, world: &World) -> Option<(Request, Staged, u64)> {
+        let (mut request, staged, mut due_ms) = self.staged.take()?;
+        if world.now_ms > due_ms && request.changes.iter().any(Change::expires) {
+            (staged.trouble != Trouble::None).then_some(())?;
+            let minutes = (world.now_ms - due_ms).div_ceil(60_000);
+            request.changes.iter_mut().for_each(|it| it.age(minutes as i64));
+            due_ms += minutes * 60_000;
+            self.coverage.note(SeenTroubled::OwnFactsExpired);
+        }
+        Some((request, staged, due_ms))
+    }
+
     /// May change a scope, and then lets the sweep go on and the caches catch up.
     fn settle(&mut self, salt: u64) -> Result<()> {
         if let Some(scoper) = &mut self.scoper {
@@ -220,19 +233,23 @@ impl Trial {
             .note_if(is_open && matches!(step, Step::Write(_)), SeenStaged::WrittenBetweenPieces);
         self.coverage
             .note_if(is_open && matches!(step, Step::Restart), SeenStaged::RestartBetweenPieces);
+        SeenTroubled::of(step)
+            .filter(|_| is_open)
+            .into_iter()
+            .for_each(|it| self.coverage.note(it));
         if is_open && (salt >> 32).is_multiple_of(16) {
             node.elect();
             self.coverage.note(SeenStaged::ElectionBetweenPieces);
         }
     }
 
-    fn stage(&mut self, request: &Request, due_ms: u64, salt: u64) {
+    fn stage(&mut self, request: &Request, trouble: Trouble, due_ms: u64, salt: u64) {
         let now_ms = std::mem::replace(&mut self.product.node.machine.now_ms, due_ms);
         let write = self.product.encode(request);
         let node = &mut self.product.node;
         node.machine.now_ms = now_ms;
-        let mut staged =
-            node.stage(WriteRequest { id: read(&format!("staged-{now_ms}").into()), ..write });
+        let write = WriteRequest { id: read(&format!("staged-{now_ms}").into()), ..write };
+        let mut staged = node.stage(write, trouble);
         node.advance(&mut staged, ADVANCES[(salt >> 24) as usize % ADVANCES.len()]);
         self.staged = Some((request.clone(), staged, due_ms));
     }
@@ -241,13 +258,21 @@ impl Trial {
     fn commit(
         &mut self,
         request: &Request,
-        staged: Staged,
+        mut staged: Staged,
         world: &mut World,
     ) -> Result<Option<Receipt>> {
-        let duty = world.request(request);
+        let mut duty = world.request(request);
+        if staged.trouble == Trouble::Dismissal {
+            self.product.node.dismiss(&mut staged);
+            self.coverage.note_if(duty == Duty::Accept, SeenTroubled::Dismissal);
+            duty = Duty::Refuse;
+        }
         let dry_run = WriteRequest { dry_run: true, ..staged.write.clone() };
-        let tried = self.product.node.write(&Actor::root(), &dry_run).map(|it| it.receipt);
+        let tried = self.product.node.write(&staged.sender, &dry_run).map(|it| it.receipt);
         let (written, misses) = self.product.node.finish(staged);
+        // A commit would have closed the stage.
+        let was_one_entry = self.product.node.machine.ledger().has_open_stage();
+        self.coverage.note_if(was_one_entry && written.is_ok(), SeenTroubled::OneEntryAfterAll);
         let was_too_early = tried.as_ref().is_err_and(|it| it.status == 503);
         ensure!(
             tried == written || was_too_early,

@@ -4,12 +4,15 @@ use std::env;
 use std::ops::Range;
 use std::time::Instant;
 
-use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS};
+use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS, TROUBLED};
 
 /// Enough for the rarest statement to occur some dozens of times.
 const HISTORIES: u64 = 1_000;
 
 const STAGED_HISTORIES: u64 = 400;
+
+/// Without scopes, and with them.
+const TROUBLED_HISTORIES: [u64; 2] = [120, 30];
 
 const SCOPED_HISTORIES: u64 = 120;
 
@@ -39,6 +42,16 @@ fn every_tool_agrees_with_brute_force_while_requests_are_staged() {
     let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
     println!("{coverage}");
     assert_eq!(coverage.missing_of_stages(), [""; 0], "the run proves nothing about these");
+}
+
+#[test]
+fn every_tool_agrees_with_brute_force_whatever_befalls_a_stage() {
+    for (Range { start, .. }, histories) in TROUBLED.into_iter().zip(TROUBLED_HISTORIES) {
+        let seeds = start..start + histories;
+        let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
+        println!("{coverage}");
+        assert_eq!(coverage.missing_of_troubles(), [""; 0], "the run proves nothing about these");
+    }
 }
 
 #[test]

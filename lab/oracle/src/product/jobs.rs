@@ -1,13 +1,19 @@
 //! What a leader does with a request that one entry cannot apply, and a follower that must keep up.
 
 use bytes::Bytes;
-use inforce_api::{Problem, Receipt, WriteRequest};
+use inforce_api::{Administration, Problem, Receipt, WriteRequest};
 use inforce_audit::Trail;
 use inforce_ledger::{Outcome, Request};
-use inforce_rights::{Actor, Refusal};
+use inforce_rights::{Actor, Credential, Refusal};
 use inforce_standalone::{Applied, Entry, Job, Standalone, Wanted, fueled};
+use serde_json::json;
 
 use super::node::{Node, decode};
+use super::read;
+use crate::step::Trouble;
+
+/// Who sends the requests whose sender is dismissed. No history has the name otherwise.
+const CLERK: &str = "clerk";
 
 /// The follower starts again from its snapshot after so many entries.
 const RESTART_EVERY: u64 = 13;
@@ -15,6 +21,8 @@ const RESTART_EVERY: u64 = 13;
 /// A request whose job is under way.
 pub(crate) struct Staged {
     pub(crate) write: WriteRequest,
+    pub(crate) sender: Actor,
+    pub(crate) trouble: Trouble,
     job: Job,
     /// Its last entry, if that has been made and is yet to be logged.
     late: Option<Bytes>,
@@ -52,9 +60,27 @@ impl Node {
         reply
     }
 
-    pub(crate) fn stage(&mut self, write: WriteRequest) -> Staged {
-        let entry = Entry::Write(&Actor::root(), &write).encode();
-        Staged { write, job: Job::with_stage(entry, self.position().0 << 16), late: None }
+    pub(crate) fn stage(&mut self, write: WriteRequest, trouble: Trouble) -> Staged {
+        let sender = if trouble == Trouble::Dismissal { self.appoint() } else { Actor::root() };
+        let job = Job::with_stage(Entry::Write(&sender, &write).encode(), self.position().0 << 16);
+        let job =
+            if let Trouble::FewPlans(plans) = trouble { job.with_plans_left(plans) } else { job };
+        Staged { write, sender, trouble, job, late: None }
+    }
+
+    fn appoint(&mut self) -> Actor {
+        let clerk = json!({"name": CLERK, "rights": {"change": true}, "directory": "outside"});
+        let appointment = Administration::Rights(read(&json!({"appoint": clerk})));
+        self.act(Actor::root(), appointment).expect("root appoints anybody");
+        let credential = Credential::Provider { expires_unix_ms: u64::MAX };
+        Actor { name: read(&CLERK.into()), credential }
+    }
+
+    /// Dismisses the sender of a request that lacks only its last entry.
+    pub(crate) fn dismiss(&mut self, staged: &mut Staged) {
+        self.advance(staged, u64::MAX);
+        let dismissal = Administration::Rights(read(&json!({"dismiss": {"name": CLERK}})));
+        self.act(Actor::root(), dismissal).expect("root dismisses anybody");
     }
 
     /// Logs at most so many `entries` of the job, but not its last.
@@ -72,12 +98,12 @@ impl Node {
 
     /// Gets the request applied, and gives its receipt and how often its last entry came too late.
     pub(crate) fn finish(&mut self, mut staged: Staged) -> (Result<Receipt, Problem>, usize) {
-        let root = Actor::root();
+        let sender = staged.sender.clone();
         let mut misses = 0;
         loop {
             self.advance(&mut staged, 1);
             let Some(last) = staged.late.take() else { continue };
-            let before = self.machine.fork(&root, &staged.write);
+            let before = self.machine.fork(&sender, &staged.write);
             let reply = self.append(&last);
             if reply.is_empty() {
                 misses += 1;
@@ -86,10 +112,10 @@ impl Node {
             let outcome = decode::<Result<Outcome, Refusal>>(&reply);
             if outcome.as_ref().is_ok_and(|it| it.must_wait()) {
                 self.reclaim(usize::MAX);
-                staged = self.stage(staged.write);
+                staged = self.stage(staged.write, Trouble::None);
                 continue;
             }
-            let request = Request::new(&staged.write, &root.name);
+            let request = Request::new(&staged.write, &sender.name);
             let accepted =
                 outcome.map_err(Problem::from).and_then(|it| it.accept(&request.changes));
             let receipt =
