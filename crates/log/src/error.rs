@@ -171,7 +171,7 @@ pub enum Stopped {
     #[error("`inforce skip` needs this node to be parked; start it again")]
     ForSkip,
     /// D4.
-    #[error("`inforce excuse --force` needs this node to be repairing; start it again")]
+    #[error("`inforce excuse` needs this node to be repairing; start it again")]
     ForExcuse,
     /// D8.
     #[error("{0} leads a later history than this node's, which has no leader; start it again")]

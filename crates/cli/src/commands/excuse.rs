@@ -15,15 +15,17 @@ use crate::output::Output;
 /// the disks of the others are intact: otherwise a change that it alone still held is lost.
 /// The excuse lasts until the nodes restart, so replace the member next. Without --force, the command
 /// first listens to the servers for 4 s.
+///
+/// The last excuse that is needed starts a new history: servers load the state again, older version
+/// tokens stop working, and a node that is running is stopped, and must be started again.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   inforce excuse node-3 --tls tls/operator --peer node-1=10.0.0.1:7400 --peer node-2=10.0.0.2:7400")]
 pub(crate) struct Args {
     /// The member that is gone, or one that `inforce status` names for its bad disk.
     member: NodeName,
-    /// Go on from the best log that is left, although it may lack acknowledged changes, which are
-    /// then lost. This starts a new history: servers load the state again, older version tokens stop
-    /// working, and a node that is running is stopped, and must be started again.
+    /// Go on from the best log that is left, even if a disk or a server shows that it may lack
+    /// acknowledged changes, which are then lost.
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -43,9 +45,14 @@ pub(crate) async fn run(Args { member, force, operator }: Args, output: Output) 
         format!("{nodes} will go on without {member}. Replace it with `inforce roster replace`.")
     };
     if let Some(founder) = founder {
+        let loss = if force {
+            "Changes that it lacks are lost"
+        } else {
+            "If a remaining disk had gone back in time, changes are lost"
+        };
         text += &format!(
-            "\nA new history begins from the log of {founder}. Changes that it lacks are lost: \
-             repeat any recent revocations."
+            "\nA new history begins from the log of {founder}. {loss}: repeat any recent \
+             revocations."
         );
     }
     let json =

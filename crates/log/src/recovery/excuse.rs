@@ -27,7 +27,7 @@ const MEETING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node that the command has stopped gets to be started again by its supervisor.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
 
-const HAS_LEADER: &str = "it has a leader, so there is nothing to force";
+const HAS_LEADER: &str = "it has a leader, so nobody needs an excuse";
 
 /// What an [`excuse`] has done.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +43,8 @@ pub struct Excused {
 /// Tells those of `nodes` that are repairing to go on without the word of `member` (D4).
 ///
 /// Unless `force` is set, it is refused if the witnesses are too few, or if a cache shows that a
-/// change would be lost. With `force`, the last excuse that is needed founds a new history.
+/// change would be lost. Even so an old disk may hide a loss, whose positions would then be used
+/// again. So the last excuse that is needed always founds a new history.
 pub async fn excuse(
     dialer: &Dialer,
     nodes: &[NodeAddress],
@@ -57,17 +58,17 @@ pub async fn excuse(
         let is_last_round = force || Instant::now() >= deadline;
         let nodes = Nodes::once_met(&clients, member).await;
         nodes.check_majority().await?;
-        if force {
-            check_histories(nodes.voters().into_iter().map(|name| (name, &nodes.healths[&name])))?;
-        } else {
+        if !force {
             nodes.rule_out_loss()?;
         }
-        if force && nodes.is_last_needed() && nodes.restart_running().await? {
-            continue;
-        } else if is_last_round {
-            return nodes.excuse(force).await;
+        if force || !nodes.are_of_one_mind() {
+            check_histories(nodes.voters().into_iter().map(|name| (name, &nodes.healths[&name])))?;
         }
-        sleep(FORMATION_POLL).await;
+        if !is_last_round {
+            sleep(FORMATION_POLL).await;
+        } else if !(nodes.is_last_needed() && nodes.restart_running().await?) {
+            return nodes.excuse().await;
+        }
     }
 }
 
@@ -213,6 +214,13 @@ impl<'a> Nodes<'a> {
         }
     }
 
+    /// Whether every voter waits for the member and has witnesses enough. They have then all taken
+    /// up one history, although after a skip most have yet to copy it.
+    fn are_of_one_mind(&self) -> bool {
+        self.attendances().all(|it| it.unwitnessed.is_empty())
+            && self.voters().iter().all(|name| self.healths[name].awaited.contains(&self.member))
+    }
+
     fn unix_ms(&self) -> u64 {
         median_ms(self.healths.values().map(|it| it.unix_ms))
     }
@@ -242,11 +250,11 @@ impl<'a> Nodes<'a> {
         self.awaited().iter().all(is_excused)
     }
 
-    async fn excuse(&self, force: bool) -> Result<Excused, OperateError> {
+    async fn excuse(&self) -> Result<Excused, OperateError> {
         let voters = self.voters();
         let mut awaited = self.awaited();
         let mut members = BTreeSet::from([self.member]);
-        let best = self.best().filter(|_| force && self.is_last_needed());
+        let best = self.best().filter(|_| self.is_last_needed());
         let mut joins = None;
         if let Some((founder, health)) = best {
             joins = Some(self.refound(founder, health).await?);
@@ -331,7 +339,7 @@ impl Run {
             Phase::WaitingFor(missing) if !self.repairing.attendance.lock().has_majority => missing,
             // The phase shows an excuse only after the next round, and the next may come sooner.
             Phase::WaitingFor(missing) | Phase::RulingOutLeader(missing) => {
-                &missing - &self.repairing.excused.lock()
+                self.repairing.still_awaited(missing)
             }
             Phase::TooFewWitnesses(missing) => missing,
             _ => BTreeSet::new(),
@@ -354,7 +362,9 @@ impl Run {
         // First, or the repair might end in the old history.
         joins.into_iter().for_each(|history| self.join(history));
         *self.repairing.excused_at_ms.lock() = unix_ms;
-        self.repairing.excused.lock().insert(member);
+        let mut excuses = self.repairing.excuses.lock();
+        excuses.members.insert(member);
+        excuses.are_in_force |= joins.is_some();
         Ok(())
     }
 

@@ -202,11 +202,18 @@ impl World for Live<'_> {
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {
-        self.run.repairing.excused.lock().clone()
+        self.run.repairing.excused()
     }
 
     fn announce(&mut self, phase: Phase) {
-        self.run.enter(phase);
+        let has_majority = self.run.repairing.attendance.lock().has_majority;
+        let awaited = match &phase {
+            Phase::WaitingFor(missing) if has_majority => {
+                self.run.repairing.still_awaited(missing.clone())
+            }
+            _ => BTreeSet::new(),
+        };
+        self.run.enter(if awaited.is_empty() { phase } else { Phase::WaitingFor(awaited) });
     }
 
     async fn back_off(&mut self) {

@@ -170,7 +170,12 @@ impl Cluster {
 
     /// Clears what a reboot would, of a node that is stopped.
     pub(crate) fn reboot(&self, node: usize) {
-        std::fs::remove_file(self.watermark(node)).unwrap();
+        std::fs::rename(self.watermark(node), self.watermark(node).with_extension("lost")).unwrap();
+    }
+
+    /// Puts back what the last reboot has cleared, as restoring the machine's memory would.
+    pub(crate) fn undo_reboot(&self, node: usize) {
+        std::fs::rename(self.watermark(node).with_extension("lost"), self.watermark(node)).unwrap();
     }
 
     pub(crate) fn config(&self, node: usize) -> Config {

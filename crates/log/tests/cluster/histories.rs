@@ -8,6 +8,7 @@ use std::time::Duration;
 use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init};
 
 use crate::harness::{Cluster, copy_dir, name, restore, until};
+use crate::poison::supervised;
 
 fn empty(cluster: &Cluster, node: usize) {
     fs::remove_dir_all(cluster.data(node)).unwrap();
@@ -152,12 +153,11 @@ async fn interrupt_a_forced_excuse(cluster: &Cluster) -> (usize, usize) {
     (founder, other)
 }
 
-/// The old history takes changes that the founder lacks.
-async fn go_on_without(cluster: &Cluster, founder: usize, other: usize) {
-    let nodes = cluster.seeds();
+/// The old history takes changes that the founder lacks, since watermarks vouch for its disks (D5).
+async fn go_on_without_the_founder(cluster: &Cluster, other: usize) {
+    [other, 2].into_iter().for_each(|node| cluster.undo_reboot(node));
     [other, 2].into_iter().for_each(|node| cluster.boot(node));
-    cluster.reaches([other, 2], |it| *it == Phase::WaitingFor([name(founder)].into())).await;
-    excuse(&cluster.operator, &nodes, name(founder), false).await.unwrap();
+    cluster.runs([other, 2]).await;
     cluster.write(other, 5).await;
     cluster.agree([other, 2]).await;
 }
@@ -171,7 +171,7 @@ async fn a_history_that_never_ran_does_not_replace_one_that_went_on() {
     let cluster = Cluster::start(3, None).await;
     let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
     let nodes = cluster.seeds();
-    go_on_without(&cluster, founder, other).await;
+    go_on_without_the_founder(&cluster, other).await;
     for node in [other, 2] {
         cluster.stop(node).await;
         cluster.reboot(node);
@@ -198,7 +198,7 @@ async fn a_history_that_never_ran_does_not_replace_one_that_went_on() {
 async fn a_parked_node_does_not_follow_a_history_that_never_ran() {
     let cluster = Cluster::start(3, None).await;
     let (founder, other) = interrupt_a_forced_excuse(&cluster).await;
-    go_on_without(&cluster, founder, other).await;
+    go_on_without_the_founder(&cluster, other).await;
     cluster.stop(2).await;
     cluster.reboot(2);
     until("the leader's loss", || cluster.log(other).status().leader.is_none()).await;
@@ -260,7 +260,6 @@ async fn nor_does_one_that_was_excused_beside_an_old_disk() {
     cluster.agree(0..3).await;
 }
 
-/// The excused repair ends in a far higher term than that of the node which has kept running.
 #[tokio::test]
 async fn a_node_that_runs_without_a_leader_goes_on_after_an_excuse() {
     let cluster = Cluster::start(3, None).await;
@@ -273,7 +272,12 @@ async fn a_node_that_runs_without_a_leader_goes_on_after_an_excuse() {
     cluster.reboot(rebooted);
     cluster.boot(rebooted);
     cluster.reaches([rebooted], |phase| *phase == Phase::WaitingFor([name(dead)].into())).await;
-    excuse(&cluster.operator, &cluster.seeds(), name(dead), false).await.unwrap();
+    let nodes = cluster.seeds();
+    let excusing = excuse(&cluster.operator, &nodes, name(dead), false);
+    assert_eq!(
+        supervised(&cluster, &[leader], excusing).await.unwrap().founder,
+        Some(name(leader))
+    );
     cluster.runs([rebooted]).await;
     cluster.agree([leader, rebooted]).await;
 }
@@ -346,6 +350,20 @@ async fn so_does_it_beside_a_node_that_was_emptied_in_between() {
     let second = excuse(&cluster.operator, &nodes, name(4), true).await.unwrap();
     assert!(second.founder.is_some() && second.awaited.is_empty(), "{second:?}");
     cluster.agree(0..3).await;
+}
+
+/// Nodes 0 and 3 may have committed something together with a disk that is old by now.
+#[tokio::test]
+async fn an_excuse_that_has_founded_nothing_ends_no_repair_when_the_other_member_returns() {
+    let cluster = with_two_of_five_dead().await;
+    let nodes = cluster.seeds();
+    assert_eq!(excuse(&cluster.operator, &nodes, name(3), false).await.unwrap().founder, None);
+    empty(&cluster, 4);
+    cluster.boot(4);
+    cluster.reaches([1, 2, 4], |phase| *phase == Phase::WaitingFor([name(3)].into())).await;
+    let excusing = excuse(&cluster.operator, &nodes, name(3), false);
+    assert!(supervised(&cluster, &[0], excusing).await.unwrap().founder.is_some());
+    cluster.agree([0, 1, 2, 4]).await;
 }
 
 #[tokio::test]

@@ -6,7 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use inforce_log::{OperateError, Phase, Skip, Status, Stopped, excuse};
+use futures_util::future::join_all;
+use inforce_link::{Dialer, NodeAddress};
+use inforce_log::{Config, OperateError, Phase, Skip, Status, Stopped, excuse};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::harness::{Cluster, copy_dir, files, name, until};
 
@@ -153,7 +158,7 @@ async fn a_member_that_is_gone_can_be_excused_while_a_majority_remains() {
     cluster.boot(1);
     cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
     let excused = excuse(operator, &nodes, name(2), false).await.unwrap();
-    assert_eq!((excused.released, excused.founder), (vec![name(0), name(1)], None));
+    assert_eq!((excused.released, excused.founder.is_some()), (vec![name(0), name(1)], true));
     cluster.agree(0..2).await;
 }
 
@@ -319,50 +324,63 @@ async fn after_a_power_cut_the_first_node_to_load_leads_while_the_others_still_r
     cluster.agree(0..3).await;
 }
 
-/// Only nodes 0 and 2 hold some changes, and node 0 forgets them, which the excuse of node 2 cannot
-/// see. Node 2 can still call the others, so it may win their first election, and then nothing is lost.
-async fn with_changes_lost_by_an_excuse() -> Option<Cluster> {
+/// Passes connections on to `node`, until the task is aborted.
+async fn forward_to(node: NodeAddress) -> (NodeAddress, JoinHandle<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = NodeAddress { address: listener.local_addr().unwrap().to_string(), ..node };
+    let task = tokio::spawn(async move {
+        let mut connections = JoinSet::new();
+        while let Ok((mut near, _)) = listener.accept().await {
+            let far = TcpStream::connect(node.address.clone());
+            connections.spawn(async move { copy_bidirectional(&mut near, &mut far.await?).await });
+        }
+    });
+    (route, task)
+}
+
+/// Only nodes 0 and 2 hold some changes, and node 0 forgets them, which its stale watermark does not
+/// show. The first two then go on, while node 2 runs and is cut off.
+async fn with_changes_lost_unseen() -> Cluster {
     let cluster = Cluster::start(3, None).await;
     cluster.write(0, 5).await;
     cluster.agree(0..3).await;
     cluster.stop(0).await;
     copy_dir(&cluster.data(0), &cluster.data(4));
+    cluster.reboot(0);
+    cluster.stop(2).await;
+    let (routes, lines): (Vec<_>, Vec<_>) =
+        join_all((0..2).map(|node| forward_to(cluster.address(node)))).await.into_iter().unzip();
+    let config = cluster.config(2);
+    let dialer = Dialer::new(config.dialer.credentials().clone(), routes);
+    cluster.boot_with(2, Config { dialer, ..config });
     cluster.boot(0);
     cluster.agree(0..3).await;
+    while let leader @ 1.. = cluster.leader(0).await {
+        cluster.log(0).hand_over_leadership(name(leader)).await.unwrap();
+    }
     cluster.stop(1).await;
     cluster.write(0, 20).await;
     cluster.agree([0, 2]).await;
 
+    lines.iter().for_each(JoinHandle::abort);
     cluster.stop(0).await;
     fs::remove_dir_all(cluster.data(0)).unwrap();
     copy_dir(&cluster.data(4), &cluster.data(0));
+    cluster.undo_reboot(0);
     cluster.acknowledged.lock().truncate(5);
-    for node in 0..2 {
-        cluster.reboot(node);
-        cluster.boot_cut_off_from(node, 2);
-    }
-    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
-    excuse(&cluster.operator, &cluster.seeds()[..2], name(2), false).await.unwrap();
+    (0..2).for_each(|node| cluster.boot_cut_off_from(node, 2));
     cluster.runs(0..2).await;
-    if cluster.log(0).barrier().await.is_ok() {
-        return Some(cluster);
+    // Their term must be above any that node 2 has seen.
+    while cluster.log(0).status().term <= cluster.log(2).status().term {
+        cluster.log(0).hand_over_leadership(name(cluster.leader(0).await)).await.unwrap();
     }
-    for node in 0..3 {
-        cluster.stop(node).await;
-    }
-    None
+    cluster
 }
 
 /// Raft alone would keep node 2's committed entries in place of the new leader's.
 #[tokio::test]
-async fn an_excused_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log() {
-    let mut cluster = None;
-    for _ in 0..10 {
-        if cluster.is_none() {
-            cluster = with_changes_lost_by_an_excuse().await;
-        }
-    }
-    let cluster = cluster.expect("the others never went on without the excused node");
+async fn a_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log() {
+    let cluster = with_changes_lost_unseen().await;
     cluster.write(0, 40).await;
     for node in 0..2 {
         cluster.stop(node).await;

@@ -68,6 +68,37 @@ async fn a_forced_excuse_ends_the_old_tokens_and_frees_the_workers_of_a_restarte
     eventually("it answers", async || worker.check(&reader("ana")).await == Answer::Allow).await;
 }
 
+/// Nothing that remains shows the loss, so the excuse needs no force (promise 10).
+#[tokio::test]
+async fn a_plain_excuse_beside_an_old_disk_ends_the_token_of_a_revocation_that_is_lost() {
+    let cluster = Cluster::start(1).await;
+    let nodes = cluster.nodes();
+    let earlier = cluster.dir().join("earlier");
+    cluster.write([reader("ana").grant()]).await;
+    nodes[0].kill();
+    copy(&nodes[0].data, &earlier);
+    nodes[0].start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    nodes[1].kill();
+    let lost = cluster.write([reader("ana").revoke()]).await.token;
+    cluster.server(0).kill();
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().unwrap();
+    copy(&earlier, &nodes[0].data);
+    nodes[..2].iter().for_each(|node| reboot(node).and_then(|()| node.start()).unwrap());
+    waits_for(&cluster, 0, "node-3").await;
+    waits_for(&cluster, 1, "node-3").await;
+
+    excuse(&cluster, "node-3").run().await.ended(0, "node-1 and node-2 will go on");
+    while cluster.write([reader("bo").grant()]).await.position < lost.position {}
+    cluster.server(0).start().unwrap();
+    let mut worker = cluster.worker(0);
+    assert_eq!(worker.check_waiting(&reader("bo")).await, Answer::Allow);
+    let cache = cluster.server(0).cache.display().to_string();
+    let check = format!("check ana read ward/4 --cache {cache} --at-least {lost}");
+    cluster.inforce(&check).run().await.ended(75, "comes from another cluster");
+}
+
 /// The founder holds the old history's state from its replay until it has loaded the new one's, and
 /// a write that arrives meanwhile waits for the new leader.
 #[tokio::test]
