@@ -19,5 +19,6 @@ That took a pause in the writes, and a muting in the first 28 ms of a turn. A re
 
 **Adaptive leases keep the time held**, since an overloaded fleet lives on it, and nothing promises their length. There the checker was wrong: it counted them from the muting, so by reading, an idle lease of over 100 ms or a grant after an outage could break `Refuse` too.
 It now lets a muted server use a late lease for as long as a node's status shows that to run, if it came within a turn of 100 ms, or within 2 s during a fault on nodes or relays. A server that cannot hear is judged as before.
+That was [taken back](muted_server_outlasts_an_adaptive_lease.md).
 
 **Test.** `a_fixed_lease_ends_in_time_on_a_muted_server_however_long_its_request_was_held`, in the protocol's `moves.rs`.

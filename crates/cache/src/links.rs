@@ -96,6 +96,11 @@ impl Links {
         Some((id, event))
     }
 
+    /// Whom the dial of this `number` is for, and when it began.
+    pub(crate) fn dial(&self, number: u64) -> Option<(RelayId, Moment)> {
+        self.slots.iter().find_map(|slot| Some((slot.id, slot.dial_began(number)?)))
+    }
+
     /// Takes the end of a dial, and returns the relay if its link is now open.
     pub(crate) fn dialed(
         &mut self,

@@ -123,10 +123,14 @@ impl Supervisor {
             lapses.wait_until(predecessor.lapse() + RESTART_WAIT);
         }
         let _watch = self.publish(&state, &end)?;
-        handover.predecessor = None;
+        let lapse = handover.predecessor.take().map(|it| it.lapse());
         let Self { config, progress, holds, .. } = self;
-        Driver::new(Surroundings { config, progress, holds, checkpoints, handover, lapses }, state)?
-            .run(&end)
+        Driver::new(
+            Surroundings { config, progress, holds, checkpoints, handover, lapses },
+            state,
+            lapse,
+        )?
+        .run(&end)
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.

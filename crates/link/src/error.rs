@@ -73,6 +73,18 @@ pub enum LinkError {
     Io(io::Error),
 }
 
+impl LinkError {
+    /// Whether a dial that has failed so shows that the peer is not at its address. One that is merely
+    /// slow or busy may be there, and so may a machine that does not answer.
+    pub fn shows_absence(&self) -> bool {
+        match self {
+            Self::TimedOut | Self::Silent(_) | Self::OverLimit => false,
+            Self::Io(error) => error.kind() != io::ErrorKind::TimedOut,
+            _ => true,
+        }
+    }
+}
+
 impl From<rustls::Error> for LinkError {
     fn from(error: rustls::Error) -> Self {
         use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};

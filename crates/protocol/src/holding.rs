@@ -127,8 +127,9 @@ impl GrantorsClock {
     ///
     /// Counting from the sending is never late. After a slow round trip it could be early by more than a
     /// check waits, and the last reading serves, as far as this one allows. Otherwise it would drift for
-    /// as long as the link is slow.
-    pub(crate) fn read(&mut self, id: RequestId, by: Moment, unix_ms: u64) {
+    /// as long as the link is slow. But unless the holder's own clock `is_steady`, the last reading may be
+    /// late by a pause.
+    pub(crate) fn read(&mut self, id: RequestId, by: Moment, unix_ms: u64, is_steady: bool) {
         // A reply from before a pause may arrive last, and would set the clock back by the pause.
         if id < self.request {
             return;
@@ -136,7 +137,8 @@ impl GrantorsClock {
         self.request = id;
         let sent = Moment(id.number);
         let read_at = |moment| WallTime::showing(unix_ms, moment).ahead_by(ROUNDING_MS);
-        self.time = if by <= sent + SLOW_ROUND_TRIP || self.time == WallTime::default() {
+        let has_reading = is_steady && self.time != WallTime::default();
+        self.time = if by <= sent + SLOW_ROUND_TRIP || !has_reading {
             read_at(sent)
         } else {
             self.time.clamp(read_at(by), read_at(sent))

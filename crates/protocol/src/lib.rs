@@ -7,7 +7,7 @@
 //!
 //! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
-//! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H6 for histories,
+//! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H7 for histories,
 //! O1 to O4 for scopes, L1 to L6 for holds and R1 to R3 for the roster.
 
 pub mod cache;
@@ -29,6 +29,7 @@ mod message;
 mod name;
 mod position;
 mod reason;
+mod roll_call;
 mod roster;
 mod scope;
 pub mod sharing;
@@ -60,6 +61,7 @@ pub use name::{
 pub use policy::tuning::DEFAULT_LONGEST_LEASE;
 pub use position::Position;
 pub use reason::Reason;
+pub use roll_call::Listed;
 pub use roster::{Roster, Rosters};
 pub use scope::{Allotment, Applicant, Audience, Member, Scopes, ServerScope, StoreId};
 pub use time::{

@@ -17,7 +17,7 @@ pub const MAX_CACHE_LEASE: Duration =
 pub const ASKS_WITHIN: Duration = Duration::from_millis(3_600);
 
 /// H4: a node is reached if a dial and one request take no longer than this.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
+pub(crate) const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 /// H4: how long a new cluster's nodes serve before they take a request.
 pub const FOUNDING_WAIT: Duration = Duration::from_secs(10);

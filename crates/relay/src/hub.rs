@@ -102,6 +102,7 @@ impl Relay {
             (Effect::Members(membership), _) => {
                 // Before the range is kept, so that a revoked server is not sent that entry.
                 self.dialer.credentials().revoke(&membership.revoked);
+                upstream.list(node_links::listed(&self.seeds, &membership));
                 self.members.send_replace(membership);
             }
             (Effect::Restart(start), _) => self.past.restart(start, upstream.head()),

@@ -8,9 +8,11 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use inforce_index::boottime;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, Receiver, SharedSender};
 use inforce_protocol::{
-    FromFeeder, FromNode, NodeAddress, NodeName, Range, RecordRequest, SignedRecord, ToNode,
+    FromFeeder, FromNode, Listed, Membership, NodeAddress, NodeName, Range, RecordRequest,
+    SignedRecord, ToNode,
 };
 use tokio::sync::watch;
 use tokio::time::{interval, sleep, timeout};
@@ -48,6 +50,13 @@ impl Relay {
     }
 }
 
+/// H7: the nodes that a roll call is to hear from.
+pub(crate) fn listed(seeds: &[NodeAddress], log: &Membership) -> Vec<(NodeName, Listed)> {
+    let seeds = seeds.iter().map(|it| (it.name, Listed::Stranger));
+    let members = log.nodes.iter().map(|it| (it.name, Listed::Familiar));
+    seeds.chain(members).collect::<BTreeMap<_, _>>().into_iter().collect()
+}
+
 /// Keeps links to every node but the relay's own, as the membership changes.
 pub(crate) async fn keep_linked(relay: Arc<Relay>) {
     let mut members = relay.members.subscribe();
@@ -71,10 +80,15 @@ pub(crate) async fn keep_linked(relay: Arc<Relay>) {
 async fn keep_open(relay: Arc<Relay>, node: NodeAddress, purpose: Purpose) -> Infallible {
     let mut is_logged = false;
     loop {
+        let began = boottime();
         let Err(error) = match dial(&relay.dialer, &node, purpose).await {
             Ok(link) => {
                 is_logged = false;
                 serve(&relay, node.name, purpose, link).await
+            }
+            Err(error) if purpose == Purpose::Uplink && error.shows_absence() => {
+                relay.with_upstream(|upstream, _| upstream.turned_away(node.name, began));
+                Err(error)
             }
             Err(error) => Err(error),
         };

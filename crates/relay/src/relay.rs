@@ -98,7 +98,8 @@ impl Relay {
             longest_lease,
             tables: threads.get(),
         };
-        let upstream = Upstream::new(boottime(), new_incarnation(), settings);
+        let mut upstream = Upstream::new(boottime(), new_incarnation(), settings);
+        upstream.list(node_links::listed(&nodes, &Membership::default()));
         let relay = Arc::new(Self {
             dialer: dialer.with_fallbacks(&nodes),
             seeds: nodes,

@@ -17,10 +17,6 @@ pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 pub(crate) const EXPIRY_BOUND: Duration = Duration::from_secs(1);
 /// With the checks' grace period, adaptive leases must ride out the stalls that this fixed one does.
 const ADAPTIVE_SLACK: Duration = Duration::from_millis(500);
-/// A relay that can grant answers each request within this time.
-const RAREST_TURN: Duration = Duration::from_millis(100);
-/// A cache closes a link that has left a request unanswered for this long.
-const REDIAL_AFTER: Duration = Duration::from_secs(2);
 /// Shorter stalls count all the same, but are too many to list.
 const NOTABLE_STALL: Duration = Duration::from_millis(40);
 
@@ -32,7 +28,6 @@ pub(crate) struct Conditions<'a> {
     pub(crate) relay_leases: Lengths<'a>,
     /// When servers could reach only a node that was isolated.
     stranded: Vec<(&'a [Server], Span)>,
-    muted: Vec<(&'a [Server], Span)>,
     stalls: BTreeMap<StallMonitor, Spans>,
     node_trouble: Spans,
     /// When a core stalled for so much of a lease that a healthy cache may have lost its own.
@@ -48,7 +43,6 @@ impl<'a> Conditions<'a> {
                 Event::Staged(stage) => this.stage = Some(stage),
                 Event::Fault(fault) => this.faults.push(fault),
                 Event::Stall(bystander, span) => stalls.entry(*bystander).or_default().push(*span),
-                Event::Muted(servers, span) => this.muted.push((servers, *span)),
                 Event::OneNodeLeft(servers, node, span) => {
                     let spans = isolation(events, node).overlaps(*span);
                     this.stranded.extend(spans.into_iter().map(|span| (&servers[..], span)));
@@ -99,32 +93,16 @@ impl<'a> Conditions<'a> {
     pub(crate) fn leaseless(&self, server: Server) -> Spans {
         let lapses = self.faults.iter().flat_map(|fault| match &fault.reach {
             Reach::Silenced(servers) if servers.contains(&server) => {
-                let hears = self.muted.contains(&(servers, fault.held));
-                let held = if hears { self.longest_hold(fault.held) } else { Duration::ZERO };
-                self.leases.lapsed(&[server], fault.held, held)
+                self.leases.lapsed(&[server], fault.held)
             }
             Reach::Relays(RelayFault { relays, cut_off, .. }) if cut_off.contains(&server) => {
-                self.relay_leases.lapsed(relays, fault.held, Duration::ZERO)
+                self.relay_leases.lapsed(relays, fault.held)
             }
-            Reach::Outage => self.relay_leases.lapsed(&[], fault.held, Duration::ZERO),
+            Reach::Outage => self.relay_leases.lapsed(&[], fault.held),
             _ => Vec::new(),
         });
         let stranded = self.stranded(server).0.into_iter();
-        Spans::of(
-            lapses
-                .chain(stranded.flat_map(|cut| self.relay_leases.lapsed(&[], cut, Duration::ZERO))),
-        )
-    }
-
-    /// How long a relay may hold a request that it had at the start of `span`.
-    fn longest_hold(&self, span: Span) -> Duration {
-        let on_relays = self.during(|reach| matches!(reach, Reach::Relays(_) | Reach::Hampered(_)));
-        if self.nodes_are_well(span) && on_relays.meeting(span).is_empty() {
-            let stalled = self.cores().map(|stalls| stalls.within(span)).max();
-            RAREST_TURN + stalled.unwrap_or_default()
-        } else {
-            REDIAL_AFTER
-        }
+        Spans::of(lapses.chain(stranded.flat_map(|cut| self.relay_leases.lapsed(&[], cut))))
     }
 
     /// When a server was cut off together with its site.

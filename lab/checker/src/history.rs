@@ -60,8 +60,6 @@ pub enum Event {
     HoldsReceipt(crate::holds::HoldsReceipt),
     /// The nemesis changed a server's scope.
     Rescoping(Rescoping),
-    /// Throughout the span, these [silenced](Reach::Silenced) servers could still hear their relays.
-    Muted(Vec<Server>, Span),
 }
 
 /// A change of one server's scope.

@@ -20,8 +20,6 @@ const DISTANCE_IS_REMEMBERED: Duration = Duration::from_secs(5);
 /// What a relay may have granted that no look has seen, since it died or was cut off first: the
 /// default of `--longest-lease`, and one turn for which it held the request (T7).
 const UNSEEN: Duration = Duration::from_millis(110);
-/// What a look shows of a lease that has ended, since it rounds up.
-const ENDED: Duration = Duration::from_millis(1);
 
 /// The leases of one tier. Its holders are servers or relays, by their numbers.
 #[derive(Default)]
@@ -81,9 +79,7 @@ impl<'a> Lengths<'a> {
     /// request that they send then is granted.
     ///
     /// An earlier request may still be granted, but that lease counts from when it was sent (C2).
-    /// Only to a server's adaptive lease is the time held added (T7). So if such a request may be
-    /// `held` and its answer heard, that lease counts from so much later, while a look shows it to run.
-    pub(crate) fn lapsed(&self, holders: &[usize], cut: Span, held: Duration) -> Vec<Span> {
+    pub(crate) fn lapsed(&self, holders: &[usize], cut: Span) -> Vec<Span> {
         if let Some(lease) = self.fixed {
             return vec![Span { from: cut.from + lease, ..cut }];
         }
@@ -102,8 +98,7 @@ impl<'a> Lengths<'a> {
         let mut ends = vec![Moment(0); self.looks.len()];
         let until_next = looks.iter().zip(next_looks.chain([cut.to])).map(|((node, look), to)| {
             let from = look.leases.span.from.max(cut.from + self.least);
-            let granted_by = if look.left(holders) > ENDED { cut.from + held } else { cut.from };
-            ends[*node] = ends[*node].max(look.end(holders, granted_by));
+            ends[*node] = ends[*node].max(look.end(holders, cut.from));
             Span { from: self.of_quorum(ends.clone()).max(from), to }
         });
         until_next.collect()

@@ -119,6 +119,11 @@ impl Slot {
         self.dials.iter().any(|dial| dial.number == number)
     }
 
+    /// When the dial of this `number` began, if it is one of its own.
+    pub(super) fn dial_began(&self, number: u64) -> Option<Moment> {
+        self.dials.iter().find(|dial| dial.number == number).map(|dial| dial.begins)
+    }
+
     /// Takes the end of one of its dials, and returns whether that has opened the link.
     pub(super) fn dialed(
         &mut self,

@@ -32,6 +32,10 @@ impl Cover {
         Self { until, round }
     }
 
+    fn at_most(self, other: Self) -> Self {
+        Self { until: self.until.min(other.until), round: self.round.min(other.round) }
+    }
+
     /// Returns whether `other` has added anything.
     pub(super) fn extend(&mut self, other: Self) -> bool {
         let adds = other.until > self.until || other.round > self.round;
@@ -45,6 +49,8 @@ impl Cover {
 pub(super) struct LeaseHolder {
     pub(super) requests: Requests,
     pub(super) partials: Partials,
+    /// H7: while this is set, it publishes no later deadline or round.
+    pub(super) is_withheld: bool,
     unusable: Unusable,
     cover: Cover,
     clock: GrantorsClock,
@@ -64,6 +70,11 @@ impl LeaseHolder {
         self.published.round
     }
 
+    /// The nodes' wall clock, as the last lease has shown it.
+    pub(super) fn wall_clock(&self) -> WallTime {
+        self.clock.time
+    }
+
     /// Forgets every lease, and those that are on their way.
     pub(super) fn drop_leases(&mut self) {
         self.requests.disown();
@@ -74,10 +85,19 @@ impl LeaseHolder {
 
     /// C2: a lease counts from the moment that its own request was `sent`, since the relay's clock may
     /// have started at any time after that.
-    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &Grant) {
+    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &Grant, is_steady: bool) {
         let Some(lease) = grant.lease else { return };
         self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
-        self.clock.read(grant.id, now - grant.held, grant.unix_ms);
+        self.clock.read(grant.id, now - grant.held, grant.unix_ms, is_steady);
+    }
+
+    /// T12: takes in what the partial leases come to at `head`.
+    pub(super) fn count_partials(&mut self, head: &Head, trust: ClockTrust) {
+        if let Some((cover, clock)) = self.partials.count(head, trust)
+            && self.cover.extend(cover)
+        {
+            self.clock.follow(clock);
+        }
     }
 
     /// C3: publishes until when the state at `head` may be answered from. C10: the same for the round.
@@ -88,11 +108,7 @@ impl LeaseHolder {
         is_behind: bool,
         effects: &mut VecDeque<Effect>,
     ) {
-        if let Some((cover, clock)) = self.partials.count(head, trust)
-            && self.cover.extend(cover)
-        {
-            self.clock.follow(clock);
-        }
+        self.count_partials(head, trust);
         if std::mem::replace(&mut self.overdue, self.clock.time) != self.overdue {
             effects.push_back(Effect::SetOverdue(self.overdue));
         }
@@ -100,6 +116,7 @@ impl LeaseHolder {
             self.cover.extend(Cover::of(held, trust));
         }
         let cover = if head.membership.held { Cover::default() } else { self.cover };
+        let cover = if self.is_withheld { cover.at_most(self.published) } else { cover };
         let last = std::mem::replace(&mut self.published, cover);
         if cover.until != last.until {
             effects.push_back(Effect::SetDeadline(cover.until));
@@ -109,7 +126,10 @@ impl LeaseHolder {
         }
         let reason = if head.membership.held {
             Reason::Held
-        } else if is_behind || !self.unusable.is_empty() {
+        } else if is_behind
+            || self.is_withheld && self.cover.until > cover.until
+            || !self.unusable.is_empty()
+        {
             Reason::CatchingUp
         } else {
             Reason::NoMajority

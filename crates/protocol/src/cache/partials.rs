@@ -24,11 +24,18 @@ struct Partial {
 }
 
 impl Partials {
-    pub(super) fn receive(&mut self, now: Moment, node: NodeName, sent: Moment, grant: &Grant) {
+    pub(super) fn receive(
+        &mut self,
+        now: Moment,
+        node: NodeName,
+        sent: Moment,
+        grant: &Grant,
+        is_steady: bool,
+    ) {
         let Some(lease) = grant.partial else { return };
         let partial = self.nodes.entry(node).or_default();
         partial.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
-        partial.clock.read(grant.id, now - grant.held, grant.unix_ms);
+        partial.clock.read(grant.id, now - grant.held, grant.unix_ms, is_steady);
     }
 
     /// What a majority covers at `head`, and the median of their clocks (C8), if a lease has become usable.

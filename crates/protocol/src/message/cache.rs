@@ -112,8 +112,10 @@ pub struct Grant {
     pub incarnation: Incarnation,
     /// The request from whose sending the lease counts (C2).
     pub id: RequestId,
-    /// Its length need not be what was asked for, and may include the time `held` (T7).
+    /// Its length need not be what was asked for, and includes the time `added`.
     pub lease: Option<Lease>,
+    /// How much of the time `held` the relay has added to the length (T7).
+    pub added: Duration,
     /// Whether the nodes that back the lease know that the cache has holds (L1).
     pub covers_holds: bool,
     /// In place of `lease`, one that only the relay's own node backs. It is of no use by itself (T12).

@@ -281,6 +281,12 @@ impl Homes {
         talk.into_iter().for_each(|talk| talk.owed = Some(true));
     }
 
+    /// H7: every relay is to be asked how it is.
+    pub(crate) fn ask_everybody(&mut self) {
+        self.contacts.iter_mut().for_each(Contact::probe_now);
+        self.next_tick = Moment::ZERO;
+    }
+
     /// Workers can see more of the log.
     pub(crate) fn note_published(&mut self) {
         self.stalls = 0;

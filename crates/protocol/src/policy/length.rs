@@ -7,7 +7,9 @@
 
 use std::time::Duration;
 
-use super::tuning::{DEFAULT_LONGEST_LEASE, HEARTBEAT, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
+use super::tuning::{
+    DEFAULT_LONGEST_LEASE, HEARTBEAT, LONGEST_WITH_TIME_HELD, RELAY_RENEWS_EVERY, SHORTEST_LEASE,
+};
 use crate::time::with_usable;
 use crate::{MAX_CACHE_LEASE, MAX_LEASE, Moment};
 
@@ -193,7 +195,9 @@ impl Limits {
     /// a lease ask more often and move, and that work would prolong the stall.
     fn for_cycle(&self) -> Duration {
         let crowding = self.round.saturating_sub(CROWDED_ROUND);
-        self.cycle * 5 / 2 + (crowding * ROUNDS_OF_A_STALL).min(MOST_FOR_A_STALL)
+        let length = self.cycle * 5 / 2 + (crowding * ROUNDS_OF_A_STALL).min(MOST_FOR_A_STALL);
+        // T7: a long lease must also last for the cycle that its request is held.
+        if length + self.cycle > LONGEST_WITH_TIME_HELD { length + self.cycle } else { length }
     }
 
     /// What is left of `length` for a server that [keeps writes waiting](super::hold_ups). An operator who

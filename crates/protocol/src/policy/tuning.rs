@@ -10,6 +10,9 @@ pub(crate) const SHORTEST_LEASE: Duration = Duration::from_millis(25);
 /// The most that a relay grants a cache, unless its operator, its own round or most servers need more.
 pub const DEFAULT_LONGEST_LEASE: Duration = Duration::from_millis(100);
 
+/// T7: the time for which its request was held makes no cache's lease longer than this.
+pub(crate) const LONGEST_WITH_TIME_HELD: Duration = DEFAULT_LONGEST_LEASE.saturating_add(HEARTBEAT);
+
 /// A cache on the shortest lease has a turn at least this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(10);
 

@@ -104,11 +104,17 @@ impl Uplink {
     }
 
     /// C2: a lease counts from the moment that its own request was `sent`.
-    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &NodeGrant) {
+    pub(super) fn receive(
+        &mut self,
+        now: Moment,
+        sent: Moment,
+        grant: &NodeGrant,
+        is_steady: bool,
+    ) {
         let Some(lease) = grant.lease else { return };
         self.granted_at = Some(now);
         self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
-        self.clock.read(grant.id, now, grant.unix_ms);
+        self.clock.read(grant.id, now, grant.unix_ms, is_steady);
     }
 
     /// From now on, the leases whose floors `history` contains are usable.

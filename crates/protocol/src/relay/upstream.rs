@@ -20,9 +20,10 @@ use super::uplink::Uplink;
 use super::{Effect, Settings};
 use crate::holding::Requests;
 use crate::policy::source::{Share, Sources};
+use crate::roll_call::RollCall;
 use crate::{
-    Fleet, Head, Headcount, Incarnation, Misfit, Moment, NodeGrant, NodeName, Origin, Position,
-    Range, Readiness, SignedRecord, ToFeeder, ToNode, Version,
+    Fleet, Head, Headcount, Incarnation, Listed, Misfit, Moment, NodeGrant, NodeName, Origin,
+    Position, Range, Readiness, SignedRecord, ToFeeder, ToNode, Version,
 };
 
 /// A range of this size is a burst. It holds about 8,000 revocations.
@@ -100,6 +101,7 @@ pub struct Upstream {
     reported: Position,
     sources: Sources,
     courier: Courier,
+    roll_call: RollCall<NodeName>,
     life: Life,
     is_slow: bool,
     oldest_version: Option<Version>,
@@ -125,6 +127,7 @@ impl Upstream {
             reported: Position::ZERO,
             sources: Sources::new(incarnation, settings.own_node),
             courier: Courier::default(),
+            roll_call: RollCall::new(now),
             life: Life::Serving,
             is_slow: false,
             oldest_version: None,
@@ -169,6 +172,16 @@ impl Upstream {
         self.oldest_version = version;
     }
 
+    /// H7: names the nodes that a roll call is to hear from. Call it before the first tick.
+    pub fn list(&mut self, listed: impl IntoIterator<Item = (NodeName, Listed)>) {
+        self.roll_call.list(listed);
+    }
+
+    /// H7: a dial that `began` then has shown that `node` is not at its address.
+    pub fn turned_away(&mut self, node: NodeName, began: Moment) {
+        self.roll_call.turned_away(node, began);
+    }
+
     /// A lease link has opened to the node that proved to be `node`.
     pub fn connected(&mut self, now: Moment, node: NodeName) {
         self.roll.connected(now, node);
@@ -197,6 +210,7 @@ impl Upstream {
         if grant.incarnation != self.incarnation {
             return;
         }
+        self.roll_call.answered(node, Moment(grant.id.number));
         let uplink = self.nodes.entry(node).or_default();
         uplink.answered(now, grant.id);
         let origin = self.news.head.as_ref().map(|head| head.history.origin());
@@ -210,7 +224,7 @@ impl Upstream {
             return self.drop_head();
         }
         if let Some(sent) = self.requests.sent_at(grant.id) {
-            uplink.receive(now, sent, &grant);
+            uplink.receive(now, sent, &grant, self.settings.trusts_clock);
             uplink.note_log(&head.history);
             // A node that hears no other's relay knows only a part of the fleet.
             if !self.news.backing.is_partial {
@@ -302,6 +316,9 @@ impl Upstream {
 
     /// Does all that is due. `fresh_nonce` must give what no snapshot of the machine would repeat.
     pub fn tick(&mut self, now: Moment, fresh_nonce: impl FnOnce() -> u64) {
+        if self.roll_call.tick(now, self.next_tick) {
+            self.update_backing(now);
+        }
         self.next_tick = now + CHORES_EVERY;
         self.go_on_leaving(now);
         if self.life == Life::Left {

@@ -134,6 +134,27 @@ fn a_relay_that_was_paused_with_its_clocks_passes_on_the_time_that_the_nodes_hav
     assert!(early_by(&world, began) >= 0);
 }
 
+/// The replies are under way for longer than the pause lasted, so they do not contradict the old reading.
+#[test]
+fn nor_is_its_time_late_if_the_replies_after_the_pause_are_slow() {
+    let (mut world, relay, began) = world_at([NOON; 3], false);
+    let At::Relay(number) = relay else { unreachable!() };
+    world.freeze([relay]);
+    world.run(ms(500));
+    world.relays[number].lost = ms(500);
+    world.hold(move |from, to, _| matches!(from, At::Node(_)) && to == relay);
+    world.release_member(relay);
+    world.run(ms(10));
+    world.hold(move |from, to, _| {
+        matches!((from, to), (At::Node(_), _) | (_, At::Node(_))) && (to == relay || from == relay)
+    });
+    world.run(ms(900));
+    let replies = Vec::from_iter(world.held.extract_if(.., |(_, to, _)| *to == relay));
+    replies.into_iter().for_each(|(from, to, message)| world.deliver(from, to, message));
+    world.run(ms(5));
+    assert!(early_by(&world, began) >= 0, "{} ms", early_by(&world, began));
+}
+
 /// A check may have read the deadline that the old roster gave.
 #[test]
 fn the_clock_outlasts_a_roster_whose_majority_has_not_been_heard() {

@@ -12,6 +12,7 @@ mod moves;
 mod pacing;
 mod races;
 mod reference_models;
+mod roll_calls;
 mod rounds;
 mod scale;
 mod slow_nodes;

@@ -100,6 +100,26 @@ fn a_fixed_lease_ends_in_time_on_a_muted_server_however_long_its_request_was_hel
     }
 }
 
+/// Promise 4. A distant server asks for a long lease, and a near one for the shortest.
+#[test]
+fn an_adaptive_lease_ends_in_time_on_a_muted_server_however_long_its_request_was_held() {
+    for distance in [0, 100].map(ms) {
+        for (phase, outage) in (0..10).flat_map(|it| [0, 1_000].map(|outage| (it, ms(outage)))) {
+            let mut world = World::with(3, true, ms(500));
+            world.distances.insert(At::Cache(0), distance / 2);
+            world.add_caches(1, &[]);
+            world.settle_for(ms(6_000 + 7 * phase));
+            let lease = world.caches[0].replica.lease();
+            if !outage.is_zero() {
+                world.freeze((0..3).map(At::Node));
+                world.run(ms(700));
+            }
+            let answers_for = answers_when_muted(&mut world, outage);
+            assert!(answers_for <= lease.max(ms(110)), "{answers_for:?} of {lease:?}, {outage:?}");
+        }
+    }
+}
+
 #[test]
 fn a_site_whose_relays_all_freeze_turns_to_the_nodes_before_a_long_lease_has_ended() {
     for (settings, most) in [(Settings::default(), ms(120)), (fixed(ms(500)), Duration::ZERO)] {

@@ -148,32 +148,11 @@ fn a_lease_that_is_granted_later_excuses_no_earlier_answer() {
 }
 
 #[test]
-fn only_a_server_that_hears_may_use_a_late_grant_and_only_while_that_runs() {
-    let late = || silenced(|_, _, ms| if ms == 10_500 { 100 } else { 1 });
-    let muted = || {
-        let mut history = late();
-        history.fault(Reach::Leaderless, span(9_000, 10_400));
-        history.events.push(Event::Muted(vec![1], span(10_000, 14_000)));
-        history
-    };
-    must_refuse_from(muted(), 10_110);
-    must_refuse_from(muted(), 10_600);
-    let mut cut_off = late();
-    cut_off.check(1, 10_598, 30, Reply::Deny(0));
-    cut_off.breaks(&[Rule::Refuse]);
-}
-
-#[test]
-fn a_muted_server_gets_one_more_turn_or_2_s_if_its_relay_may_be_unable_to_grant() {
-    let muted = || {
-        let mut history = silenced(|_, _, _| 100);
-        history.events.push(Event::Muted(vec![1], span(10_000, 14_000)));
-        history
-    };
-    must_refuse_from(muted(), 10_220);
-    let mut history = muted();
+fn a_late_grant_to_a_silenced_server_counts_from_its_request_even_after_an_election() {
+    let mut history = silenced(|_, _, ms| if ms == 10_500 { 100 } else { 1 });
     history.fault(Reach::Leaderless, span(9_000, 10_400));
-    must_refuse_from(history, 12_120);
+    history.check(1, 10_598, 30, Reply::Deny(0));
+    history.breaks(&[Rule::Refuse]);
 }
 
 #[test]

@@ -179,14 +179,13 @@ impl Table {
     fn grant(&mut self, now: Clocks, last: &Last, asked: &Asked) -> Grant {
         let backing = self.news.backing;
         let mut floor = self.floor(now.raw, asked.floor);
-        let (length, from_now) = if now.boot < backing.until {
+        let is_timed = now.boot < backing.until;
+        let added = if is_timed { now.raw.since(asked.arrived) } else { Duration::ZERO };
+        let (length, from_now) = if is_timed {
             // T1, and then T7.
             let most = asked.length.min(backing.until.since(now.boot));
             let from_now = self.caches.book.record(now.raw, last.row, floor, most);
-            (
-                now.raw.since(asked.arrived) + from_now,
-                from_now.saturating_sub(asked.health.clock.allowance()),
-            )
+            (added + from_now, from_now.saturating_sub(asked.health.clock.allowance()))
         } else {
             assert!(
                 asked.round <= backing.round,
@@ -203,11 +202,11 @@ impl Table {
         let next_turn = self.limits.next_turn(from_now, asked.health.has_fixed_lease);
         let next_turn = if asked.is_renewal() { next_turn } else { Duration::ZERO };
         let lease = Lease { floor: self.history.mark_from(floor), length };
-        let reply = self.reply(now, last, asked.id, asked.arrived);
+        let reply = Grant { added, ..self.reply(now, last, asked.id, asked.arrived) };
         if backing.is_partial {
             return Grant { partial: Some(lease), next_turn, ..reply };
         }
-        let round = if now.boot < backing.until { backing.timed_round } else { backing.round };
+        let round = if is_timed { backing.timed_round } else { backing.round };
         let covers_holds = asked.health.has_holds
             && self.holders.cover(&last.incarnation, round, now.raw + length);
         Grant { lease: Some(lease), covers_holds, next_turn, ..reply }
@@ -230,6 +229,7 @@ impl Table {
             incarnation: last.incarnation,
             id,
             lease: None,
+            added: Duration::ZERO,
             covers_holds: false,
             partial: None,
             readiness: self.news.readiness,

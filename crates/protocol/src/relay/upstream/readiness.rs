@@ -31,6 +31,11 @@ impl Upstream {
             let whole = Backing::of(head, &self.nodes, self.settings.trusts_clock);
             self.backing_alone(now, head, &whole).unwrap_or(whole)
         });
+        if let Some(backing) = backing.filter(|_| !self.settings.trusts_clock) {
+            self.roll_call.note_wall_clock(now, backing.clock);
+        }
+        // H7.
+        let backing = backing.filter(|_| !self.roll_call.is_open());
         let last = std::mem::replace(&mut self.news.backing, backing.unwrap_or_default());
         let Backing { round, until, is_partial, .. } = self.news.backing;
         if last.is_partial && !is_partial {

@@ -157,10 +157,7 @@ impl Lane<'_> {
                 self.share_a_snapshot(begin(), &hosts, source_fault).await?
             }
             FaultKind::Link(fault) => {
-                let held = self.obstruct(begin(), &Partition { fault, ..partition }).await;
-                if fault == LinkFault::Mute {
-                    testbed.event_log.record(&Event::Muted(hosts, held));
-                }
+                self.obstruct(begin(), &Partition { fault, ..partition }).await;
             }
             FaultKind::OneNodeLeft => {
                 let left = self.random.random_range(0..testbed.fleet.nodes().len());
