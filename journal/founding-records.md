@@ -27,7 +27,7 @@ The model has no clocks, so it assumes that the founding wait is long enough. It
 | When does a node first show it? | Before the founding, for `init` and a restore. Otherwise when it first grants. | As soon as it has loaded the state. What an interrupted skip leaves behind could then retire the history that went on (D10). |
 | How does a rehearsal keep out of the way? | It has no record, and its nodes serve no cache. | A marked record, which every cache, neighbour and relay must remember to ignore. A throwaway authority, which needs new certificates on every spare node. |
 | Who amends? | Root, by an audited entry that names both histories. | An operator's certificate, which would then be enough to replace a working cluster. `release --other-nodes-are-stopped`, which replaced whatever servers had lately reported to whichever node got it. |
-| Who tells the old nodes? | Caches, and the members that an old node dials anyway. | New nodes that seek them out. A restore that was wrongly called real would then retire production although no server had met it. |
+| Who tells the old nodes? | Caches, and the members that an old node dials anyway. | New nodes that seek them out. A restore that was wrongly called real would then retire production although no server had met it. [That price has since been accepted](hearing-of-a-restore.md). |
 | What does another `--node` list forget? | Which histories are rivals, and only if every address has changed. | Everything, at any change, as before. Lists change most often just after a restore. |
 | What spares the first `init` its wait? | A note that `up` leaves for the one `init` under the authority that it has just made. | A flag, which would be `--skip-founding-wait` again. A note from `cert init`, which can be copied. |
 

@@ -9,10 +9,13 @@
 - **After a reboot, a disk that has lost its last synced writes looks sound.** If the last entries are missing, or those that shared the last sync have a sector of zeroes, that is just what a power cut leaves, and no later entry says that they were ever whole. Any vote after them is dropped too.
   The other nodes make up for that on 1 of 3 disks, or 2 of 5. Nothing does on more, in a cluster of 1, or after [an excuse](../docs/nodes.md) of the only other node that had the change.
   The disks that remain are then, byte for byte, those of a cluster that never made the change, so no rule could tell the two apart. Only a server that has applied it can, and `excuse` listens to the servers.
+  To refuse whenever such a loss is possible would refuse every excuse. So each [founds a new history](bugs/plain_excuse_honours_lost_token.md), in which no token of a lost change passes.
 - **A server that knows nothing of a restore follows old nodes that know nothing of it either.** To them all, the old nodes' return is just the end of an outage, so keep the old nodes stopped.
-  It ends once the server reaches any node that has the new founding record, or most old nodes have [retired](../docs/backups.md). A server that runs and reaches a new node throughout [the founding wait](../docs/nodes.md), with a dial of under 2 s and a reply of under 1 s, has heard before anything is acknowledged.
-  For that, no old node of the new one's name may still answer the server or its relay. A server that starts, thaws or gets through later can answer from the old history until it hears a new node.
-  A server forgets the record if it restarts without its data directory. A worker with no running agent has nobody to tell it of a restore, so it may believe a neighbour that follows the old nodes.
+  [A server that has been away asks every address first, and the new nodes seek out the old](hearing-of-a-restore.md). So this needs a server that reaches no new node within 3 s, and it ends once anybody who knows reaches most old nodes.
+  For that, no old node of the new one's name may still answer the server or its relay. A worker with no running agent knows no more than the neighbour that it asks.
+- **A list of nodes is all that tells a new agent which cluster is meant.** If two clusters on it answer, the agent refuses. If only one does, that looks just like a list of one cluster and some dead machines, beside which promise 16 has it answer.
+- **A node that is reverted with its whole machine sees only what it saw at the snapshot.** Its memory, disk and clocks are those of a node that was never reverted, so only a device outside the snapshot, or a peer, can tell it.
+  A [broken link is the peers' sign](paused-nodes.md#telling-a-revert-from-a-pause), but a crash or a cut of those peers gives the same one. A node that always took that for a revert would need an operator after every restart of one node while another is down, against promise 17.
 - **Only an operator can order two histories that have never heard of each other**, since clocks may be wrong. A server that knows of both [refuses until root says which is right](../docs/nodes.md), even if one was only a trial under the same authority.
 - **The operator's word counts even if it is wrong.** `--old-nodes-are-stopped`, `init --force` or `amend` at the wrong cluster makes servers follow that one, and retires the right one.
 - **If the running nodes' clocks disagree, and those that agree are no majority of the roster, expiries are late.** That is so if only 2 nodes run, for example.

@@ -12,7 +12,7 @@ use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
 use inforce_state::command::Command;
-use inforce_state::{Consequences, FoundingKind, State};
+use inforce_state::{Consequences, FoundingKind, Source, State};
 
 use crate::Plan;
 
@@ -44,9 +44,22 @@ impl Replay {
         &self.state.head.history
     }
 
-    /// The cluster's members at this position.
-    pub fn nodes(&self) -> &[NodeAddress] {
-        &self.state.head.membership.nodes
+    /// See [`State::unsettled_source`].
+    pub fn unsettled_source(&self) -> Option<Source> {
+        self.state.unsettled_source()
+    }
+
+    /// The nodes that a restore from here replaces: those of any unsettled source, and the members at
+    /// this position, unless they only rehearse.
+    pub fn old_nodes(&self) -> Vec<NodeAddress> {
+        let mut nodes = self.unsettled_source().map_or_else(Vec::new, |it| it.nodes);
+        let members = self.state.head.membership.nodes.iter();
+        for member in members.filter(|_| self.source().is_some()) {
+            if !nodes.contains(member) {
+                nodes.push(member.clone());
+            }
+        }
+        nodes
     }
 
     /// The history that it is in, unless that is a rehearsal.
@@ -93,13 +106,18 @@ impl Replay {
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
     /// to found a cluster from, as a temporary file beside `path`. That cluster is to replace the
-    /// backup's history, all that this had replaced, and `replaces`.
+    /// backup's history, all that this had replaced, and `replaces`. It lacks no change that was
+    /// acknowledged before `complete_until`, in Unix milliseconds.
     pub fn finish(
         mut self,
         path: &Path,
         kind: FoundingKind,
         replaces: Vec<Origin>,
+        complete_until: u64,
     ) -> io::Result<(Backup, Plan)> {
+        let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
+        let source = Source { position, unix_ms: complete_until, nodes: self.old_nodes() };
+        self.state.source = Some(source.into());
         self.state.found(kind, replaces);
         let action = Administration::Restore {};
         let act = Act::new(Actor::root(), action, None);
@@ -112,6 +130,7 @@ impl Replay {
         let state = self.state.snapshot(self.trail_writer.copy());
         let id = rand::random();
         let record = FoundingRecord::of(&self.state.head.restored(id, 0));
-        Ok((Backup::of(path, &last, self.nodes(), attachments, state)?, Plan { id, kind, record }))
+        let nodes = &self.state.head.membership.nodes;
+        Ok((Backup::of(path, &last, nodes, attachments, state)?, Plan { id, kind, record }))
     }
 }

@@ -34,6 +34,8 @@ pub struct AppliedRights {
     pub mode: Mode,
     /// How the history began.
     pub founding_kind: crate::FoundingKind,
+    /// What the last restore has copied.
+    pub source: Option<Arc<crate::Source>>,
     /// Whether the audit trail has ever had a record, which the state alone does not tell.
     pub has_records: bool,
 }

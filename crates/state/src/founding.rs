@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use inforce_log::Founding;
-use inforce_protocol::{FoundingRecord, Membership, Origin, Roster, Rosters};
+use inforce_protocol::{
+    FoundingRecord, Membership, NodeAddress, Origin, Position, Roster, Rosters,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -20,7 +22,25 @@ pub enum FoundingKind {
     Rehearsal,
 }
 
+/// The cluster that a restore has copied, as far as the backup and its archive reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Its last position that the copy has.
+    pub position: Position,
+    /// Changes that it acknowledged after this time may be missing. It is zero if that is not known.
+    pub unix_ms: u64,
+    /// Its members, which must not serve again (H5).
+    pub nodes: Vec<NodeAddress>,
+}
+
 impl State {
+    /// The source of a rehearsal, or of a restore that is still held. Nobody has made up yet for what
+    /// such a copy lacks, however late its own entries are. Releases before 0.3 did not note it.
+    pub fn unsettled_source(&self) -> Option<Source> {
+        let is_unsettled = self.mode.held || self.founding_kind == FoundingKind::Rehearsal;
+        is_unsettled.then(|| self.source.as_deref().cloned().unwrap_or_default())
+    }
+
     /// The record that this history's nodes show. A rehearsal has none, although its state lists
     /// the histories that it came from, in case one of its backups is restored for real.
     pub fn founding_record(&self) -> Option<FoundingRecord> {

@@ -49,7 +49,7 @@ use self::capacity::Ceiling;
 use self::command::Edition;
 use self::enrolments::Enrolments;
 use self::execute::unreadable;
-pub use self::founding::FoundingKind;
+pub use self::founding::{FoundingKind, Source};
 use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
@@ -82,6 +82,8 @@ pub struct State {
     pub accounts: Accounts,
     /// How the history began.
     pub founding_kind: FoundingKind,
+    /// What the last restore has copied.
+    pub source: Option<Arc<Source>>,
     /// The union of the members' scopes, if any has one.
     in_any_scope: Option<Arc<ServerScope>>,
     ceiling: Ceiling,
@@ -185,6 +187,7 @@ impl State {
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
             founding_kind: FoundingKind::default(),
+            source: None,
             in_any_scope: None,
             ceiling: Ceiling::default(),
             old_leavers: OldLeavers::default(),
@@ -215,6 +218,7 @@ impl State {
             size: self.size(),
             mode: self.mode,
             founding_kind: self.founding_kind,
+            source: self.source.clone(),
             has_records: false,
         }
     }

@@ -23,7 +23,7 @@ use super::mode::Mode;
 use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
 use super::stage::{Guards, Staging};
-use super::{At, FoundingKind, State};
+use super::{At, FoundingKind, Source, State};
 
 /// It saves a quarter of the bytes, and is quicker than the state is read. Level 1 saves 4% more, at a
 /// quarter of the speed.
@@ -69,6 +69,7 @@ pub struct ThirdAdditions {
     guards: Guards,
     latest: Option<At>,
     scopes: Arc<Scopes>,
+    source: Option<Arc<Source>>,
 }
 
 impl State {
@@ -107,6 +108,7 @@ impl State {
             guards: self.guards.clone(),
             latest: Some(self.latest),
             scopes: Arc::clone(&self.head.membership.scopes),
+            source: self.source.clone(),
         };
         let staged_amendments = self.staged_amendments();
         Box::new(move |out| {
@@ -171,6 +173,7 @@ impl State {
             staging: additions.staging,
             last_change: additions.last_change,
             guards: third.guards,
+            source: third.source,
             ..Self::with(ledger)
         };
         state.latest = third.latest.unwrap_or(state.latest);

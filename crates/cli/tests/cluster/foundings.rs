@@ -142,7 +142,7 @@ async fn a_rehearsal_acknowledges_no_administrators_lock_out_and_enrols_no_serve
     cluster.inforce(&format!("{enrol} {}", real.address)).run().await.succeeded();
 }
 
-/// Neither command knows the running nodes' addresses, so only the server can give them away.
+/// Neither command finds the running node, so only the server can give it away.
 #[tokio::test]
 async fn neither_a_forced_init_nor_a_rehearsals_backup_retires_a_cluster_that_is_serving() {
     let cluster = Cluster::start_with(|config| {
@@ -159,12 +159,63 @@ async fn neither_a_forced_init_nor_a_rehearsals_backup_retires_a_cluster_that_is
 
     nodes[1].kill();
     let init = cluster.inforce(&format!("init --force --peer {} --tls", nodes[2].address));
-    let for_real = restore(&cluster, 2..3, &format!("rehearsed {CONFIRMED}"));
+    let unseen = format!("rehearsed {CONFIRMED} --route {}=127.0.0.1:1", nodes[0].name);
+    let for_real = restore(&cluster, 2..3, &unseen);
     for command in [init.arg(cluster.operator_tls()), for_real] {
         command.run().await.ended(1, "is still being served");
     }
     cluster.client.only(0).write(&WriteRequest::new(vec![reader("ana").grant()])).await.unwrap();
     assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+}
+
+/// The copy's own entries are later than the revocation that it lacks. The first copy is a rehearsal,
+/// released and sealed, and the second is a real cluster that is still held.
+#[tokio::test]
+async fn a_backup_of_a_rehearsal_or_of_a_held_cluster_has_the_gap_and_the_old_nodes_of_its_source()
+{
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 3;
+        config.servers = 0;
+    })
+    .await;
+    let nodes = cluster.nodes();
+    let at = |node: usize, line| cluster.inforce(&format!("{line} --url {}", nodes[node].url));
+    let restored = async |node: usize, rest: &str| {
+        restore(&cluster, node..node + 1, &format!("{rest} --json")).run().await.json()
+    };
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster.write([reader("ana").revoke()]).await;
+    nodes[1..].iter().for_each(|node| {
+        node.edit_argv(|argv| {
+            while let Some(at) = argv.iter().position(|it| it == "--peer") {
+                argv.drain(at..at + 2);
+            }
+        });
+        node.start().unwrap();
+    });
+    let first = restored(1, "monday").await;
+    for line in ["release", "seal --for-good --at-rehearsal", "backup rehearsed"] {
+        at(1, line).run().await.succeeded();
+    }
+
+    let for_real = format!("rehearsed {CONFIRMED}");
+    restore(&cluster, 2..3, &for_real).run().await.ended(1, "node-1");
+    nodes[0].kill();
+    let second = restored(2, &for_real).await;
+    at(2, "backup held").run().await.succeeded();
+    let third = restored(3, "held").await;
+    for copy in [second, third] {
+        assert_eq!(copy["time"], first["time"]);
+        assert!(copy["gap"].as_str().unwrap().contains("whose own source ended"), "{copy}");
+    }
+
+    // The release says that the missing revocations have been repeated.
+    at(2, "release").run().await.succeeded();
+    at(2, "backup released").run().await.succeeded();
+    nodes[3].kill();
+    nodes[3].wipe().and_then(|()| nodes[3].start()).unwrap();
+    assert_ne!(restored(3, "released").await["time"], first["time"]);
 }
 
 /// The server misses the restore, and then reaches only one new node, which has no majority.

@@ -2,6 +2,7 @@
 //!
 //! This is one binary with a module for each topic, since linking takes longer than most tests.
 
+mod absences;
 mod adaptive_leases;
 mod administrators;
 mod agents;

@@ -4,18 +4,24 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
 use inforce_log::{Log, Phase};
 use inforce_protocol::{CacheName, NodeAddress, Position, RecordRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Records;
+use crate::shared_state::SharedRights;
 
 /// How long a node waits for a request, for a dial or for a reply.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a node asks each member for its records.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+
+/// How often it tells a replaced node that has answered, whose disk may yet go back, or whoever has
+/// that node's address by now.
+const RETELL_EVERY: Duration = Duration::from_secs(5);
 
 impl Records {
     /// Answers the requests of `peer`. A cache or a relay gets one to a link, which bounds the checks of
@@ -38,6 +44,11 @@ impl Records {
                     }
                     self.learn(records);
                     return link.send(&true).await;
+                }
+                (RecordRequest::Carry(mut records), None) if matches!(peer, Identity::Node(_)) => {
+                    records.truncate(RecordRequest::MAX_CARRIED);
+                    self.learn(records);
+                    return link.send(&self.save().await).await;
                 }
                 (RecordRequest::Carry(_), None) | (_, Some(_)) => {
                     return Err(LinkError::Forbidden {
@@ -68,6 +79,50 @@ impl Records {
             let Err(error) = self.ask(dialer, member).await;
             tracing::debug!(%member, %error, "no founding records from this node for now");
             sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// H5: keeps telling the nodes that a restore has replaced. So one that runs again retires at once,
+    /// and need not wait for a server that knows of the restore.
+    pub(crate) async fn keep_telling(self: Arc<Self>, dialer: Dialer, rights: SharedRights) {
+        loop {
+            let source = rights.get().source.clone();
+            let nodes = source.iter().flat_map(|it| &it.nodes);
+            let telling = join_all(nodes.map(|node| self.keep_telling_one(&dialer, node)));
+            let replaced = async {
+                loop {
+                    sleep(ASK_EVERY).await;
+                    if rights.get().source != source {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                _ = telling, if source.as_ref().is_some_and(|it| !it.nodes.is_empty()) => {}
+                () = replaced => {}
+            }
+        }
+    }
+
+    async fn keep_telling_one(&self, dialer: &Dialer, node: &NodeAddress) -> Infallible {
+        loop {
+            // A rehearsal has none.
+            let records = self.granting.shown_to(None);
+            if records.is_empty() {
+                sleep(ASK_EVERY).await;
+                continue;
+            }
+            let telling = async {
+                let mut link = dialer.dial(node, Purpose::Records).await?;
+                link.send(&RecordRequest::Carry(records)).await?;
+                link.receive::<bool>().await
+            };
+            sleep(match timeout(TIMEOUT, telling).await {
+                Ok(Ok(true) | Err(LinkError::Tls(_) | LinkError::Revoked)) => RETELL_EVERY,
+                Ok(_) => ASK_EVERY,
+                Err(_) => Duration::ZERO,
+            })
+            .await;
         }
     }
 

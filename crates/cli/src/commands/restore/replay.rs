@@ -50,6 +50,19 @@ impl Reach {
         Ok(())
     }
 
+    /// A rehearsal or a held cluster lacks all that its own source did, even if it is sealed.
+    pub(super) fn allow_for_source(&mut self, state: &Replay) {
+        let Some(source) = state.unsettled_source() else { return };
+        self.time = time(source.unix_ms);
+        let end = match source.unix_ms {
+            0 => "and an earlier release has not noted where the source of that ended: go by the GAP \
+                  line of the restore that made it"
+                .to_owned(),
+            _ => format!("whose own source ended there, at position {}", source.position),
+        };
+        self.gap = Some(format!("the backup is of a rehearsal or a held cluster, {end}"));
+    }
+
     /// Applies the entries in `archive`, up to the first that was appended after `until`. Returns
     /// why the archive gave no more, unless `until` came first.
     pub(super) fn apply(

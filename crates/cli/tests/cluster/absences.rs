@@ -1,0 +1,125 @@
+//! Servers and relays that miss a restore, beside old nodes that run again (H5, H7).
+
+use std::time::{Duration, Instant};
+
+use inforce_api::WriteRequest;
+use inforce_faults::Wipe;
+use inforce_local::Process;
+use tokio::time::sleep;
+
+use crate::backups::{CONFIRMED, restore};
+use crate::foundings::reports;
+use crate::harness::Answer::{Allow, Deny, Refused};
+use crate::harness::{Cluster, eventually, reader};
+
+/// One node, one spare, and a server that allows Ana, behind a relay if `sites` is 1.
+async fn with_a_backup(sites: usize) -> Cluster {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 1;
+        config.servers = 1;
+        config.sites = sites;
+        config.relays_per_site = 1;
+        config.server.site = sites.checked_sub(1);
+    })
+    .await;
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster
+}
+
+/// Stops the old node, restores its backup onto the spare, and revokes Ana's grant there.
+async fn restore_and_revoke(cluster: &Cluster) {
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    old.kill();
+    new.start().unwrap();
+    restore(cluster, 1..2, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    let client = cluster.client.only(1);
+    client.release().await.unwrap();
+    client.write(&WriteRequest::new(vec![reader("ana").revoke()])).await.unwrap();
+}
+
+/// The old node serves again. The `absent` then return, and the new node answers them 1 s later.
+async fn never_allows(cluster: &Cluster, absent: &[&Process], return_: fn(&Process)) {
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    let mut worker = cluster.worker(0);
+    new.freeze();
+    old.start().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    let began = Instant::now();
+    absent.iter().for_each(|process| return_(process));
+    let checks = async {
+        while began.elapsed() < Duration::from_secs(3) {
+            assert_ne!(worker.check(&reader("ana")).await, Allow, "after {:?}", began.elapsed());
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    // On a thread, so that nothing in this test can make it late.
+    let thaw = tokio::task::spawn_blocking({
+        let new = new.clone();
+        move || {
+            std::thread::sleep(Duration::from_secs(1));
+            new.thaw();
+        }
+    });
+    tokio::join!(checks, thaw).1.unwrap();
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
+}
+
+#[tokio::test]
+async fn a_server_that_stalls_through_a_restore_asks_the_new_node_before_it_answers() {
+    let cluster = with_a_backup(0).await;
+    let server = cluster.server(0);
+    server.freeze();
+    restore_and_revoke(&cluster).await;
+    never_allows(&cluster, &[&server], Process::thaw).await;
+}
+
+#[tokio::test]
+async fn so_does_a_server_that_starts_late_and_without_its_data() {
+    let cluster = with_a_backup(0).await;
+    let server = cluster.server(0);
+    server.kill();
+    server.wipe().unwrap();
+    restore_and_revoke(&cluster).await;
+    never_allows(&cluster, &[&server], |it| it.start().unwrap()).await;
+}
+
+/// The server reaches no node, so it depends on its relay to hear of the new one.
+#[tokio::test]
+async fn so_does_a_relay_that_stalls() {
+    let cluster = with_a_backup(1).await;
+    let server = cluster.server(0);
+    let relay = &cluster.relays()[0];
+    server.kill();
+    server.edit_argv(|argv| {
+        for node in cluster.nodes() {
+            argv.extend(["--route".to_owned(), format!("{}=127.0.0.1:1", node.name)]);
+        }
+    });
+    server.start().unwrap();
+    assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Allow);
+    relay.freeze();
+    restore_and_revoke(&cluster).await;
+    never_allows(&cluster, &[relay], Process::thaw).await;
+}
+
+/// The server has lost its data and cannot reach the new node, and there is no other server.
+#[tokio::test]
+async fn the_new_nodes_retire_an_old_one_that_no_server_could_tell() {
+    let cluster = with_a_backup(0).await;
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    let server = cluster.server(0);
+    server.kill();
+    server.wipe().unwrap();
+    server.edit_argv(|argv| argv.extend(["--route".into(), format!("{}=127.0.0.1:1", new.name)]));
+    restore_and_revoke(&cluster).await;
+    new.restart().unwrap();
+    old.start().unwrap();
+    reports(&cluster, 0, "has retired").await;
+    server.start().unwrap();
+    eventually("it has tried to load", async || server.log_tail().contains("no snapshot yet"))
+        .await;
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Refused);
+}
