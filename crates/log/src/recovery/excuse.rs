@@ -370,7 +370,10 @@ impl Run {
 
     pub(crate) fn order_founding(&self, history: HistoryId) -> Result<(), OperateError> {
         let own = self.disk().and_then(|disk| disk.contents().history());
-        if own.is_none_or(|own| own >= history) || self.awaited().is_empty() {
+        // Not by its phase. After a skip, this ballot takes the place of the others' votes for that.
+        let is_elected =
+            *self.repairing.voted_for.lock() == Some(history) && self.history.get().is_none();
+        if own.is_none_or(|own| own >= history) || !is_elected {
             return Err(unreachable(self.name, "it waits for nobody, or has no log to go on from"));
         }
         *self.repairing.to_found.lock() = Some(history);
