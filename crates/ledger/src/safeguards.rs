@@ -108,9 +108,7 @@ impl Ledger {
             tuples.any(|tuple| {
                 self.stores.can_deny(tuple)
                     && view.contains(tuple)
-                    && (self.stores.labels[&tuple.to.0].denies_at_home
-                        || self.stores.labels[&tuple.to.0].may_block_rows
-                        || self.carries_block(reverse.view(), tuple.to, to, &mut seen, steps))
+                    && self.may_block(reverse.view(), tuple.to, to, &mut seen, steps)
             })
         })
     }

@@ -3,13 +3,19 @@
 use inforce_api::{HeldGrant, Name};
 use inforce_index::{Edge, Id, Relation, Space};
 
-use crate::Ledger;
-use crate::reads::{checked_name, held_grant};
+use crate::reads::{checked_name, edge_of, held_grant};
+use crate::{Ledger, Triple};
 
 impl Ledger {
     /// Its own grants.
     pub fn grants_of(&self, subject: &Name) -> impl Iterator<Item = HeldGrant> {
         self.edges(Relation::Grants, subject).map(|grant| held_grant(self.index.view(), grant))
+    }
+
+    /// Exactly this grant, if it stands.
+    pub fn find_grant(&self, grant: Triple<'_>) -> Option<HeldGrant> {
+        let view = self.index.view();
+        edge_of(view, grant).filter(|&it| view.contains(it)).map(|it| held_grant(view, it))
     }
 
     /// The groups that it has joined itself.

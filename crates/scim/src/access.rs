@@ -1,16 +1,19 @@
 //! Translates an identity provider's SCIM operations into ordinary changes to access.
 //!
-//! Two rules keep a provider from undoing an administrator's work. Its deactivation is a membership
-//! of [`DEACTIVATED`], so it never has cause to `resume` anybody. And whoever it takes out of the
-//! reach of a suspension is suspended in their own name, at the same position.
+//! Three rules keep a provider from undoing an administrator's work. Its deactivation is a membership
+//! of [`DEACTIVATED`], so it never has cause to `resume` anybody. Whoever it takes out of the reach of
+//! a suspension is suspended in their own name, at the same position. And whoever it takes out of a
+//! group that is blocked keeps a tombstone of that membership.
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 
 use inforce_api::{
-    ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name,
+    ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name, Timestamp,
 };
 use inforce_ledger::{
-    Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, also_covered, condition_bytes, fold_subject,
+    Edition, Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, Triple, also_covered,
+    condition_bytes, fold_subject,
 };
 
 use crate::{Error, MAX_UNLISTED};
@@ -46,6 +49,9 @@ pub(crate) struct Access<'a> {
     counted_changes: usize,
     /// The bytes of the names in those.
     counted_bytes: usize,
+    /// The grants and the tuples that they move, which another spelling may have too.
+    moved_grants: HashMap<[Name; 3], Option<Timestamp>>,
+    moved_tuples: HashMap<[String; 4], StoredTuple>,
     /// Whether they leave members or tuples that the operation must still take out.
     pub(crate) is_partial: bool,
 }
@@ -60,6 +66,8 @@ impl<'a> Access<'a> {
             changes: Default::default(),
             counted_changes: 0,
             counted_bytes: 0,
+            moved_grants: HashMap::new(),
+            moved_tuples: HashMap::new(),
             is_partial: false,
         }
     }
@@ -185,12 +193,40 @@ impl<'a> Access<'a> {
         self.push(Change::Join { subject, group })
     }
 
-    /// Takes `members` out of the group that was called `before` this position, and is `now`.
-    pub(crate) fn remove(
-        &mut self,
-        members: impl Iterator<Item = Name>,
-        [before, now]: [&Name; 2],
-    ) {
+    /// How many members one part may [remove](Self::remove), since each may need a tombstone too.
+    pub(crate) fn most_removed(&self) -> usize {
+        let may_keep_blocks =
+            self.ledger.edition() >= Edition::Third && self.ledger.has_bound_stores();
+        if may_keep_blocks { MAX_UNLISTED / 2 } else { MAX_UNLISTED }
+    }
+
+    /// Takes `members` out of the group that was called `before` this position, and is `now`. They
+    /// keep its blocks.
+    pub(crate) fn remove(&mut self, members: &[Name], [before, now]: [&Name; 2]) {
+        self.take_out(members.iter().cloned(), [before, now]);
+        let ledger = self.ledger;
+        if ledger.edition() < Edition::Third || members.is_empty() {
+            return;
+        }
+        for group in [before].into_iter().chain((now != before).then_some(now)) {
+            let mut tombstones_of = ledger.tombstones_for_leaving(group);
+            let members = members.iter().take_while(|_| !ledger.is_out_of_fuel());
+            for member in members.filter(|it| ledger.is_member(it, group)) {
+                for tombstone in tombstones_of(member) {
+                    let tombstone =
+                        if group == now { Some(tombstone) } else { tombstone.renamed(group, now) };
+                    match tombstone.and_then(|it| it.write(None)) {
+                        Some(change) => self.take_away(change),
+                        // Its names are too long for a tuple.
+                        None => self.suspend(member),
+                    }
+                }
+            }
+        }
+    }
+
+    /// The same, but only a group that has been offboarded leaves them its blocks.
+    fn take_out(&mut self, members: impl Iterator<Item = Name>, [before, now]: [&Name; 2]) {
         let ledger = self.ledger;
         let groups = [before].into_iter().chain((now != before).then_some(now));
         // Only an administrator can deactivate a group, so that counts as a suspension.
@@ -212,17 +248,16 @@ impl<'a> Access<'a> {
     /// Takes every member out of a group that has been offboarded, whoever put them there. After
     /// `revoke_all`, a `leave` offboards its bound tuple, and so lifts no block.
     pub(crate) fn disband(&mut self, group: &Name) {
-        self.remove(self.ledger.members_of(group, usize::MAX), [group; 2]);
+        self.take_out(self.ledger.members_of(group, usize::MAX), [group; 2]);
     }
 
     /// Deletes a group that the directory does not list. It stays handed over until its last part.
     pub(crate) fn delete_handed_over(&mut self, group: &Name) {
         self.offboard(group);
         self.is_partial |= self.has_members_from(group, MAX_UNLISTED);
-        self.remove(self.ledger.members_of(group, MAX_UNLISTED), [group; 2]);
+        self.take_out(self.ledger.members_of(group, MAX_UNLISTED), [group; 2]);
         if self.is_partial {
-            let adoptable = Name::new(ADOPTABLE).expect("it is a name");
-            self.take_away(Change::Join { subject: group.clone(), group: adoptable });
+            self.take_away(Change::Join { subject: group.clone(), group: adoptable() });
         }
     }
 
@@ -231,7 +266,7 @@ impl<'a> Access<'a> {
         self.is_partial = true;
         self.vacate(group);
         let others = if listed.is_empty() { MAX_UNLISTED } else { 0 };
-        self.remove(listed.into_iter().chain(self.ledger.members_of(group, others)), [group; 2]);
+        self.take_out(listed.into_iter().chain(self.ledger.members_of(group, others)), [group; 2]);
     }
 
     /// Vacates a name, and treats the tuples whose object it is as `revoke_all` treats its own. If
@@ -240,9 +275,10 @@ impl<'a> Access<'a> {
         let pin = self.pin().cloned();
         let on_it = pin.iter().flat_map(|pin| pin.tuples_on(name)).filter(|it| !it.is_bound);
         let mut bytes = 0;
+        // The last part of a group's deletion also gives up its name.
+        let room = MAX_UNLISTED - usize::from(self.ledger.edition() >= Edition::Third);
         for tuple in on_it {
-            if self.changes.len() >= MAX_UNLISTED || bytes > MAX_CONDITION_BYTES / 2 || !self.pay()
-            {
+            if self.changes.len() >= room || bytes > MAX_CONDITION_BYTES / 2 || !self.pay() {
                 self.is_partial = true;
                 break;
             }
@@ -260,10 +296,19 @@ impl<'a> Access<'a> {
         self.take_away(Change::RevokeAll { subject: name.clone() });
     }
 
+    /// Says that a group has given up its `name`, which has been vacated. It changes nothing, but shows
+    /// the directory what has happened if the changes are repeated by hand.
+    pub(crate) fn give_up(&mut self, name: &Name) {
+        if self.ledger.edition() >= Edition::Third {
+            self.take_away(Change::Leave { subject: name.clone(), group: adoptable() });
+        }
+    }
+
     /// Moves grants, tuples, groups, members and any suspension to another name.
     pub(crate) fn transfer(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let ledger = self.ledger;
         for HeldGrant { action, resource, expires_at, .. } in ledger.grants_of(old) {
+            let expires_at = self.merged_expiry([new, &action, &resource], expires_at);
             self.push(Change::Grant { subject: new.clone(), action, resource, expires_at })?;
         }
         // `revoke_all` would leave a tombstone under the old name. In a cycle of groups, it would
@@ -286,6 +331,20 @@ impl<'a> Access<'a> {
         self.move_tuples(old, new)
     }
 
+    /// When a grant that is being moved expires. If its new subject has it too, the later time counts.
+    fn merged_expiry(&mut self, names: [&Name; 3], own: Option<Timestamp>) -> Option<Timestamp> {
+        let ledger = self.ledger;
+        if ledger.edition() < Edition::Third {
+            return own;
+        }
+        let [subject, action, resource] = names.map(Name::as_str);
+        let stored = || ledger.find_grant(Triple { subject, action, resource });
+        let merged = self.moved_grants.entry(names.map(Name::clone));
+        let merged = merged.or_insert_with(|| stored().map_or(own, |it| it.expires_at));
+        *merged = merged.zip(own).map(|(one, other)| one.max(other));
+        *merged
+    }
+
     /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.
     fn move_tuples(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let Some(pin) = self.pin().cloned() else { return Ok(()) };
@@ -293,7 +352,9 @@ impl<'a> Access<'a> {
             let unspellable = Error::unspellable;
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
             // Whether the new name has the tuple already or not, no block may get weaker.
-            match pin.find_tuple(&moved) {
+            let key =
+                [&moved.store, &moved.user, &moved.relation, &moved.object].map(String::clone);
+            match self.moved_tuples.get(&key).cloned().or_else(|| pin.find_tuple(&moved)) {
                 _ if moved.is_circular() => {}
                 Some(existing) if existing.covers(&moved) => {}
                 Some(existing) if !moved.covers(&existing) => {
@@ -305,6 +366,9 @@ impl<'a> Access<'a> {
                         existing.iter().map(StoredTuple::delete).chain([moved.write(None)]);
                     for change in changes {
                         self.push(change.ok_or_else(unspellable)?)?;
+                    }
+                    if self.ledger.edition() >= Edition::Third {
+                        self.moved_tuples.insert(key, moved);
                     }
                 }
             }
@@ -354,6 +418,10 @@ impl<'a> Access<'a> {
 fn tuples(pin: &Pin, name: &Name) -> impl Iterator<Item = StoredTuple> {
     let its_own = pin.tuples_of(name).chain(pin.tombstones_of(name)).filter(|it| !it.is_wildcard());
     its_own.chain(pin.tuples_on(name)).chain(pin.tombstones_on(name))
+}
+
+fn adoptable() -> Name {
+    Name::new(ADOPTABLE).expect("it is a name")
 }
 
 fn deactivated() -> Name {

@@ -133,12 +133,19 @@ async fn assert_answers(cluster: &Cluster) {
 async fn assert_recorded_answers(cluster: &Cluster) {
     let recorded = |name| fs::read_to_string(cluster.dir().join("answers").join(name)).unwrap();
     let export = async |line| cluster.inforce(line).run().await.succeeded();
-    for (file, exported) in [
-        ("grants.csv", export("export --csv").await),
-        ("store-1.jsonl", export("export --store store-1").await),
-        ("store-2.jsonl", export("export --store store-2").await),
+    for (file, command) in [
+        ("grants.csv", "export --csv"),
+        ("store-1.jsonl", "export --store store-1"),
+        ("store-2.jsonl", "export --store store-2"),
     ] {
-        assert_eq!(sorted_lines(&exported), sorted_lines(&recorded(file)));
+        let mut expected = recorded(file);
+        // Once the sweep has come to the deactivated `Jo`, a copy locks her out in lower case too.
+        for day in [1, 2].into_iter().filter(|_| recorded(file).contains(r#""subject":"Jo-1""#)) {
+            let line = format!("{{\"op\":\"suspend\",\"subject\":\"jo-{day}\"}}\n");
+            eventually("she is one person", async || export(command).await.contains(&line)).await;
+            expected.push_str(&line);
+        }
+        assert_eq!(sorted_lines(&export(command).await), sorted_lines(&expected));
     }
     for line in recorded("replies.txt").lines() {
         let (path, old) = line.split_once(' ').unwrap();

@@ -135,12 +135,17 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
     let reads = async |user| [cluster.reads(user, 1).await, cluster.reads(user, 2).await];
     assert_eq!([reads("ana").await, reads("bo").await], [[false, true], [true, false]]);
     for (op, expected) in
-        [("add", [false, true]), ("remove", [true, false]), ("add", [false, true])]
+        [("add", [false, true]), ("remove", [false, false]), ("add", [false, true])]
     {
         provider
             .patch(&firm, json!({"op": op, "path": "members", "value": [{"value": bo_id}]}))
             .await;
         assert_eq!(reads("bo").await, expected);
+        if op == "remove" {
+            // The block follows him until an administrator lifts it.
+            cluster.inforce("revoke user:bo member group:firm --store h").run().await.unverified();
+            assert_eq!(reads("bo").await, [true, false]);
+        }
     }
     provider.patch(&ana, rename("userName", "anna")).await;
     provider.patch(&firm, rename("displayName", "agency")).await;

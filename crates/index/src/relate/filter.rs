@@ -28,10 +28,13 @@ use super::{
 };
 use crate::edge::IdLimits;
 use crate::layout::state::State;
-use crate::{Damaged, Edge, Id, Space, View};
+use crate::{Damaged, Edge, Id, Space, View, people};
 
 /// The id of a user who has no record.
 const STRANGER: Id = Id(u32::MAX);
+
+/// That of the folded spelling of her name, if that is another and has no record.
+const FOLDED: Id = Id(u32::MAX - 1);
 
 /// On which rows of one type may this subject do this action?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,10 +111,11 @@ impl FilterQuestion<'_> {
         if suspension(source, holder, &others)?.is_some() {
             return Ok(Filter::Nothing);
         }
+        let in_rows = spellings_in_rows(source, user, &others)?;
         let asker = fill::Asker {
             id: holder.map_or(STRANGER, |it| it.0),
             wildcard: find(Object { id: WILDCARD, ..user.object })?.map(|it| it.0),
-            others: &if user.relation.is_none() { named(source, &others)? } else { Vec::new() },
+            others: &in_rows,
             spellings: &Spellings::of(source, &others)?,
         };
         let sets = fill::sets(&network, scope, asker, &mut budget)?;
@@ -122,10 +126,12 @@ impl FilterQuestion<'_> {
         tree.spelled(&|place, ids| {
             let place = &places[place];
             let mut names = Vec::with_capacity(ids.len());
-            names.extend(
-                ids.last().filter(|&&id| id == STRANGER).map(|_| user.object.id.to_owned()),
-            );
-            each_name(source, Space::Subject, &ids[..ids.len() - names.len()], |name| {
+            let (stored, unstored) = ids.split_at(ids.partition_point(|&id| id < FOLDED));
+            names.extend(unstored.iter().rev().map(|&id| match id {
+                STRANGER => user.object.id.to_owned(),
+                _ => people::fold_case(user.object.id).into_owned(),
+            }));
+            each_name(source, Space::Subject, stored, |name| {
                 names.push(Object::of_subject(&place.kind, name).id.to_owned());
             })?;
             Ok((place.name, names))
@@ -157,14 +163,27 @@ const fn after(edge: Edge) -> Edge {
     Edge { action: Id(edge.action.0 + 1), ..edge }
 }
 
-/// Those `subjects` that have names. A scoped copy lacks that of a spelling which only other stores use.
-fn named(source: &impl Source, subjects: &[Id]) -> Result<Vec<Id>, Damaged> {
-    let mut ids = subjects.iter();
-    let mut named = Vec::new();
-    each_name(source, Space::Subject, subjects, |name| {
-        named.extend(ids.next().filter(|_| !name.is_empty()));
+/// The other spellings of `user` that a row's block is compared with: those `others` whose names the
+/// source has, which a scoped copy may not, and the folded one.
+fn spellings_in_rows(
+    source: &impl Source,
+    user: User<'_>,
+    others: &[Id],
+) -> Result<Vec<Id>, Damaged> {
+    let mut spellings = Vec::new();
+    if user.relation.is_some() || user.is_wildcard() {
+        return Ok(spellings);
+    }
+    let mut ids = others.iter();
+    each_name(source, Space::Subject, others, |name| {
+        spellings.extend(ids.next().filter(|_| !name.is_empty()));
     })?;
-    Ok(named)
+    let folded = people::fold_case(user.object.id);
+    let is_lacking = folded != user.object.id
+        && people::find(source, &user.object.subject())?.is_some()
+        && source.find(Space::Subject, &folded)?.is_none();
+    spellings.extend(is_lacking.then_some(FOLDED));
+    Ok(spellings)
 }
 
 /// Visits the name of each of `ids`, a few of which wait for their cache misses together.

@@ -1,4 +1,4 @@
-//! Keeps the records of [people](inforce_index::people) in step with the names of subjects.
+//! Keeps the records of [people] in step with the names of subjects.
 //!
 //! Those records follow from the names, and are no facts: no request spells them, and the audit trail
 //! has none. A person stays for good, as the lock-out and the blocks of a deleted user do.
@@ -142,7 +142,9 @@ impl Ledger {
                 delta.set_edge(edge, true);
             }
             new.insert(name, person);
-            let stored = self.case_index.spellings(view, user).map(|it| it.0);
+            // The folded spelling of `USER:ana` is itself a spelling of `ana`.
+            let stored = self.case_index.spellings(view, user);
+            let stored = stored.filter(|it| record_name(&it.1) == Some(name)).map(|it| it.0);
             spellings.extend(stored.map(|subject| NewSpelling { person, subject, listed: None }));
         }
         let of_new = |subject, name: &str| {

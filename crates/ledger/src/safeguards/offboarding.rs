@@ -2,6 +2,8 @@
 //!
 //! Sparing the membership instead would give the subject the group's grants back at its `resume`.
 
+mod blocks;
+
 use std::borrow::Cow;
 
 use foldhash::{HashMap, HashSet};

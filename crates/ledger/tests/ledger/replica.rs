@@ -85,6 +85,19 @@ impl Replica {
         self.0.reader().check(&[question], &mut allowed).map(|_| allowed[0])
     }
 
+    /// How long a worker takes over each of `questions`, all of which must be allowed.
+    pub(crate) fn time_of_each(&self, questions: &[Question<'_>]) -> Duration {
+        self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));
+        let reader = self.0.reader();
+        let began = std::time::Instant::now();
+        for &question in questions {
+            let mut allowed = [false];
+            reader.check(&[question], &mut allowed).unwrap();
+            assert!(allowed[0]);
+        }
+        began.elapsed() / questions.len() as u32
+    }
+
     pub(crate) fn plan(&self, question: &FilterQuestion) -> Result<Filter, Unanswerable> {
         let mut filter = Filter::Nothing;
         self.0.gate().set_deadline(boottime() + Duration::from_secs(3_600));

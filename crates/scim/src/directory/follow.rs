@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use inforce_api::DEACTIVATED;
-use inforce_ledger::{Ledger, Op, fold_subject};
+use inforce_api::{ADOPTABLE, DEACTIVATED};
+use inforce_ledger::{Edition, Ledger, Op, fold_subject};
 
 use super::{Directory, active_text};
 use crate::{Id, Kind};
@@ -41,6 +41,9 @@ impl Directory {
             _ => None,
         }));
         self.forget_vacated(of_root, ledger);
+        if ledger.edition() >= Edition::Third {
+            self.forget_given_up(of_root, ledger);
+        }
         self.note_deactivations(changes, is_deactivated, ledger);
         self.note_reactivations(changes, is_deactivated, ledger);
     }
@@ -63,6 +66,26 @@ impl Directory {
                 self.note_departure();
                 self.take(id);
                 self.unlink(id, ledger);
+            }
+        }
+    }
+
+    /// The same for groups. A provider's request for the old id would otherwise put people into
+    /// whichever group has the name by now.
+    fn forget_given_up(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        let mut vacated = HashSet::new();
+        for change in changes {
+            match *change {
+                Op::RevokeAll { subject } if subject.contains('/') => _ = vacated.insert(subject),
+                // What `vacate` and `give_up` write.
+                Op::Leave { subject, group: ADOPTABLE } if vacated.contains(subject) => {
+                    let own = self.named(Kind::Group, subject).find(|it| **it.1 == *subject);
+                    if let Some((id, _)) = own {
+                        self.take(id);
+                        self.unlink(id, ledger);
+                    }
+                }
+                _ => {}
             }
         }
     }

@@ -125,8 +125,11 @@ impl Directory {
             self.rename(id.kind, [before, &subject], !active, access)?;
         }
         if id.kind == Kind::Group {
-            if *before != subject && access.is_deactivated(before) {
-                access.deactivate(&subject);
+            if *before != subject {
+                access.give_up(before);
+                if access.is_deactivated(before) {
+                    access.deactivate(&subject);
+                }
             }
             return self.revise_members(id, revision, [before, &subject], entry, access);
         }
@@ -283,8 +286,9 @@ impl Directory {
         let cleared = revision.clears_members.then(|| self.members(group)).into_iter().flatten();
         let spared = BTreeSet::from_iter(&revision.spared);
         let cleared = cleared.filter(|it| !wanted.contains_key(it) && !spared.contains(it));
-        let cleared = Vec::from_iter(cleared.take(MAX_UNLISTED).take_while(|_| access.pay()));
-        access.is_partial = cleared.len() == MAX_UNLISTED;
+        let most = access.most_removed();
+        let cleared = Vec::from_iter(cleared.take(most).take_while(|_| access.pay()));
+        access.is_partial = cleared.len() == most;
         wanted.extend(cleared.into_iter().map(|member| (member, false)));
         let mut leaving = Vec::new();
         for (member, is_in) in wanted {
@@ -314,7 +318,7 @@ impl Directory {
             self.record_removal(Entitlement::AnyMembership(group), entry);
         }
         for [before, now] in self.successions(Kind::Group, [before, now], access)? {
-            access.remove(leaving.iter().cloned(), [&before, &now]);
+            access.remove(&leaving, [&before, &now]);
         }
         Ok(())
     }
@@ -340,7 +344,10 @@ impl Directory {
                     self.keep_locked_out(&administrator, id, access);
                 }
             }
-            Kind::Group => access.disband(&record.subject),
+            Kind::Group => {
+                access.disband(&record.subject);
+                access.give_up(&record.subject);
+            }
         }
         self.unlink(id, access.ledger);
         Ok(())

@@ -52,6 +52,39 @@ fn a_group_takes_a_name_in_use_only_once_it_is_handed_over() {
     assert!(hospital.allows("eve"));
 }
 
+#[test]
+fn after_a_restore_and_a_replay_by_hand_a_group_puts_nobody_under_a_name_that_it_gave_up() {
+    for is_deleted in [false, true] {
+        let [ana, nurses] = [Kind::User, Kind::Group].map(Id::random);
+        let [mut old, mut restored] = [Hospital::new(), Hospital::new()];
+        for (id, document) in
+            [(ana, json!({"userName": "ana"})), (nurses, json!({"displayName": "nurses"}))]
+        {
+            let revision = Revision::of_document(id.kind(), document.as_object().unwrap()).unwrap();
+            for hospital in [&mut old, &mut restored] {
+                hospital.apply(&Operation::Create(id, revision.clone())).unwrap();
+            }
+        }
+        let stripped = Change::RevokeAll { subject: "group/nurses".parse().unwrap() };
+        restored.administer(vec![stripped]);
+        assert_eq!(restored.get(nurses)["displayName"], "nurses");
+
+        old.written.clear();
+        match is_deleted {
+            true => old.apply(&Operation::Delete(nurses)).unwrap(),
+            false => old.put(nurses, json!({"displayName": "students", "members": []})).unwrap(),
+        }
+        old.create(Kind::Group, json!({"displayName": "nurses"})).unwrap();
+        old.write(vec![reader("group/nurses").grant()]);
+        restored.administer(old.written.concat());
+
+        let joining =
+            json!([{"op": "add", "path": "members", "value": [{"value": ana.to_string()}]}]);
+        assert_eq!(restored.patch(nurses, joining), Err(Error::NotFound));
+        assert!(!restored.allows("ana"));
+    }
+}
+
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
 /// A provider's own record of one person.

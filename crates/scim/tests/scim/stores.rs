@@ -137,7 +137,7 @@ fn a_huge_groups_members_are_replaced_in_parts() {
     assert_eq!(hospital.get(staff)["members"].as_array().unwrap().len(), 1);
     let last = MAX_UNLISTED.to_string();
     let duties = ["ana", "locum-0", "0", &last].map(|user| hospital.duties(user));
-    assert_eq!(duties, [PRESCRIBES, PRESCRIBES, VERIFIES, VERIFIES]);
+    assert_eq!(duties, [PRESCRIBES, PRESCRIBES, NEITHER, NEITHER]);
 }
 
 #[test]

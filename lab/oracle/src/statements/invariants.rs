@@ -23,6 +23,10 @@ impl Scene<'_> {
             },
             Step::Provision(Provision::Delete(old)) => self.removal(old.plain()),
             Step::Provision(Provision::Deactivate(person)) => self.suspension(person.typed()),
+            Step::Provision(Provision::RemoveMember(_)) => match self.gained().next() {
+                Some(check) => bail!("the removal has allowed {check}"),
+                None => Ok(()),
+            },
             Step::Provision(Provision::Create(new)) => self.newcomer(new),
             Step::BreakGlass(emergency) => {
                 let check = self.after.world.check_for(emergency);

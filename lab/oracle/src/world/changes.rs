@@ -185,7 +185,7 @@ impl World {
     }
 
     /// Leaving a group that the same request has offboarded is a part of that offboarding.
-    fn disband(&mut self, membership: Link) {
+    pub(super) fn disband(&mut self, membership: Link) {
         self.memberships.remove(&membership);
         for store in self.stores.values_mut().filter(|it| it.is_bound) {
             store.bury(|tuple| Some(tuple) == bound_tuple(membership));

@@ -3,8 +3,8 @@
 use std::mem::take;
 
 use super::changes::refuse_if;
-use super::{Duty, Store, Terms, World, deactivation};
-use crate::model::Key;
+use super::{Duty, Store, Terms, World, above, bound_tuple, deactivation};
+use crate::model::{Key, Label};
 use crate::names::{Entity, Grant, Link, Name, Tuple, Type, User};
 use crate::step::Provision;
 
@@ -35,7 +35,7 @@ impl World {
                     let link = Link { below, above: link.above.plain() };
                     if self.memberships.contains(&link) {
                         self.keep_suspended(link);
-                        self.leave(link);
+                        self.leave_with_blocks(link);
                     }
                 }
             }
@@ -99,6 +99,31 @@ impl World {
         }
     }
 
+    /// Whoever it takes out of a group that is blocked, or is in one, keeps a tombstone.
+    fn leave_with_blocks(&mut self, membership: Link) {
+        let bound = || self.stores.values().filter(|it| it.is_bound);
+        let can_deny =
+            |tuple: Tuple| bound().any(|it| it.denying_anywhere.contains(&Label::of(tuple)));
+        let nestings = bound().flat_map(|it| it.tuples.keys().copied());
+        let nestings = nestings.filter(|&it| Key::of(it) == Key::BOUND && can_deny(it));
+        let nestings = nestings.filter_map(|it| match it.user {
+            User::Members(below) => Some(Link { below, above: it.object }),
+            _ => None,
+        });
+        let groups = above(membership.above.entity, &nestings.collect());
+        let is_block = |store: &Store, tuple: Tuple| {
+            matches!(tuple.user, User::Members(it) | User::One(it) if groups.contains(&it))
+                && Key::of(tuple) != Key::BOUND
+                && store.can_deny(tuple)
+        };
+        let is_blocked = bound().any(|store| store.tuples.keys().any(|&it| is_block(store, it)));
+        if is_blocked && bound_tuple(membership).is_some_and(can_deny) {
+            self.disband(membership);
+        } else {
+            self.leave(membership);
+        }
+    }
+
     /// Leaves an administrator's suspension with the name, and nothing else but blocks.
     fn vacate(&mut self, old: Entity) {
         let before = self.clone();
@@ -136,7 +161,9 @@ impl World {
         let before = self.clone();
         self.vacate(old);
         for (&grant, &end) in before.grants.iter().filter(|it| names.contains(&it.0.subject)) {
-            self.grants.insert(Grant { subject: respelled(grant.subject), ..grant }, end);
+            let moved = Grant { subject: respelled(grant.subject), ..grant };
+            let merged = self.grants.entry(moved).or_insert(end);
+            *merged = merged.zip(end).map(|(one, other)| one.max(other));
         }
         self.activate(new);
         let is_own_member = |it: &&Link| it.below == old.plain() && it.above == old.plain();

@@ -1,5 +1,7 @@
 //! What a name stands for: a store's name that is ambiguous, and a subject's two spellings.
 
+mod people;
+
 use inforce_api::Safeguard::LiftsLockout;
 use inforce_api::WriteVerdict;
 use inforce_index::relate::{Scope, Unanswerable};

@@ -301,3 +301,52 @@ fn the_users_of_the_last_release_become_people_only_by_the_sweep() {
     assert_eq!(names.map(|it| node.reads(it)), [false, false, false, true, false, true]);
     assert!((0..2_500).all(|n| node.state.ledger.is_person(&format!("n{n}"))));
 }
+
+#[test]
+fn a_block_follows_whoever_the_provider_takes_out_of_its_group() {
+    let in_one_request =
+        |it: &Operation| revision_of_group(it, json!({"displayName": "firm", "members": []}));
+    for (removal, name) in [(emptying as fn(&_) -> _, "agency"), (in_one_request, "firm")] {
+        for blocked in ["agency", "outsiders"] {
+            let mut node = Node::with_charts();
+            let ana = node.hire(json!({"userName": "Ana"}));
+            let [agency, nurses] = ["agency", "nurses"].map(|it| group(it, &ana));
+            assert!(node.provision(&agency) && node.provision(&nurses));
+            node.given([join("group/agency", "group/outsiders")]);
+            node.given([write(&format!("group:{blocked}#member"), "blocked", "chart:17")]);
+            node.given([write("group:agency#member", "open", "chart:18")]);
+            assert!(node.provision(&removal(&agency)) && node.provision(&emptying(&nurses)));
+            assert_eq!(["Ana", "ana"].map(|it| node.reads(it)), [false; 2], "{blocked} {name}");
+            assert!(!node.reads_given("Ana", "chart:18", &json!([])));
+
+            // A group that had no block leaves nothing behind.
+            node.given([write("group:nurses#member", "blocked", "chart:17")]);
+            node.given([delete("user:Ana", "member", &format!("group:{name}"))]);
+            assert!(node.reads("Ana"));
+        }
+    }
+}
+
+fn revision_of_group(group: &Operation, document: Value) -> Operation {
+    let revision = Revision::of_replacement(Kind::Group, document.as_object().unwrap());
+    Operation::Revise(id_of(group), revision.unwrap())
+}
+
+#[test]
+fn a_rename_that_merges_spellings_keeps_the_longer_grant_and_the_longer_block() {
+    for [lasting, brief] in [["ANA", "Ana"], ["Ana", "ANA"], ["Bea", "Ana"]] {
+        let mut node = Node::with_charts();
+        let leaves = node.hire(json!({"userName": "Ana"}));
+        let facts =
+            |name| [on_ward("grant", name), write(&format!("user:{name}"), "blocked", "chart:17")];
+        let expires_at = json!(inforce_api::time(node.now_ms + 1_000));
+        node.given(facts(lasting));
+        node.given(facts(brief).map(|mut it| {
+            it["expires_at"] = expires_at.clone();
+            it
+        }));
+        assert!(node.provision(&revision(&leaves, json!({"userName": "Bea"}))));
+        assert_eq!(node.state.ledger.next_expiry(), None, "{lasting} {brief}");
+        assert!(node.allows("Bea") && !node.reads("Bea"));
+    }
+}
