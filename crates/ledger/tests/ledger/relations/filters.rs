@@ -301,3 +301,25 @@ fn a_plan_of_grants_copies_no_more_ids_than_it_may_have() {
     });
     assert!(heap.count_total < 2 * MAX_IDS as u64, "{heap:?}");
 }
+
+#[test]
+#[should_panic(expected = "half a copy lifts the block")]
+fn known_issue_half_a_copy_lifts_a_block_on_access_that_comes_from_a_link() {
+    let mut node = Node::new();
+    let model =
+        ["chart#author: [user]", "chart#blocked: [user]", "chart#can_read: author but blocked"];
+    node.model(&Model::parse(&model).json()).unwrap();
+    node.supply("supply", "chart#author").unwrap();
+    node.write(["user:ana blocked chart:1"]).unwrap();
+    let opens = |node: &Node| node.opens("chart:1", json!({"author": ["user:ana"]}));
+    assert_eq!(opens(&node), Ok(false));
+
+    let pin = node.ledger.pin();
+    let mut copy = Node { ledger: inforce_ledger::Ledger::new().unwrap(), now_ms: 0, sweeps: 0 };
+    let answers = Vec::from_iter(pin.copy_of_store(pin.store("s").unwrap()).map(|line| {
+        copy.send(json!([line])).unwrap();
+        opens(&copy)
+    }));
+    assert_eq!(answers.last(), Some(&Ok(false)));
+    assert!(!answers.contains(&Ok(true)), "half a copy lifts the block: {answers:?}");
+}
