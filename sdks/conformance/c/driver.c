@@ -137,7 +137,6 @@ static void plan(void) {
 #define TUPLE "\"store\":\"$T\",\"user\":\"$S\",\"relation\":\"$A\",\"object\":\"$R\""
 
 /* What follows "op" in each change. `every` begins with "until". No name needs an escape. */
-enum { FIRST_OF_EVERY = 13 };
 static const char *const CHANGES[][2] = {
     {"grant", "\"grant\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
     {"revoke", "\"revoke\",\"subject\":\"$S\",\"action\":\"$A\",\"resource\":\"$R\""},
@@ -167,7 +166,7 @@ static const char *const CHANGES[][2] = {
 
 static void print_changes(FILE *json, inforce_text op, const char *s, const char *a, const char *r) {
     for (size_t i = 0, printed = 0; i < sizeof CHANGES / sizeof *CHANGES; i++) {
-        if (is(op, "every") ? i < FIRST_OF_EVERY : !is(op, CHANGES[i][0]))
+        if (is(op, "every") ? !printed && strcmp(CHANGES[i][0], "until") : !is(op, CHANGES[i][0]))
             continue;
         fputs(printed++ ? ",{\"op\":" : "{\"op\":", json);
         for (const char *it = CHANGES[i][1]; *it; it++)
