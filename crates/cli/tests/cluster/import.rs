@@ -195,6 +195,15 @@ async fn an_import_ends_no_block_sooner_and_any_other_write_that_does_is_unverif
         ["user:fay", SOON]
     ]);
     assert_eq!(ends().await, kept);
+
+    for (write, code) in [
+        (("ana", Some(PAST)), 3),
+        (("bo", Some(SOON)), 3),
+        (("cy", Some(SOON)), 3),
+        (("fay", Some(LATER)), 0),
+    ] {
+        cluster.inforce("apply -").feed(&lines([block(write)])).await.ended(code, "position");
+    }
 }
 
 #[tokio::test]

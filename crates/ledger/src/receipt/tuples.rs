@@ -65,6 +65,7 @@ pub(super) fn follow_tuples(
     claims: &mut [Claim],
     receipt: &mut Receipt,
 ) {
+    find_shortened([before, state], ops, claims, receipt);
     let restricts = |it: &&Claim| it.restricts && matches!(it.intent, Intent::Tuple { .. });
     let is_burst = claims.iter().filter(restricts).nth(BURST).is_some();
     let mut judge = Judge::new([before, state], if is_burst { FEW_STEPS } else { STEPS }, receipt);
@@ -73,6 +74,27 @@ pub(super) fn follow_tuples(
     settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
     if !state.stores.by_id.is_empty() {
         Judge::new([before, state], STEPS, receipt).grants(ops);
+    }
+}
+
+/// A block that is written again with an earlier expiry lets its user in then, which no check shows now.
+fn find_shortened(
+    [before, state]: [&Overlay<'_>; 2],
+    ops: &[Op<'_>],
+    claims: &[Claim],
+    receipt: &mut Receipt,
+) {
+    let end =
+        |it: &Overlay<'_>, tuple| it.contains(tuple).then(|| it.expiry(tuple).unwrap_or(u64::MAX));
+    for &Claim { change, intent, .. } in claims {
+        if let Op::WriteTuple { expires_unix_ms: Some(_), .. } = ops[change as usize]
+            && let Intent::Tuple { tuple, .. } = intent
+            && state.stores.labels[&tuple.to.0].can_deny
+            && end(state, tuple) < end(before, tuple)
+        {
+            receipt.now_allowed.push(Finding::bare(change));
+            receipt.unverified.push(change);
+        }
     }
 }
 

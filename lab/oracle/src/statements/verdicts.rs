@@ -26,6 +26,7 @@ impl Scene<'_> {
                 ensure!(!is_verified, "it is verified, and `{change}` names nobody");
                 self.coverage.note(Seen::OffboardedNobody);
             }
+            ensure!(!is_verified || !self.shortens_block(change), "`{change}` is verified");
             if receipt.unverified.contains(&nth) {
                 let has_cause = self.has_cause(changes, nth, receipt);
                 ensure!(has_cause, "`{change}` raises a false alarm");
@@ -101,10 +102,22 @@ impl Scene<'_> {
         lifted.is_some_and(|it| match it.because {
             _ if it.check.is_some() => true,
             Some(Because::Excluded { .. }) => self.may_drop_restriction(change),
-            _ => self.frees(changes, nth),
+            _ => self.frees(changes, nth) || self.shortens_block(change),
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth) && names_nobody())
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
+    }
+
+    /// Whether `change` gives an expiry to a tuple that can deny, and that now ends sooner than it did.
+    fn shortens_block(&self, change: &Change) -> bool {
+        let Change::WriteTuple(new) = *change else { return false };
+        let [old_end, new_end] = [self.before, self.after].map(|it| {
+            let terms = it.world.stores.get(&new.store)?.tuples.get(&new.tuple)?;
+            Some(terms.expires_ms.unwrap_or(u64::MAX))
+        });
+        self.before.world.terms_of(new).expires_ms.is_some()
+            && new_end < old_end
+            && self.before.world.stores[&new.store].can_deny(new.tuple)
     }
 
     /// Whether the `nth` change's subject was locked out when its turn came, and is free now.
