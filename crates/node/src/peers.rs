@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{CopyReport, TrailCopy};
 use crate::pauses::Pauses;
+use crate::roster::drained::{Drained, OwnDrain};
 
 /// A peer that is silent for this long is dialed again, and shown as unreachable.
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +34,10 @@ pub(crate) struct Service {
     /// Those of them that have a link of their own to it.
     pub(crate) linked: u32,
     pub(crate) trail: TrailCopy,
+    /// Tells its process from its earlier ones.
+    pub(crate) run: u64,
+    /// The node that it has drained, or is about to.
+    pub(crate) drained: Option<Drained>,
 }
 
 /// What this node has to say of itself, and what the others last said.
@@ -47,6 +52,9 @@ pub(crate) struct Peers {
     pub(crate) waiting: AtomicBool,
     /// How much of the audit trail this node has.
     pub(crate) trail: Arc<CopyReport>,
+    pub(crate) drain: Mutex<OwnDrain>,
+    name: NodeName,
+    run: u64,
     services: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
 
@@ -60,6 +68,9 @@ impl Peers {
             stalled: AtomicBool::new(false),
             waiting: AtomicBool::new(false),
             trail: Arc::default(),
+            drain: Mutex::default(),
+            name,
+            run: rand::random(),
             services: Mutex::default(),
         }
     }
@@ -75,7 +86,17 @@ impl Peers {
             caches,
             linked,
             trail: self.trail.get(),
+            run: self.run,
+            drained: self.drain.lock().current(now, |it, since| self.has_run(it, since)),
         }
+    }
+
+    /// A peer's silence is noticed while it lasts, since every heartbeat asks.
+    fn has_run(&self, Drained { node, run }: Drained, since: Moment) -> bool {
+        if node == self.name {
+            return !self.pauses.since(since);
+        }
+        self.service_of(&node).is_some_and(|it| it.run == run)
     }
 
     /// Notes what `peer` has just said that it is doing.

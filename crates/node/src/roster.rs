@@ -1,18 +1,21 @@
 //! Adds, removes and drains nodes under load: looks at the cluster, and takes the steps that the
 //! [`plan`] finds safe.
 
+pub(crate) mod drained;
 mod plan;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use inforce_api::{Administration, Drain, Progress, RosterChange};
+use inforce_index::boottime;
 use inforce_log::{Change, ChangeError, Members};
 use inforce_protocol::{NodeName, Position};
 use inforce_rights::{Actor, Context, Credential, Need};
 use inforce_state::{AppliedRights, State};
 use tokio::time::{Instant, sleep};
 
+use self::drained::Drained;
 pub(crate) use self::plan::Refusal;
 use self::plan::{Step, View};
 use crate::peers::Service;
@@ -55,7 +58,24 @@ impl RosterDriver<'_> {
     }
 
     pub(crate) async fn drain(&self, actor: Actor, drain: &Drain) -> Result<Progress, RosterError> {
-        self.drive(actor, None, |view| view.step_to_drain(drain)).await
+        self.drive(actor, None, |view| Ok(self.alone(drain, view, view.step_to_drain(drain)?)))
+            .await
+    }
+
+    /// A drain is done only once no other can have begun unheard. A node that is down holds up the next.
+    fn alone(&self, &Drain { node, force }: &Drain, view: &View, step: Step) -> Step {
+        let mut own = self.reader.peers.drain.lock();
+        let drained = view.services.get(&node).map(|it| Drained { node, run: it.run });
+        match (step, drained) {
+            (Step::Done, Some(drained)) if !own.claim(drained, boottime()) && !force => {
+                Step::Wait("word of any other drain".into())
+            }
+            (Step::Done, _) => Step::Done,
+            (step, _) => {
+                own.give_way(node);
+                step
+            }
+        }
     }
 
     /// The `request` is audited before the first change, so a call that only waits leaves no entry.

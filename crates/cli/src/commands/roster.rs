@@ -59,7 +59,8 @@ pub(crate) enum Command {
 /// Wait until a node may be stopped, and move the leadership away from it
 ///
 /// It returns once every other node grants leases and vouches. So in a rolling restart, draining
-/// the next node waits until the last one is back. Drain one node at a time.
+/// the next node waits until the last one is back. It also waits for up to 5 minutes while another
+/// node has been drained and not yet stopped, unless it is forced.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   for node in node-1 node-2 node-3; do

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use inforce_api::Drain;
 use inforce_faults::Flow;
 use inforce_protocol::ASKS_WITHIN;
 use reqwest::Method;
@@ -128,6 +129,31 @@ async fn a_rolling_restart_of_five_refuses_no_check_and_fails_no_write() {
 }
 
 #[tokio::test]
+async fn of_two_drains_one_waits_until_the_other_node_has_restarted() {
+    let cluster = start(3, 0).await;
+    let nodes = cluster.nodes();
+    let drain = async |node: usize, via: usize| {
+        let drain = Drain { node: nodes[node].address.name, force: false };
+        let progress = cluster.client.only(via).drain(&drain).await;
+        progress.map_or_else(|error| Some(error.to_string()), |it| it.waiting_for)
+    };
+    let mut done = [false; 2];
+    eventually("one of two drains at once is done", async || {
+        let (first, second) = tokio::join!(drain(0, 0), drain(1, 2));
+        done = [first.is_none(), second.is_none()];
+        done.contains(&true)
+    })
+    .await;
+    assert_ne!(done, [true; 2]);
+    let drained = usize::from(done[1]);
+    for via in 0..3 {
+        assert!(drain(1 - drained, via).await.is_some());
+    }
+    nodes[drained].restart().unwrap();
+    eventually("the other is done", async || drain(1 - drained, 2).await.is_none()).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_follower() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 2;
@@ -139,8 +165,9 @@ async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_foll
         leader.freeze();
         load.goes_on().await;
         leader.thaw();
-        cluster.inforce("drain node-1").run().await.succeeded();
-        cluster.inforce("drain node-2").run().await.succeeded();
+        // That waits until the other two serve, and the old leader is one of them.
+        let spared = cluster.nodes().iter().find(|it| it.name != leader.name).unwrap();
+        cluster.inforce(&format!("drain {}", spared.name)).run().await.succeeded();
 
         let leader = cluster.leader().await.unwrap();
         cluster.network.set_around(&leader.name, Flow::Cut);

@@ -1,6 +1,6 @@
 //! Decides the next step of a roster change or a drain, from a view of the cluster (R3).
 //!
-//! Nothing is remembered between steps, so any node can take over at any point. None of this bears
+//! No step is remembered, so any node can take over at any point. None of this bears
 //! on a right answer, which R1 and T4 see to. It is what keeps checks from being refused, and
 //! the audit trail from leaving with a node.
 
@@ -10,6 +10,7 @@ use inforce_api::{Drain, RosterChange};
 use inforce_log::Change;
 use inforce_protocol::{NodeAddress, NodeName, Roster};
 
+use super::drained::Drained;
 use crate::audit::TrailCopy;
 use crate::peers::Service;
 
@@ -87,12 +88,22 @@ impl View {
         }
         let mut others = self.roster.0.iter().filter(|other| **other != node && !force);
         let lack = others.find_map(|other| self.lack(other, false));
+        let lack = lack.or_else(|| self.other_drain(node).filter(|_| !force));
         Ok(match lack.or_else(|| self.lack_of_majority(&self.roster, Some(node), force)) {
             Some(lack) => Step::Wait(lack),
             None if !self.is_settled => Step::Wait("a roster change to be in force".into()),
             None if self.leader == Some(node) => Step::HandOver(node),
             None => Step::Done,
         })
+    }
+
+    /// Another node that has been drained, and still runs, may be stopped at any moment.
+    fn other_drain(&self, node: NodeName) -> Option<String> {
+        let still_runs =
+            |it: &Drained| self.services.get(&it.node).is_some_and(|now| now.run == it.run);
+        let mut drained = self.services.values().filter_map(|it| it.drained).filter(still_runs);
+        let Drained { node: other, .. } = drained.find(|it| it.node != node)?;
+        Some(format!("{other}, which has been drained, to restart"))
     }
 
     fn goal(&self, change: &RosterChange) -> Result<Roster, Refusal> {
@@ -188,6 +199,8 @@ mod tests {
         caches: 8,
         linked: 8,
         trail: TrailCopy::Whole,
+        run: 0,
+        drained: None,
     };
 
     fn node(number: u64) -> NodeAddress {
