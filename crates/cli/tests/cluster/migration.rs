@@ -20,6 +20,7 @@ use crate::stores::model;
 
 const STORE: &str = "01JQ5X8Z3M7Q2ZK5T9HCV1W8E3";
 const MODEL: &str = "01JQ5X8Z3M7Q2ZK5T9HCV1W8E4";
+const NEWER_MODEL: &str = "01JQ5X8Z3M7Q2ZK5T9HCV1W8E5";
 const THEN: &str = "2020-01-01T00:00:00Z";
 
 /// One store of OpenFGA.
@@ -27,6 +28,8 @@ const THEN: &str = "2020-01-01T00:00:00Z";
 struct Source {
     /// Whether the model subtracts `treats` too.
     subtracts_treats: bool,
+    /// Whether a newer model has renamed a parameter that the one tuple sets.
+    has_renamed_parameter: bool,
     tuples: Vec<&'static str>,
     /// Tuples that the pages pass over.
     unlisted: Vec<&'static str>,
@@ -45,6 +48,15 @@ impl Source {
     ) -> (StatusCode, Json<Value>) {
         let reply = match uri.path().rsplit('/').next().unwrap() {
             STORE => json!({"id": STORE, "name": "h", "created_at": THEN, "updated_at": THEN}),
+            "authorization-models" if this.has_renamed_parameter => {
+                let models = [(NEWER_MODEL, "unit"), (MODEL, "ward")];
+                json!({"authorization_models": models.map(|(id, it)| with_parameter(id, it))})
+            }
+            "read" if this.has_renamed_parameter => {
+                let mut key = key("user:ana treats patient:1");
+                key["condition"] = json!({"name": "near", "context": {"ward": 4}});
+                json!({"tuples": [{"key": key, "timestamp": THEN}]})
+            }
             "authorization-models" => {
                 let mut model = model(true);
                 model["id"] = MODEL.into();
@@ -236,4 +248,23 @@ async fn a_failed_copy_deletes_no_store_that_a_restore_has_brought_back() {
     let stores = cluster.inforce("store list --json").run().await.json();
     assert_eq!(stores[0]["id"], STORE, "the restored store is gone");
     ran.ended(1, "must be deleted, if the cluster still has it");
+}
+
+fn with_parameter(id: &str, parameter: &str) -> Value {
+    let users = json!({"directly_related_user_types": [{"type": "user", "condition": "near"}]});
+    let patient = json!({"type": "patient", "relations": {"treats": {"this": {}}},
+        "metadata": {"relations": {"treats": users}}});
+    let near = json!({"name": "near", "expression": format!("{parameter} == 4"),
+        "parameters": {parameter: {"type_name": "TYPE_NAME_INT"}}});
+    json!({"id": id, "schema_version": "1.1", "type_definitions": [{"type": "user"}, patient],
+        "conditions": {"near": near}})
+}
+
+#[tokio::test]
+async fn a_tuple_whose_parameter_was_renamed_is_copied_under_the_model_that_has_it() {
+    let cluster = Cluster::start(0).await;
+    let source = Source { has_renamed_parameter: true, ..Source::default() };
+    cluster.inforce(&Arc::new(source).serve().await).run().await.ended(0, "2 models, 1 tuple");
+    let explain = format!("explain user:ana treats patient:1 --store {STORE} --model {MODEL}");
+    cluster.inforce(&explain).run().await.ended(0, "allowed");
 }

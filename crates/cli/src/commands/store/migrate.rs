@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteReply, WriteRequest};
-use inforce_model::{Plan, Tuple};
+use inforce_model::{Condition, Plan, Tuple, TupleCondition};
 use inforce_openfga::{Model, Operation, ReadChanges, TupleKey};
 use serde::Serialize;
 
@@ -341,7 +341,15 @@ impl Migration {
                 }
             })
         };
-        let Some((model, _)) = self.plans.iter().rev().find(|(_, plan)| admits(plan)) else {
+        let fits = |plan: &Plan| {
+            key.condition.as_ref().is_none_or(|TupleCondition { name, context }| {
+                inforce_condition::fits(Condition(&plan.conditions[name]), context).is_ok()
+            })
+        };
+        let mut admitting = self.plans.iter().rev().filter(|(_, plan)| admits(plan));
+        // A context that fits no model is for the cluster to refuse, since the tuple may be a block.
+        let fitting = admitting.clone().find(|(_, plan)| fits(plan));
+        let Some((model, _)) = fitting.or_else(|| admitting.next()) else {
             return Ok(false);
         };
         // The copy follows the source, whatever that has done to a condition.
