@@ -20,6 +20,10 @@ pub struct Status {
     pub reaches_majority: bool,
     /// What is wrong, if no server seems able to answer checks.
     pub outage: Option<Outage>,
+    /// What to do, if some servers refuse checks because they know of another history. They are
+    /// loading, and so are not among the `caches`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub two_histories: Option<String>,
     /// Whether the cluster is the rehearsal of a restore, which no server follows.
     #[serde(default)]
     pub rehearsal: bool,

@@ -208,5 +208,9 @@ async fn cluster(connection: &Connection) -> Verdict {
         is_whole &= current == apart.len();
         detail += &format!(", {current}/{} relays of sites current", apart.len());
     }
+    if status.two_histories.is_some() {
+        is_whole = false;
+        detail += "; some servers refuse, since they know of another history: see `inforce status`";
+    }
     Ok((if is_whole { Grade::Ok } else { Grade::Warning }, detail))
 }

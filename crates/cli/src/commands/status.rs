@@ -42,6 +42,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .outage
         .iter()
         .map(|outage| outage.advice.clone())
+        .chain(two_histories(&status))
         .chain(parts)
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
@@ -129,6 +130,12 @@ fn stopped_providers(status: &Status) -> Option<String> {
                   token and install that, or end its lock-out. Dismiss one that is no longer needed.";
     let providers = table(["STOPPED PROVIDER", "WHY"], rows);
     (!status.stopped_providers.is_empty()).then(|| format!("{providers}\n\n{advice}"))
+}
+
+/// In an outage, its advice has this already, or comes first.
+fn two_histories(status: &Status) -> Option<String> {
+    let advice = status.two_histories.as_ref().filter(|_| status.outage.is_none())?;
+    Some(format!("SOME SERVERS REFUSE CHECKS, since they know of another history. {advice}"))
 }
 
 fn unidentified(status: &Status) -> Option<String> {

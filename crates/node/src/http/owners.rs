@@ -91,6 +91,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         waiting_for: whole.waiting_for,
         reaches_majority: whole.reaches_majority,
         outage: whole.outage.map(outage),
+        two_histories: None,
         rehearsal: whole.rehearsal,
         leader: whole.leader,
         term: whole.term,

@@ -58,6 +58,7 @@ impl Api {
                         excuse,
                     )
                 }),
+            two_histories: self.advice_to_amend(),
             rehearsal: rights.founding_kind == FoundingKind::Rehearsal,
             leader: log.leader,
             term: log.term,

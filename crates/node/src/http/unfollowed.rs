@@ -29,6 +29,9 @@ const HARMLESS: [&str; 9] = [
     "/streamed-list-objects",
 ];
 
+/// How the paths start that read or change the state. A dry run is a change that only reads.
+const APIS: [&str; 4] = ["/access/", "/scim/", "/stores", "/v1/"];
+
 /// Whether this is a node of the real cluster, which needs no [`guard`].
 pub(super) fn is_followed(api: &Api) -> bool {
     api.leases.is_granting() && !api.node.reader.is_rehearsal() && !api.leases.is_replaced()
@@ -45,10 +48,9 @@ pub(super) async fn guard(api: &Api, request: Request, next: Next) -> Result<Res
     let path = request.uri().path();
     let is_change = is_change(request.method(), path);
     let shuns_rehearsal = is_change && !at_rehearsal;
-    let shuns_retired = !is_change
-        && !at_retired
+    let shuns_retired = !at_retired
         && !["/v1/openapi.json", "/v1/status", "/v1/whoami"].contains(&path)
-        && path.starts_with("/v1/");
+        && APIS.iter().any(|it| path.starts_with(it));
     let objection = || match api.leases.retired_by() {
         Some(replacer) if shuns_retired => Some(format!(
             "this node has retired, because the history {replacer} has replaced its own. Use the \
