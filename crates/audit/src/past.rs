@@ -9,13 +9,14 @@ mod stores;
 
 use std::collections::{BTreeSet, HashSet};
 
-use inforce_api::{Explanation, FactKind, Grant, Timestamp, unix_ms};
+use inforce_api::{Administration, Explanation, FactKind, Grant, Timestamp, unix_ms};
 use inforce_ledger::{Fact, Ledger, Op, Pin, Request, Triple};
 use inforce_model::spellings;
 use inforce_protocol::Position;
 
 use self::people::others;
 use crate::bloom::Probe;
+use crate::segment::ChainedRecord;
 use crate::{ReadError, Reader};
 
 /// More names than any check may walk. Rebuilding stops there, and the evaluator says why.
@@ -67,9 +68,14 @@ impl Reader {
 
     /// The position of the last record, up to `through`, that is no later than `at_ms`.
     fn position_at(&self, at_ms: u64, through: Position) -> Result<Position, ReadError> {
+        // A restore changes no fact, and is dated by an operator's machine, whose clock no node checks.
+        let had_happened = |it: &ChainedRecord| {
+            it.link.unix_ms <= at_ms
+                && !matches!(it.record().administration, Some(Administration::Restore {}))
+        };
         for meta in self.metas(Position::ZERO, through).rev().filter(|it| it.earliest_ms <= at_ms) {
             let records = self.segment(meta)?.between(Position::ZERO, through);
-            if let Some(last) = records.iter().rev().find(|it| it.link.unix_ms <= at_ms) {
+            if let Some(last) = records.iter().rev().find(|it| had_happened(it)) {
                 return Ok(last.link.position);
             }
         }

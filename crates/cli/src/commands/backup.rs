@@ -3,6 +3,7 @@
 mod fetch;
 mod saved;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use inforce_audit::{SegmentMeta, SegmentStore};
 use inforce_log::Backup;
 use serde_json::json;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use self::fetch::{Missing, fetch_all};
 use self::saved::{SavedSegments, Scan};
@@ -22,6 +24,9 @@ use crate::output::{Output, count};
 /// The directory, beside a backup, for the audit trail's sealed segments. They never change and can
 /// come to terabytes, so all the backups in one place share them.
 pub(super) const SEGMENTS_DIR: &str = "audit-volumes";
+
+/// The longest that the state waits for the first list of segments.
+const FIRST_LIST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Write the state of a running cluster to a file
 ///
@@ -63,13 +68,16 @@ pub(super) async fn take(
     output: Output,
 ) -> Result<()> {
     let dir = SavedSegments(file.with_file_name(SEGMENTS_DIR));
+    // A trim during the download takes segments off the cluster's list, and leaves them on the file's.
+    let earlier = timeout(FIRST_LIST_PATIENCE, client.audit_segments()).await;
+    let earlier = earlier.ok().and_then(Result::ok).map_or_else(Vec::new, |it| it.spines);
     let download = client.backup().await?;
     let position = download.position;
     // First, since no trouble with the trail may cost the state: it has the latest revocations.
     save(download, file, |draft| open(draft).map(drop)).await?;
     let wrote = format!("wrote {} as of position {position}", file.display());
 
-    let saved = save_segments(client, &dir, check_for).await.with_context(|| {
+    let saved = save_segments(client, earlier, &dir, check_for).await.with_context(|| {
         format!("{wrote}, but could not finish saving the audit trail in {}", dir.0.display())
     })?;
     let json = json!({
@@ -87,8 +95,16 @@ pub(super) async fn take(
     Ok(())
 }
 
-async fn save_segments(client: &Client, dir: &SavedSegments, check_for: Duration) -> Result<Saved> {
-    let metas = client.audit_segments().await?.spines;
+/// Saves the segments that the cluster lists now, and those that it listed `earlier`.
+async fn save_segments(
+    client: &Client,
+    earlier: Vec<String>,
+    dir: &SavedSegments,
+    check_for: Duration,
+) -> Result<Saved> {
+    let later = client.audit_segments().await?.spines;
+    let kept: HashSet<&String> = later.iter().collect();
+    let metas = Vec::from_iter(earlier.iter().filter(|it| !kept.contains(it)).chain(&later));
     let metas: Option<Vec<_>> = metas.iter().map(|text| SegmentMeta::decode(text)).collect();
     let metas = metas.context("the list of segments is in another release's format")?;
     let listed = metas.len();
