@@ -113,4 +113,9 @@ impl Operation {
             Self::Delete(id) => format!("SCIM: delete {id}"),
         }
     }
+
+    /// Whether a request with this reason stands for an operation.
+    pub fn is_reason(reason: &str) -> bool {
+        reason.starts_with("SCIM: ")
+    }
 }

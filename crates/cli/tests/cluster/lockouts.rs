@@ -1,5 +1,7 @@
 //! A mistake neither misses a lock-out nor lifts one. The ledger's own tests cover each case.
 
+mod held;
+
 use inforce_api::{AuditOutcome, AuditQuery};
 use reqwest::Method;
 use serde_json::json;

@@ -1,5 +1,7 @@
 //! Routes around a restore: the log for an archiver, the seal before, and the release after.
 
+mod lifted;
+
 use std::time::Duration;
 
 use axum::Json;
@@ -15,6 +17,7 @@ use inforce_protocol::Origin;
 use inforce_rights::{Act, Credential, Need, Refusal};
 use tokio::time::timeout;
 
+use self::lifted::{admit_release, lifted_lockouts};
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
@@ -107,7 +110,7 @@ pub(super) async fn seal(
 
 /// Let servers answer again, after a restore that held them
 ///
-/// Needs the root token.
+/// Needs the root token. It is refused while a later change has undone a lock-out of the hold.
 #[utoipa::path(
     post,
     path = "/v1/release",
@@ -118,6 +121,11 @@ pub(super) async fn release(
     caller: Caller,
 ) -> Result<Json<WriteReply>, Problem> {
     admit_root(&api, &caller).await?;
+    // Only root can undo a lock-out between this look and the release.
+    let position = api.read(&caller).await?.position();
+    if api.node.reader.rights.get().mode.held {
+        admit_release(&api.consult(position, lifted_lockouts).await?)?;
+    }
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }
 

@@ -1,0 +1,19 @@
+# Undoing a mistake lifted the lock-outs that the held cluster had taken
+
+State: mended.
+
+**How it showed.** An independent tester of the operator's tools followed the runbook's undo at `aab1c9f3`. While the cluster was held, somebody was locked out. Root then applied the file from `--left-out`, which had an older grant or `resume` for that person, and after the release the person was in.
+
+**Cause.** The file's changes are older than the hold's lock-outs, but apply after them.
+
+**Fix.** `release` reads the trail back to the restore. It is refused while a later request has undone a suspension, a deactivation or an offboarding, and prints those lock-outs as lines for `inforce apply -`. The provider may undo its own. A lock-out that came among other kinds of change counts as part of the file.
+
+| option | why not |
+| --- | --- |
+| Refuse the file. | One line would hold back every revocation in it. |
+| Drop the lines that conflict. | Nothing marks a request as a repeat, and `apply` would succeed without doing what it says. |
+| Lock out again at the release. | Root may have meant to let the person back in, and would not be told. |
+
+**Test.** `no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_hold`, and the unit tests in the node's `archive/lifted.rs`.
+
+**Cost.** A false lock-out of the hold can be lifted only after the release. A release needs the part of the trail that was written since the restore.
