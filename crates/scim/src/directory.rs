@@ -7,6 +7,7 @@ mod cost;
 mod follow;
 mod people;
 mod provision;
+mod repeated;
 mod spellings;
 
 use std::hash::{BuildHasher, RandomState};

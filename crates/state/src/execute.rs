@@ -317,6 +317,9 @@ impl State {
         let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {
             self.directory.follow(&request.changes, credential == Credential::Root, &self.ledger);
+            if self.mode.held {
+                self.directory.list_repeated_members(&request.changes, &self.ledger);
+            }
             self.repeats.note(request, position, &self.ledger);
         }
         delta.merge(effect);

@@ -2,8 +2,10 @@
 
 mod costs;
 mod departures;
+mod invitations;
 mod retries;
 mod spellings;
+mod undoing;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

@@ -128,6 +128,9 @@ impl Planner {
         let directory = matches!(verdict, Some(Ok(None))).then(|| {
             let mut directory = state.directory.clone();
             directory.follow(changes, credential == Credential::Root, ledger);
+            if state.mode.held {
+                directory.list_repeated_members(changes, ledger);
+            }
             directory
         });
         let has_tuples = changes.iter().any(|it| it.tuple().is_some());
