@@ -130,6 +130,24 @@ mod tests {
         assert_eq!(places.victim(now + GRACE), Some(ids[1]));
     }
 
+    /// At an agent's socket each connection pays for itself, and a stream of holds is a request.
+    #[test]
+    #[should_panic(expected = "a live stream makes way")]
+    fn known_issue_one_applications_streams_evict_anothers() {
+        let now = Instant::now();
+        let mut places = Places::new(8);
+        let [bystander, ..] = [(); 8].map(|()| {
+            let id = places.open(now);
+            places.assign(id, &Payer::Connection(id));
+            id
+        });
+        for id in 1..=8 {
+            let is_first = ConnectionId(id) == bystander;
+            places.note_use(ConnectionId(id), 1, if is_first { now } else { now + GRACE });
+        }
+        assert_ne!(places.victim(now + GRACE), Some(bystander), "a live stream makes way");
+    }
+
     /// Waiting for it would let its owner hold up every connection that is yet to be accepted.
     #[test]
     fn a_callers_idle_newcomer_does_not_shield_their_busy_connections() {

@@ -1,5 +1,7 @@
 //! What the failure or the restart of one relay or one node costs (P4, T5, T6).
 
+mod sites;
+
 use std::time::Duration;
 
 use inforce_protocol::cache::{Reload, Settings};

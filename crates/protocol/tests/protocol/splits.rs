@@ -117,3 +117,24 @@ fn only_the_nodes_of_the_roster_count() {
     world.run(ms(1_500));
     assert_eq!(world.check(0), None);
 }
+
+#[test]
+#[should_panic(expected = "no hold is covered")]
+fn known_issue_a_split_ends_every_hold() {
+    let mut world = World::new(3);
+    world.add_cache(Settings::default(), &[]);
+    world.caches[0].may_hold = true;
+    world.settle();
+    let is_covered = |world: &mut World| {
+        world.tell_cache(0, |replica, now| replica.declare_holds(now, true));
+        for _ in 0..200 {
+            world.tell_cache(0, |replica, _| replica.hurry());
+            world.run(ms(15));
+        }
+        assert!(world.check(0).is_some());
+        world.caches[0].replica.holds_covered_until() > world.now
+    };
+    assert!(is_covered(&mut world));
+    split(&mut world, |_, _, _| false);
+    assert!(is_covered(&mut world), "no hold is covered");
+}
