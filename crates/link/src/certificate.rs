@@ -1,13 +1,11 @@
 //! What a member's certificate says, and the ids by which it can be revoked.
 
-use std::fmt;
-
 use inforce_protocol::{Applicant, CacheName, CertificateId, Member, Position};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use webpki::EndEntityCert;
 
-use crate::{Identity, LinkError};
+use crate::{Generation, Identity, LinkError};
 
 /// What matters of a member's certificate.
 #[derive(Clone, Debug)]
@@ -71,42 +69,6 @@ impl Certificate {
     /// The server that it is for. One that the authority issued itself is of the first generation.
     pub(crate) fn lineage(&self) -> Option<(CacheName, Generation)> {
         Some((self.holder.server()?, self.generation.unwrap_or_default()))
-    }
-}
-
-/// How often a server had been revoked when it got its token. Revoking a server ends one
-/// generation: all its tokens and certificates, known or not. The name can then enrol again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Generation(u32);
-
-/// Follows the number, in a DNS name that stands beside the identity.
-const GENERATION_SUFFIX: &str = ".generation.cache.inforce";
-
-impl Generation {
-    /// The one that `server` is in, by the sorted list of what has been `revoked`.
-    pub fn of(server: CacheName, revoked: &[CertificateId]) -> Self {
-        let is_over = |number: &u32| revoked.binary_search(&Self(*number).id(server)).is_ok();
-        Self((0..u32::MAX).take_while(is_over).count() as u32)
-    }
-
-    /// The id by which it is revoked.
-    pub fn id(self, server: CacheName) -> CertificateId {
-        certificate_id(Identity::Cache(server).to_string().as_bytes(), &self.0.to_le_bytes())
-    }
-
-    pub(crate) fn previous(self) -> Option<Self> {
-        self.0.checked_sub(1).map(Self)
-    }
-
-    fn parse(dns_name: &str) -> Option<Self> {
-        dns_name.strip_suffix(GENERATION_SUFFIX)?.parse().ok().map(Self)
-    }
-}
-
-/// As a DNS name.
-impl fmt::Display for Generation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}{GENERATION_SUFFIX}", self.0)
     }
 }
 

@@ -12,6 +12,7 @@ mod chunk;
 mod credentials;
 mod error;
 mod frame;
+mod generation;
 #[cfg(test)]
 mod golden;
 mod handshake;
@@ -35,13 +36,14 @@ pub use authority::{
     Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issued, Issuer, new_key,
 };
 pub use budget::FileBudget;
-pub use certificate::{Certificate, Generation, MAY_HOLD, SCOPED_NAME};
+pub use certificate::{Certificate, MAY_HOLD, SCOPED_NAME};
 pub use credentials::{
     BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE,
     RevertDetector, Signature, Signers,
 };
 pub use error::LinkError;
 pub use frame::Frame;
+pub use generation::Generation;
 pub use handshake::{Acceptor, Dialer, HANDSHAKE_TIMEOUT};
 pub use identity::{BadIdentity, Identity};
 pub use inforce_protocol::NodeAddress;

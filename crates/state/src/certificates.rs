@@ -7,7 +7,7 @@ use inforce_link::Generation;
 use inforce_protocol::{CertificateId, Position};
 use inforce_rights::{Act, Actor, Context, Credential, Done, Need, Refusal};
 
-use super::State;
+use super::{Edition, State};
 
 /// Every cache is sent the whole list, at 16 bytes each, whenever the membership changes.
 const MAX_REVOKED: usize = 30_000;
@@ -43,6 +43,10 @@ impl State {
         let id: CertificateId = match &act.action {
             Administration::RevokeCertificate { id, .. } => {
                 id.parse().map_err(|_| Refusal::NoSuch("certificate".into()))?
+            }
+            // Ending only this generation would begin the next, which a lost history may have given out.
+            &Administration::RevokeServer { server } if self.ledger.edition() >= Edition::Third => {
+                Generation::of(server, revoked).floor_above(server, self.latest.unix_ms)
             }
             &Administration::RevokeServer { server } => Generation::of(server, revoked).id(server),
             _ => return Ok(()),

@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     /// A server with no credentials but a token, once it answers checks.
-    async fn add_enrolled_server(&self) -> Arc<Server> {
+    pub(crate) async fn add_enrolled_server(&self) -> Arc<Server> {
         let server = self.plan_server(&self.config().server).unwrap();
         let token = self.dir().join(format!("tokens/{}.token", server.name));
         server.edit_argv(|argv| argv.push(format!("--enrol-token-file={}", token.display())));
@@ -48,7 +48,7 @@ impl Cluster {
         server
     }
 
-    async fn enrol_anew(&self, server: &Arc<Server>) {
+    pub(crate) async fn enrol_anew(&self, server: &Arc<Server>) {
         self.make_tokens(&server.name).await;
         fs::remove_dir_all(&server.tls).unwrap();
         server.start().unwrap();
@@ -210,7 +210,7 @@ async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_res
     cluster.enrol_anew(&server).await;
     assert_eq!(worker.check_waiting(&ana).await, Allow);
 
-    // A cluster that has lost the revocation shuts the successor out, until that is repeated.
+    // A cluster that has lost the revocation shuts the successor out. No revocation lets it in.
     cluster.nodes().iter().for_each(|node| node.kill());
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(&cluster, 0..3, "before --old-nodes-are-stopped").run().await.succeeded();
@@ -218,8 +218,54 @@ async fn revoking_a_server_ends_all_its_certificates_and_tokens_even_after_a_res
     cluster.wait_for_node(0).await.unwrap();
     cluster.enrol("server-1", "tls/server-1", 0).await.ended(1, "revoked");
     cluster.inforce("cert revoke stolen/cert.pem --ca ca").run().await.succeeded();
+    assert!(is_refused(&cluster, &server.tls).await);
+    server.kill();
+    cluster.enrol_anew(&server).await;
     assert_eq!(worker.check_waiting(&ana).await, Allow);
     cluster.has_audited("cert revoke server-1.cache.inforce", 1).await;
+}
+
+/// Whether the first node, once it is current, gives the holder of `tls` no link for the state.
+async fn is_refused(cluster: &Cluster, tls: &Path) -> bool {
+    cluster.client.only(0).write(&WriteRequest::new(vec![])).await.unwrap();
+    let dialed = dialer(tls).dial(&cluster.nodes()[0].address, Purpose::Feed).await;
+    matches!(dialed, Err(LinkError::Revoked))
+}
+
+/// The backup lacks both of the server's later enrolments, each after another kind of revocation.
+#[tokio::test]
+async fn revoking_a_server_lets_in_no_key_whose_enrolment_a_restore_has_lost() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
+    let server = cluster.add_enrolled_server().await;
+    let by_certificate = "cert revoke tls/server-1/cert.pem --ca ca";
+    let by_name = "cert revoke-server server-1 --allow-unknown";
+    let stolen = ["first", "second", "third"].map(|it| cluster.dir().join(it));
+    copy(&server.tls, &stolen[0]);
+    cluster.inforce("backup before").run().await.succeeded();
+    for (revoke, thief) in [by_certificate, by_name].into_iter().zip(&stolen[1..]) {
+        cluster.inforce(revoke).run().await.succeeded();
+        server.kill();
+        cluster.enrol_anew(&server).await;
+        copy(&server.tls, thief);
+    }
+    let node = &cluster.nodes()[0];
+    node.kill();
+    node.wipe().and_then(|()| node.start()).unwrap();
+    restore(&cluster, 0..1, "before --old-nodes-are-stopped").run().await.succeeded();
+    cluster.inforce("release").run().await.succeeded();
+
+    for revoke in [by_name, by_certificate, by_name] {
+        cluster.inforce(revoke).run().await.succeeded();
+        for tls in stolen.iter().chain([&server.tls]) {
+            assert!(is_refused(&cluster, tls).await, "{tls:?} is in after `{revoke}`");
+        }
+        server.kill();
+        cluster.enrol_anew(&server).await;
+    }
 }
 
 #[tokio::test]

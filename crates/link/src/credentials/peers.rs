@@ -1,16 +1,16 @@
 //! The other ends of a member's open links, and the certificates that may have none, whether the
 //! log or a file said so.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use inforce_protocol::{CertificateId, Version};
+use inforce_protocol::{CacheName, CertificateId, Version};
 use rustls::pki_types::CertificateDer;
 use tokio_util::sync::CancellationToken;
 use webpki::EndEntityCert;
 
 use crate::certificate::certificate_id;
-use crate::{Certificate, LinkError};
+use crate::{Certificate, Generation, LinkError};
 
 /// The other end of one link.
 #[derive(Debug)]
@@ -18,21 +18,21 @@ pub(super) struct Peer {
     pub(super) certificate: Certificate,
     pub(super) version: Version,
     pub(super) revoked: Arc<CancellationToken>,
-    /// Revoking any of these ends the link: each certificate of the chain, and a server's generation.
+    /// Revoking any of these ends the link: each certificate of the chain.
     grounds: Vec<CertificateId>,
 }
 
 /// A revocation is final: no older snapshot or list takes it back while the process runs.
 #[derive(Debug, Default)]
 pub(super) struct Peers {
-    revoked: HashSet<CertificateId>,
+    revoked: BTreeSet<CertificateId>,
     linked: Vec<Weak<Peer>>,
 }
 
 impl Peers {
     pub(super) fn revoke(&mut self, certificates: &[CertificateId]) {
         self.revoked.extend(certificates);
-        let ended = self.linked().filter(|peer| self.any_is_revoked(&peer.grounds));
+        let ended = self.linked().filter(|peer| self.bars(&peer.certificate, &peer.grounds));
         ended.for_each(|peer| peer.revoked.cancel());
     }
 
@@ -60,18 +60,25 @@ impl Peers {
     ) -> Result<(Certificate, Vec<CertificateId>), LinkError> {
         let certificate = chain.first().and_then(Certificate::of).ok_or(LinkError::NoIdentity)?;
         let parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
-        let mut grounds = Vec::from_iter(parsed.map(|it| certificate_id(it.issuer(), it.serial())));
-        if let Some((server, generation)) = certificate.lineage() {
-            grounds.push(generation.id(server));
-            // After a restore that has lost a revocation, the next would end the wrong generation.
-            if generation.previous().is_some_and(|it| !self.revoked.contains(&it.id(server))) {
-                return Err(LinkError::Revoked);
-            }
-        }
-        if self.any_is_revoked(&grounds) {
+        let grounds = Vec::from_iter(parsed.map(|it| certificate_id(it.issuer(), it.serial())));
+        if self.bars(&certificate, &grounds) {
             return Err(LinkError::Revoked);
         }
         Ok((certificate, grounds))
+    }
+
+    fn bars(&self, certificate: &Certificate, grounds: &[CertificateId]) -> bool {
+        let lineage = certificate.lineage();
+        self.any_is_revoked(grounds) || lineage.is_some_and(|it| !self.is_current(it))
+    }
+
+    /// One that has not begun is of a history that was lost, and may have been revoked there.
+    fn is_current(&self, (server, generation): (CacheName, Generation)) -> bool {
+        let highest = self.revoked.range(Generation::floors(server)).next_back();
+        let floor = Generation::of_floor(highest);
+        let is_over = |it: Generation| self.revoked.contains(&it.id(server));
+        let follows_on = generation > floor && generation.previous().is_some_and(is_over);
+        (generation == floor || follows_on) && !is_over(generation)
     }
 
     pub(super) fn linked(&self) -> impl Iterator<Item = Arc<Peer>> {
