@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use inforce_index::Writer;
 use inforce_link::{LinkError, Wire};
+use inforce_protocol::{RelayId, SignedRecord};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::CacheError;
@@ -13,6 +14,8 @@ use crate::holds::Sifting;
 
 /// The end of some work that was too slow for that thread.
 pub(crate) enum Delivery {
+    /// H1: a relay has refused a dial, and has shown its founding records.
+    Refused(RelayId, Vec<SignedRecord>),
     /// The dial of this number has ended.
     Dialed(u64, Result<Box<Wire>, LinkError>),
     /// The writer is back, and has published the delta that it was sent away with.

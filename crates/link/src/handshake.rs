@@ -1,15 +1,17 @@
 //! Making links: TLS 1.3 with a certificate on both ends, then the acceptor's verdict.
 
+use std::fmt;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inforce_protocol::sharing::Source;
-use inforce_protocol::{RelayName, SiteName};
+use inforce_protocol::{RelayName, SignedRecord, SiteName};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
@@ -40,24 +42,43 @@ pub(crate) enum Verdict {
     Outdated,
 }
 
+/// H1: gives the founding records that follow any other verdict than [`Verdict::Admitted`]. A restore
+/// may have lost a server's enrolment, and that server must stop following the old nodes all the same.
+#[derive(Clone, Default)]
+pub(crate) struct Shown(pub(crate) Arc<OnceLock<Box<ShowRecords>>>);
+
+type ShowRecords = dyn Fn() -> Vec<SignedRecord> + Send + Sync;
+
+impl fmt::Debug for Shown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Shown").finish_non_exhaustive()
+    }
+}
+
 /// Opens links. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Dialer {
     credentials: Credentials,
     routes: Arc<[NodeAddress]>,
     fallbacks: Arc<[NodeAddress]>,
+    shown: Option<watch::Sender<Vec<SignedRecord>>>,
 }
 
 impl Dialer {
     /// A route replaces the address of the node that it names, as behind NAT or a proxy.
     pub fn new(credentials: Credentials, routes: Vec<NodeAddress>) -> Self {
-        Self { credentials, routes: routes.into(), fallbacks: Arc::default() }
+        Self { credentials, routes: routes.into(), fallbacks: Arc::default(), shown: None }
     }
 
     /// Also tries these addresses, for a node that has no route and is not where it is dialed.
     /// Either may be the one that is out of date, and a node proves its name wherever it is found.
     pub fn with_fallbacks(self, fallbacks: &[NodeAddress]) -> Self {
         Self { fallbacks: fallbacks.into(), ..self }
+    }
+
+    /// H1: puts into `shown` the founding records of a peer that refuses it, before the dial fails.
+    pub fn noting_records(self, shown: watch::Sender<Vec<SignedRecord>>) -> Self {
+        Self { shown: Some(shown), ..self }
     }
 
     /// Who this dialer proves to be.
@@ -144,7 +165,11 @@ impl Dialer {
             return Err(LinkError::NoIdentity);
         }
         let mut link = Link::new(socket, tls.into(), purpose, admission)?;
-        match link.receive().await? {
+        let verdict = link.receive().await?;
+        if let Some(shown) = self.shown.as_ref().filter(|_| !matches!(verdict, Verdict::Admitted)) {
+            shown.send_replace(link.receive().await.unwrap_or_default());
+        }
+        match verdict {
             Verdict::Admitted => Ok(link),
             Verdict::Revoked => Err(LinkError::Revoked),
             Verdict::OverLimit => Err(LinkError::OverLimit),
@@ -177,6 +202,7 @@ pub struct Acceptor {
     credentials: Credentials,
     pub(crate) handshakes: Pool,
     quota: Arc<Quota>,
+    pub(crate) shown: Shown,
 }
 
 impl Acceptor {
@@ -189,7 +215,12 @@ impl Acceptor {
 
     pub(crate) fn with_limits(credentials: Credentials, limits: Limits) -> Self {
         let quota = Quota::new(limits.links_each, limits.links);
-        Self { credentials, handshakes: Pool::new(limits.handshakes), quota }
+        Self {
+            credentials,
+            handshakes: Pool::new(limits.handshakes),
+            quota,
+            shown: Shown::default(),
+        }
     }
 
     /// Learns who has dialed and what for, and refuses a role that may not use the purpose.
@@ -236,6 +267,9 @@ impl Acceptor {
             Err(_) => Verdict::Forbidden,
         };
         stream.write_all(&Frame::encode(&verdict).0).await?;
+        if let Some(records) = self.shown.0.get().filter(|_| admission.is_err()) {
+            stream.write_all(&Frame::encode(&records()).0).await?;
+        }
         stream.flush().await?;
         let admission = admission?;
         let (socket, tls) = stream.into_inner();

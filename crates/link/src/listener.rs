@@ -11,6 +11,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_protocol::SignedRecord;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -18,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::handshake::{HANDSHAKE_GRACE, Hello};
+use crate::handshake::{HANDSHAKE_GRACE, Hello, Shown};
 use crate::pool::Place;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Acceptor, Credentials, FileBudget, Identity, Link, LinkError, Purpose};
@@ -67,6 +68,7 @@ pub struct Arrival {
 #[derive(Debug)]
 pub struct Listener {
     arrivals: mpsc::Receiver<Arrival>,
+    shown: Shown,
     _tasks: [AbortOnDropHandle<Infallible>; 2],
 }
 
@@ -89,9 +91,15 @@ impl Listener {
     ) -> Self {
         let (arrived, arrivals) = mpsc::channel(QUEUE);
         let acceptor = Acceptor::with_limits(credentials.clone(), limits);
+        let shown = acceptor.shown.clone();
         let reception = Arc::new(Reception { acceptor, crowd, arrived });
         let tasks = [tokio::spawn(reception.accept(socket)), tokio::spawn(refresh(credentials))];
-        Self { arrivals, _tasks: tasks.map(AbortOnDropHandle::new) }
+        Self { arrivals, shown, _tasks: tasks.map(AbortOnDropHandle::new) }
+    }
+
+    /// H1: shows these founding `records` to each member that it refuses. Only the first call counts.
+    pub fn show_records(&self, records: impl Fn() -> Vec<SignedRecord> + Send + Sync + 'static) {
+        self.shown.0.get_or_init(|| Box::new(records));
     }
 
     /// The next link, who has opened it and what for. Cancel-safe.

@@ -34,6 +34,8 @@ pub(crate) async fn listen(
     let Runtimes { reception, arrivals, .. } = &services.runtimes;
     let credentials = services.node.credentials.clone();
     let mut listener = Listener::start(socket, credentials, limits, arrivals.clone());
+    let records = services.node.reader.leases.records.clone();
+    listener.show_records(move || records.shown_to_anybody());
     loop {
         let Arrival { peer: identity, purpose, link } = listener.next().await;
         let greeting = greet(services.clone(), identity.clone(), purpose, link);

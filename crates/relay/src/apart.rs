@@ -100,6 +100,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     http.map(|listener| tokio::spawn(health::serve(listener, relay.clone(), region.clone())));
     let limits = Limits::of_this_process(caches_per_server);
     let listener = Listener::start(socket, credentials, limits, Handle::current());
+    let shower = relay.clone();
+    listener.show_records(move || shower.hub.lock().upstream.shown_to(None));
     tokio::spawn(accept(listener, relay.clone(), region));
     tracing::info!(relay = %identity, %listen, clock = clock.as_str(), "the relay has started");
     stop.await;

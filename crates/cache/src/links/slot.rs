@@ -11,6 +11,7 @@ use inforce_protocol::{
     CertificateId, FromRelay, Grant, Moment, Range, RelayId, SignedRecord, ToRelay,
 };
 use rustix::event::epoll;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -84,7 +85,8 @@ impl Dialing {
     fn start(&mut self, to: &Upstream, pause: Duration) -> Dial {
         self.last += 1;
         let number = self.last;
-        let dialer = self.dialer.clone();
+        let (noted, shown) = watch::channel(Vec::new());
+        let dialer = self.dialer.clone().noting_records(noted);
         let door = self.door.clone();
         let to = to.clone();
         let task = tokio::spawn(async move {
@@ -92,6 +94,10 @@ impl Dialing {
                 sleep(pause).await;
             }
             let link = backoff::dial(&dialer, &to, Purpose::Lease, 0).await;
+            let shown = shown.borrow().clone();
+            if !shown.is_empty() {
+                door.deliver(Delivery::Refused(to.id(), shown));
+            }
             door.deliver(Delivery::Dialed(
                 number,
                 link.and_then(|it| it.into_wire().map(Box::new)),

@@ -123,3 +123,36 @@ async fn the_new_nodes_retire_an_old_one_that_no_server_could_tell() {
         .await;
     assert_eq!(cluster.worker(0).check(&reader("ana")).await, Refused);
 }
+
+/// The new node refuses a certificate that is later than its backup, and cannot reach the old node.
+#[tokio::test]
+async fn a_server_whose_enrolment_the_restore_has_lost_hears_of_it_all_the_same() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.spare_nodes = 1;
+        config.servers = 0;
+    })
+    .await;
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    let server = cluster.add_enrolled_server().await;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    cluster.inforce("cert revoke-server server-1 --allow-unknown").run().await.succeeded();
+    server.kill();
+    cluster.enrol_anew(&server).await;
+    let mut worker = cluster.worker(0);
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
+
+    new.edit_argv(|argv| argv.extend(["--route".into(), format!("{}=127.0.0.1:1", old.name)]));
+    restore_and_revoke(&cluster).await;
+    old.start().unwrap();
+    let checks = async {
+        while worker.check(&reader("ana")).await != Allow {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        () = checks => panic!("the server has followed the old node"),
+        _ = reports(&cluster, 0, "has retired") => {}
+    }
+}

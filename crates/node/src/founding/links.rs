@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use inforce_link::{Dialer, Identity, Link, LinkError, Purpose};
 use inforce_log::{Log, Phase};
-use inforce_protocol::{CacheName, NodeAddress, Position, RecordRequest};
+use inforce_protocol::{CacheName, NodeAddress, Position, RecordRequest, SignedRecord};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Records;
@@ -24,6 +24,11 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 const RETELL_EVERY: Duration = Duration::from_secs(5);
 
 impl Records {
+    /// The records for somebody who has named no history.
+    pub(crate) fn shown_to_anybody(&self) -> Vec<SignedRecord> {
+        self.granting.shown_to(None)
+    }
+
     /// Answers the requests of `peer`. A cache or a relay gets one to a link, which bounds the checks of
     /// signatures that it can cause by the handshakes that it can make.
     pub(crate) async fn serve(
@@ -107,7 +112,7 @@ impl Records {
     async fn keep_telling_one(&self, dialer: &Dialer, node: &NodeAddress) -> Infallible {
         loop {
             // A rehearsal has none.
-            let records = self.granting.shown_to(None);
+            let records = self.shown_to_anybody();
             if records.is_empty() {
                 sleep(ASK_EVERY).await;
                 continue;
