@@ -346,6 +346,22 @@ impl Ledger {
         self.judge(heading, FirstOutcome::refused(objection))
     }
 
+    /// Turns `request` down with an `outcome` that it has had before, whatever the state now says.
+    pub fn decline(
+        &mut self,
+        position: Position,
+        request: &Request<'_>,
+        outcome: Outcome,
+    ) -> Outcome {
+        if let Outcome::Refused(objection) = outcome {
+            return self.refuse(position, request, objection);
+        }
+        self.pass(position);
+        let Outcome::PreconditionFailed { index } = outcome else { return outcome };
+        let heading = Heading { preconditions: &[], ..request.heading() };
+        self.judge(&heading, FirstOutcome::PreconditionFailed(index as u16))
+    }
+
     /// Whether the key of `request` is remembered.
     pub fn has_key_of(&self, request: &Request<'_>) -> bool {
         self.idempotency.find(request.key()).is_some()

@@ -250,7 +250,14 @@ impl<'a> Request<'a> {
         let mut hasher = blake3::Hasher::new();
         let room = HASHED_AT_ONCE.min(128 * self.changes.len());
         let buffered = BufWriter::with_capacity(room, &mut hasher);
-        let buffered = postcard::to_io(&(&self.preconditions, &self.changes), buffered).ok();
+        // Disks of 0.2 remember such a binding's key by the op that it then was.
+        let changes = match self.changes[..] {
+            [Op::Bind { store, relation, prefix: ALL_GROUPS }] => {
+                &[Op::BindGroups { store, relation: Some(relation) }]
+            }
+            _ => &self.changes[..],
+        };
+        let buffered = postcard::to_io(&(&self.preconditions, changes), buffered).ok();
         let hash =
             buffered.and_then(|it| it.into_inner().ok()).expect("a hasher takes all").finalize();
         u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))

@@ -11,7 +11,7 @@ use inforce_protocol::Position;
 
 use crate::batch::Batch;
 use crate::stores::{MembershipCopy, Mirror, Piece, Stores};
-use crate::{Error, Ledger, Op};
+use crate::{Error, Hazard, Ledger, Op};
 
 /// An entry erases no further plan once it has erased this many edges.
 const ERASED: usize = 10_000;
@@ -35,6 +35,23 @@ impl Ledger {
     /// Does the next piece of that work. Only that for a binding changes an answer.
     pub fn sweep(&mut self, position: Position) -> Result<Delta, Error> {
         self.pass(position);
+        self.sweep_piece()
+    }
+
+    /// Does a piece that has no entry of its own, for `changes` that `hazard` would have wait. There is
+    /// none if all is swept.
+    pub fn sweep_ahead_of(
+        &mut self,
+        changes: &[Op<'_>],
+        hazard: Hazard,
+    ) -> Result<Option<Delta>, Error> {
+        if hazard == Hazard::Copying {
+            self.start_copying(changes);
+        }
+        self.needs_sweep().then(|| self.sweep_piece()).transpose()
+    }
+
+    fn sweep_piece(&mut self) -> Result<Delta, Error> {
         if self.sweeps_for_stage() > 0 {
             return self.sweep_stage();
         }

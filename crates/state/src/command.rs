@@ -4,7 +4,7 @@ use bytes::Bytes;
 use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 pub use inforce_ledger::Edition;
-use inforce_ledger::{KEPT_SECONDS, Request};
+use inforce_ledger::{KEPT_SECONDS, Outcome, Request};
 use inforce_protocol::{Origin, Position, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::FoundingKind;
 pub use crate::first_edition::Cost;
+use crate::provision::Answer;
 use crate::second_edition::SecondSearch;
 use crate::stage::{Search, StageCommand};
 
@@ -66,6 +67,9 @@ pub enum Command {
     /// The write that follows this, whose search the leader has done. If that may be out of date,
     /// nothing is applied, and the reply is empty.
     Searched(Box<Search>),
+    /// The request at this position was turned down, with the reply that follows this. Its sender is
+    /// told only once this is committed, so that no skip of an earlier entry can let it apply (S1).
+    Declined(Position),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -138,6 +142,7 @@ impl Command {
             | Self::Fueled(_)
             | Self::Searched(_)
             | Self::SearchedInSecond(_)
+            | Self::Declined(_)
             | Self::Stage(_) => None,
         }
     }
@@ -181,6 +186,18 @@ pub fn write_sent(
 /// The entry that has `command` applied only if this `fuel` is enough.
 pub fn fueled(fuel: u32, command: &[u8]) -> Bytes {
     [&Command::Fueled(fuel.min(MAX_FUEL)).encode(), command].concat().into()
+}
+
+/// The entry that must follow `command` at `position`, if its `reply` turns it down.
+pub fn declined(command: &[u8], position: Position, reply: &[u8]) -> Option<Bytes> {
+    let is_declined = match Command::decode(command).ok()?.0 {
+        Command::Provision(_) => !matches!(postcard::from_bytes::<Answer>(reply).ok()?, Ok(Ok(_))),
+        _ => !matches!(
+            postcard::from_bytes::<Result<Outcome, Refusal>>(reply).ok()?,
+            Ok(Outcome::Applied | Outcome::Repeated { .. })
+        ),
+    };
+    is_declined.then(|| [&Command::Declined(position).encode(), reply].concat().into())
 }
 
 /// The entry that has `command` applied only if it costs no more than `cost`.

@@ -116,14 +116,14 @@ impl State {
         let api_token = Command::credential(&decoded).and_then(|it| self.administrators.token(it));
         let (outcome, kind, in_force) = match decoded {
             Command::Write { credential, in_force, first_sent } => {
-                let timely = self.admit_age(first_sent);
+                let timely = self.admit_entry(at, first_sent);
                 let outcome = self.write(at, credential, timely, &rest, search, consequences)?;
                 let Some(outcome) = outcome else { return Ok(Bytes::new()) };
                 let kind = EventKind::Write(rest, self.ledger.take_effects());
                 (outcome, kind, in_force)
             }
             Command::Act(act, in_force, first_sent) => {
-                let (done, kind) = match self.admit_age(first_sent) {
+                let (done, kind) = match self.admit_entry(at, first_sent) {
                     Ok(()) => self.act(at, act, &rest, consequences)?,
                     Err(refusal) => (Err(refusal), EventKind::Act(act)),
                 };
@@ -162,6 +162,7 @@ impl State {
             | Command::Replace(_)
             | Command::Found(..)
             | Command::Upgrade(_)
+            | Command::Declined(_)
             | Command::Stamp(_) => {
                 self.keep_house(decoded, consequences);
                 return Ok(Bytes::new());
@@ -183,12 +184,18 @@ impl State {
             Command::Found(kind, replaces) => self.found(kind, replaces),
             Command::Upgrade(version) => self.version = self.version.max(version),
             Command::Stamp(in_force) => consequences.news.push(TrailInput::InForceStamp(in_force)),
+            Command::Declined(_) => {}
             _ => unreachable!("{command:?} has work of its own"),
         }
     }
 
     pub(crate) fn admit_age(&self, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
         first_sent.map_or(Ok(()), |it| it.admit(self.ledger.log_seconds()))
+    }
+
+    fn admit_entry(&self, at: At, first_sent: Option<FirstSent>) -> Result<(), Refusal> {
+        self.declined::<Result<Outcome, Refusal>>(at).transpose()?;
+        self.admit_age(first_sent)
     }
 
     fn act(
@@ -267,6 +274,9 @@ impl State {
         if !self.ledger.pay_for(request.changes.len() + request.preconditions.len()) {
             return Ok(None);
         }
+        if let Some(Ok(outcome)) = self.declined::<Result<Outcome, Refusal>>(at) {
+            return Ok(Some(Ok(self.ledger.decline(position, request, outcome))));
+        }
         let verdict = timely.and_then(|()| match search {
             Some((verdict, _)) => {
                 (self.admit_again(credential, request.actor, unix_ms)).and(verdict.clone()).map(
@@ -275,7 +285,7 @@ impl State {
             }
             None => self.screen(at.edition, unix_ms, credential, write),
         });
-        match verdict {
+        match self.sweep_for(at, credential, write, verdict, delta)? {
             _ if self.ledger.is_out_of_fuel() => return Ok(None),
             Err(refusal) => {
                 self.ledger.pass(position);

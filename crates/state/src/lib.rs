@@ -54,7 +54,7 @@ use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
-use self::stage::{Fork, Guards, Staging, Undecided};
+use self::stage::{Fork, Guards, Hindsight, Staging};
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {
@@ -94,7 +94,7 @@ pub struct State {
     staged_entry: BytesMut,
     guards: Guards,
     /// Set from a skipped entry on, until the snapshot that founds the next history.
-    after_skip: Option<Undecided>,
+    after_skip: Option<Hindsight>,
     /// The last entry that can have spoilt a plan of release 0.2.
     last_change: Position,
     /// The last entry that a leader has stamped. Only plans go by it.

@@ -113,6 +113,11 @@ impl State {
                 .and_then(|it| apply(&it, false)),
             Err(refusal) => Err(refusal),
         };
+        match self.declined::<Answer>(at) {
+            Some(Err(refusal)) => result = Err(refusal),
+            Some(Ok(Err(error))) => result = Ok(Err(error)),
+            Some(Ok(Ok(_))) | None => {}
+        }
         let mut id = id.to_string();
         if let Ok(Ok(Provisioned { directory, is_partial, .. })) = &mut result {
             // One who may only remove people is to stay so.

@@ -42,7 +42,7 @@ pub use self::guard::Premise;
 pub use self::hold::Hold;
 pub use self::job::{Job, Next};
 pub use self::planner::{Plan, Planner};
-pub(crate) use self::replan::Undecided;
+pub(crate) use self::replan::Hindsight;
 use crate::command::Command;
 use crate::second_edition::SecondConclusion;
 use crate::{At, Consequences, State};

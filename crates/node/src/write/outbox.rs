@@ -17,7 +17,7 @@ use inforce_ledger::Outcome;
 use inforce_log::{Log, MAX_COMMAND_BYTES, ProposeError, Submission};
 use inforce_protocol::Position;
 use inforce_rights::Refusal;
-use inforce_state::command::MAX_UNSTAGED_BYTES;
+use inforce_state::command::{MAX_UNSTAGED_BYTES, declined};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -118,7 +118,11 @@ impl Outbox {
         if self.0.trays.lock()[tray].add(request) {
             self.0.filled.notify_one();
         }
-        outcome.await.unwrap_or(Err(ProposeError::Unknown.into()))
+        let proposed = outcome.await.unwrap_or(Err(ProposeError::Unknown.into()))?;
+        if let Some(entry) = declined(&proposal.command, proposed.position, &proposed.reply) {
+            Box::pin(self.0.log.propose(entry)).await.map_err(|_| ProposeError::Unknown)?;
+        }
+        Ok(proposed)
     }
 }
 

@@ -10,18 +10,27 @@ use std::io;
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
 use inforce_audit::{Event, EventKind};
-use inforce_ledger::{Op, Request};
+use inforce_index::Delta;
+use inforce_ledger::{Op, Outcome, Request};
 use inforce_log::{Body, Committed};
 use inforce_protocol::Position;
+use inforce_rights::Credential;
 use inforce_scim::Operation;
+use serde::de::DeserializeOwned;
 
-use super::{Judgement, StageCommand, Step};
-use crate::command::{Command, Provision};
+use super::{Judgement, StageCommand, Step, Verdict};
+use crate::command::{Command, Provision, Write};
 use crate::execute::unreadable;
 use crate::{At, Consequences, State};
 
-/// The attempts that decided nothing, as the entries after them show.
-pub(crate) type Undecided = BTreeSet<Position>;
+/// What the entries after an attempt show to have become of it.
+#[derive(Clone, Default)]
+pub(crate) struct Hindsight {
+    /// The attempts that decided nothing.
+    undecided: BTreeSet<Position>,
+    /// The replies to those that were turned down.
+    declined: HashMap<Position, Bytes>,
+}
 
 /// What an entry's success would have ended.
 #[derive(PartialEq, Eq, Hash)]
@@ -47,14 +56,14 @@ fn request_in(entry: &[u8]) -> Option<Effort> {
 struct Attempts {
     latest: HashMap<Effort, (Position, u32)>,
     open_stage: Option<u64>,
-    undecided: Undecided,
+    hindsight: Hindsight,
 }
 
 impl Attempts {
     /// The leader goes on with `effort`. A repeat of an attempt that succeeded has no higher `rank`.
     fn go_on(&mut self, effort: Option<Effort>, rank: u32) {
         let earlier = effort.and_then(|it| self.latest.remove(&it));
-        self.undecided.extend(earlier.filter(|it| it.1 < rank).map(|it| it.0));
+        self.hindsight.undecided.extend(earlier.filter(|it| it.1 < rank).map(|it| it.0));
     }
 
     fn note(&mut self, position: Position, command: Command, rest: &[u8]) {
@@ -85,6 +94,9 @@ impl Attempts {
                 self.go_on(self.open_stage.map(Effort::Stage), u32::MAX);
             }
             Command::Stage(StageCommand::Open { id, .. }) => self.open_stage = Some(id),
+            Command::Declined(of) => {
+                self.hindsight.declined.insert(of, Bytes::copy_from_slice(rest));
+            }
             _ => {}
         }
         self.latest.extend(attempt.map(|(effort, rank)| (effort, (position, rank))));
@@ -105,12 +117,45 @@ impl State {
                 attempts.open_stage = None;
             }
         }
-        self.after_skip.get_or_insert(attempts.undecided);
+        self.after_skip.get_or_insert(attempts.hindsight);
     }
 
     /// Whether an entry has been skipped, and this one decided its request.
     pub(crate) fn decides_anew(&self, at: At) -> bool {
-        self.after_skip.as_ref().is_some_and(|it| !it.contains(&at.position))
+        self.after_skip.as_ref().is_some_and(|it| !it.undecided.contains(&at.position))
+    }
+
+    /// What the sender of this entry was told before a skip, if it was turned down. That stands.
+    pub(crate) fn declined<Reply: DeserializeOwned>(&self, at: At) -> Option<Reply> {
+        postcard::from_bytes(self.after_skip.as_ref()?.declined.get(&at.position)?).ok()
+    }
+
+    /// Does here the sweeping that `verdict` would have `write` wait for. The log has only the sweeps
+    /// that were needed before the skip, and nobody will send the request again.
+    pub(crate) fn sweep_for(
+        &mut self,
+        at: At,
+        credential: Credential,
+        write: &Write<'_>,
+        mut verdict: Verdict,
+        delta: &mut Delta,
+    ) -> io::Result<Verdict> {
+        while let Ok(Some(objection)) = verdict
+            && self.decides_anew(at)
+            && Outcome::Refused(objection).must_wait()
+            && !self.ledger.is_out_of_fuel()
+            && !self.ledger.has_key_of(&write.request)
+        {
+            self.ledger.take_fuel();
+            let piece = self.ledger.sweep_ahead_of(&write.request.changes, objection.hazard);
+            let Some(piece) = piece.map_err(io::Error::other)? else { break };
+            delta.merge(piece);
+            if !self.has_open_stage() && self.sweeps_for_stage() == 0 {
+                self.staging = None;
+            }
+            verdict = self.screen(at.edition, at.unix_ms, credential, write);
+        }
+        Ok(verdict)
     }
 
     /// Whether the fueled `entry` must not run out. What the skipped one would have taken away may

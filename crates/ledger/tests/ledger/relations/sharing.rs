@@ -249,3 +249,22 @@ fn stores_that_the_first_release_bound_keep_tombstones_of_their_own_beside_the_s
         assert_eq!(lets_bo_in(&node), expected);
     }
 }
+
+#[test]
+fn a_binding_of_all_groups_repeats_the_one_that_0_2_logged() {
+    let fingerprint = |op| {
+        let changes = vec![op];
+        Request { id: "bind", actor: "root", reason: None, preconditions: Vec::new(), changes }
+            .fingerprint()
+    };
+    let of = |change: Value| {
+        fingerprint(Op::from(&*Box::leak(Box::new(
+            serde_json::from_value::<inforce_api::Change>(change).unwrap(),
+        ))))
+    };
+    let old = fingerprint(Op::BindGroups { store: "menus", relation: Some("member") });
+    let mut bind = json!({"op": "bind_groups", "store": "menus", "relation": "member"});
+    assert_eq!(of(bind.clone()), old);
+    bind["groups"] = "group/cooks".into();
+    assert_ne!(of(bind), old);
+}

@@ -165,3 +165,26 @@ async fn an_offboarding_outlasts_lock_outs_that_spoil_each_plan_and_no_grant_fai
     assert_eq!(kept.await.unwrap(), Vec::from_iter(0..before));
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_sender_hears_of_a_refusal_only_once_the_log_has_it() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let wanted = json!({"must": "exist", "subject": "ana", "action": "read", "resource": "ward"});
+    // The second is staged.
+    for count in [1, 10_000] {
+        let grant = |it| json!({"op": "grant", "subject": format!("locum-{it}"), "action": "read", "resource": "ward"});
+        let changes = Value::from_iter((0..count).map(grant));
+        let request =
+            json!({"id": format!("of-{count}"), "preconditions": [wanted], "changes": changes});
+        let request: WriteRequest = serde_json::from_value(request).unwrap();
+        let proposal = Proposal::write(&node.writer, &Actor::root(), &request, FirstSent(u32::MAX));
+        let (outcome, token, _) = node.writer.write(proposal, |_| ()).await.unwrap();
+        assert_eq!(outcome, Ok(Outcome::PreconditionFailed { index: 0 }));
+        let later = node.commands_after(token.position);
+        assert!(
+            later.iter().any(|it| matches!(it.1, Command::Declined(of) if of == token.position))
+        );
+    }
+    cluster.stop().await;
+}

@@ -1,5 +1,7 @@
 //! S1: what becomes of the entries after a skipped one.
 
+mod outcomes;
+
 use inforce_log::Skipped;
 
 use super::*;

@@ -1,0 +1,99 @@
+//! After a skip, what was turned down stays so, and what was acknowledged waits for no sweep.
+
+use super::*;
+
+impl Logger {
+    /// Logs `entry` as a node does before it answers.
+    fn answer(&mut self, entry: &Bytes) -> Bytes {
+        let reply = self.log(entry.clone());
+        if let Some(note) = command::declined(entry, self.leader.state.ledger.position(), &reply) {
+            self.log(note);
+        }
+        reply
+    }
+
+    fn sweep(&mut self) {
+        while self.leader.state.ledger.needs_sweep() {
+            self.log(Command::Sweep(InForceStamp::default()).encode());
+        }
+    }
+}
+
+fn model(relations: &[&str]) -> Value {
+    let each = |it: Value| Value::from_iter(relations.iter().map(|&name| (name, it.clone())));
+    let metadata = each(json!({"directly_related_user_types": [{"type": "user"}]}));
+    let doc = json!({"type": "doc", "relations": each(json!({"this": {}})), "metadata": {"relations": metadata}});
+    let definition = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]});
+    json!({"op": "write_model", "store": "docs", "definition": definition})
+}
+
+fn models(node: &Leader) -> usize {
+    node.state.ledger.pin().store("docs").unwrap().models().count()
+}
+
+/// Its first entry has left a service's tuples to the sweep.
+fn offboarding() -> Logger {
+    let mut leader = Leader::new();
+    leader.given([json!({"op": "create_store", "name": "docs"})]);
+    leader.given([model(&["reader"])]);
+    leader.given((0..4 * COUNT).map(|it| {
+        json!({"op": "write_tuple", "store": "docs", "user": "user:service", "relation": "reader", "object": format!("doc:{it}")})
+    }));
+    leader.sweep();
+    let mut logger = Logger::after(leader);
+    assert_eq!(reply(&logger.log(write([of("revoke_all", "service")]))), APPLIED);
+    logger
+}
+
+#[test]
+fn a_model_applies_although_the_log_now_lacks_one_of_its_sweeps() {
+    let mut logger = offboarding();
+    logger.sweep();
+    assert_eq!(reply(&logger.answer(&write([model(&["reader", "owner"])]))), APPLIED);
+    assert_eq!(models(&logger.without(1)), 2);
+}
+
+#[test]
+fn a_model_that_was_only_told_to_wait_does_not() {
+    let mut logger = offboarding();
+    assert!(reply(&logger.answer(&write([model(&["reader", "owner"])]))).unwrap().must_wait());
+    logger.sweep();
+    assert_eq!(models(&logger.without(0)), 1);
+}
+
+#[test]
+fn a_request_whose_precondition_failed_keeps_that_outcome() {
+    let mut leader = Leader::new();
+    leader.given([on_ward("grant", "ana")]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("revoke", "ana")]));
+    let wanted = json!({"must": "exist", "subject": "ana", "action": "read", "resource": "ward"});
+    let request = json!({"preconditions": [wanted], "changes": [on_ward("grant", "locum")]});
+    let request = write_as(&Actor::root(), request);
+    let failed = Ok(Outcome::PreconditionFailed { index: 0 });
+    assert_eq!(reply(&logger.answer(&request)), failed);
+    let mut node = logger.without(0);
+    assert!(node.allows("ana") && !node.allows("locum"));
+    assert_eq!(reply(&node.log(&request)), failed);
+}
+
+#[test]
+fn the_request_of_an_administrator_who_was_locked_out_stays_refused() {
+    let mut leader = Leader::new();
+    let maria = leader.appoint("maria", json!({"change": true}));
+    let mut logger = Logger::after(leader);
+    logger.log(write([of("suspend", "maria")]));
+    let request = write_as(&maria, json!({"changes": [on_ward("grant", "locum")]}));
+    assert!(reply(&logger.answer(&request)).is_err());
+    assert!(!logger.without(0).allows("locum"));
+}
+
+#[test]
+fn so_does_a_providers() {
+    let mut logger = Logger::after(Leader::new());
+    for is_first in [true, false] {
+        let entry = logger.leader.provision(&hire("ana").1);
+        assert_eq!(is_done(&logger.answer(&entry)), is_first);
+    }
+    assert!(!logger.without(0).state.directory.has_user("ana"));
+}
