@@ -12,7 +12,7 @@ State: mended.
 | Discovery's `issuer` was ignored. | One that differs is refused. A missing one passes, since each token's `iss` is checked. | `keys_are_not_taken_from_a_provider_that_names_another_issuer` |
 | openraft looks for a gap between entries only in debug builds. | Its storage refuses one. No trigger is known. | `entries_that_would_leave_a_gap_are_refused_and_never_read_back` |
 
-**A bug of openraft's that needs no guard.** Its commit da57e448e came after 0.10.2, the newest release. It truncates a follower's shorter tail of a later term before a snapshot is installed.
+**A bug of openraft's that reached the disk.** Its commit da57e448e came after 0.10.2, the newest release. It truncates a follower's shorter tail of a later term before a snapshot is installed.
 We gave a real follower a membership entry at term 3, index 1, and then a snapshot that ends at term 2, index 6. With debug assertions, openraft panics in `log_id_list.rs`.
 Without them, as inforce ships, the follower reported the snapshot's last id, took its members, and held only the entry that came next. That is because purges go by index.
-By reading, `edits_to_meet_snapshot` covers a crash in between. A guard would have to truncate from outside Raft, racing with the leader's entries, so we added none.
+We took that to need no guard, but [the log's files went by the id](later_tail_outlasts_a_snapshot.md).

@@ -141,6 +141,10 @@ impl Appender {
         if upto.index < self.summary.purged.next_index() {
             return Ok(());
         }
+        // openraft leaves a shorter tail of a later term under a snapshot. Its id would stay the last.
+        if self.last().is_some_and(|last| last > upto && last.index <= upto.index) {
+            self.truncate(self.summary.committed.max(self.summary.purged).next_index())?;
+        }
         self.summary.purged = self.summary.purged.max(Some(upto));
         self.summary.last = self.last().max(Some(upto));
         let begun = self.terms.partition_point(|first| first.index <= upto.index);

@@ -167,6 +167,30 @@ fn a_snapshot_that_outran_or_overruled_the_log_replaces_it() {
     }
 }
 
+/// openraft leaves such a tail in place until it purges, and the node may stop before that or after.
+#[test]
+fn a_shorter_tail_of_a_later_term_does_not_outlast_a_snapshot() {
+    let last = log_id(2, 20);
+    for has_purged in [false, true] {
+        let (dir, _) = written();
+        let disk = open(dir.path());
+        disk.write(Edit::Vote(Vote::new(4, 1.into())));
+        disk.write(Edit::Append(vec![entry(3, 10)]));
+        take_snapshot(&disk, last);
+        if has_purged {
+            disk.write(Edit::Purge(last));
+        }
+        disk.close();
+
+        let disk = open(dir.path());
+        assert_eq!((entries(&disk), disk.contents().last()), (vec![], Some(last)));
+        disk.write(Edit::Append(vec![entry(2, 21)]));
+        disk.close();
+        let disk = open(dir.path());
+        assert_eq!((entries(&disk), disk.contents().term()), (vec![entry(2, 21)], 4));
+    }
+}
+
 #[test]
 fn a_damaged_log_is_kept_for_the_operator() {
     let (dir, _) = written();
