@@ -26,3 +26,16 @@ Take old nodes that have heard from nobody who knows of the restore, and a serve
 After a power cut they must answer within 5 s, with no operator. So they answer here too, and only a message from somebody who knows can stop them. That covers a server without its data, one that starts late, and a worker that believes such a neighbour.
 
 Every party that knows now sends that message unasked, so what remains needs the server to reach no new node within 3 s. It then lasts until any new node, relay or informed server reaches most old nodes.
+
+## Starved on purpose
+
+[A soak](runs/promise-checks.md#the-soak) once had 8 stale answers from old nodes that retired late. With both rules, three runs of `inforce-lab verify --servers 4 --checks 8000 --writes 100 --restores --duration 190s --nodes 5 --clock none` shared 2 cores, in a debug build.
+
+| seed | checks answered | of those, that a replaced history or a rehearsal would answer otherwise | refused | verdict |
+| --- | --- | --- | --- | --- |
+| 11 | 14,599 | 4,854 | 389,894 | passed |
+| 21 | 4,880 | 1,524 | 328,089 | **failed** `Evidence` |
+| 31 | 5,531 | 1,751 | 333,803 | **failed** `Evidence` |
+
+None broke `Fresh` or `Retired`, as seed 21 had on a1a4c50e. The two failures say that the cores were so starved that no check was owed an answer. Seeds 11 and 31 had the soak's scene.
+Only 1 of 11 such runs was stale before, so three prove little. A server that is cut off from the new nodes still depends on how soon they reach the old ones.
