@@ -213,6 +213,9 @@ impl Writer {
             None => Box::pin(self.await_force(position, patient_until)).await?,
         };
         self.leases.await_holds(position, holds_until).await;
+        if proposal.may_follow_up {
+            self.leases.await_earlier_holds(position, holds_until).await;
+        }
         refuse_if_retired(&self.leases).map_err(|_| ProposeError::Unknown)?;
         Ok((reply, position, census))
     }

@@ -56,6 +56,12 @@ impl<K: Copy + Ord, V> Bulletin<K, V> {
         self.by_version.range(seen + 1..).map(|(_, &(key, _))| (key, &self.entries[&key].1))
     }
 
+    /// The entries that were last posted under `age` ago, newest first.
+    pub(crate) fn recent(&self, now: Moment, age: Duration) -> impl Iterator<Item = (K, &V)> {
+        let recent = self.by_version.values().rev().take_while(move |it| now < it.1 + age);
+        recent.map(|&(key, _)| (key, &self.entries[&key].1))
+    }
+
     /// Forgets what was last posted over `age` ago, and the oldest of any more than `most` entries.
     pub(crate) fn forget(&mut self, now: Moment, age: Duration, most: usize) {
         while let Some((_, &(key, posted))) = self.by_version.first_key_value()

@@ -375,3 +375,40 @@ async fn a_retry_through_openfgas_api_waits_for_the_session_that_its_first_attem
     let (_, waited) = tokio::join!(delete(0), retry);
     assert!(waited >= Duration::from_secs(1), "the session had 1 s, and the retry took {waited:?}");
 }
+
+/// The path of a provider's user who has so many grants, and her session, which never confirms.
+async fn provided_user(cluster: &Cluster, grants: usize) -> (String, Session) {
+    let create = cluster.http(0, Method::POST, "/scim/v2/Users").json(&json!({"userName": "ana"}));
+    let user = format!("/scim/v2/Users/{}", reply(create).await.1["id"].as_str().unwrap());
+    let grant = |nth| json!({"op": "grant", "subject": "ana", "action": "read", "resource": format!("ward/{nth}")});
+    let request = json!({"id": "hired", "changes": Vec::from_iter((0..grants).map(grant))});
+    assert_eq!(reply(cluster.http(0, Method::POST, "/v1/changes").json(&request)).await.0, 200);
+    (user, hold(cluster, 0, "ana read ward/0").await)
+}
+
+#[tokio::test]
+async fn a_resent_deactivation_waits_for_the_session_that_the_first_took_away() {
+    let cluster = cluster(1, 0).await;
+    let (user, mut stuck) = provided_user(&cluster, 1).await;
+    let left = json!({"userName": "ana", "active": false});
+    let deactivate = |node| reply(cluster.http(node, Method::PUT, &user).json(&left));
+    let began = Instant::now();
+    let resend = async {
+        stuck.revoked().await;
+        assert_eq!(deactivate(1).await.0, 200);
+        began.elapsed()
+    };
+    let (_, waited) = tokio::join!(deactivate(0), resend);
+    assert!(waited >= Duration::from_secs(1), "the session had 1 s, and this took {waited:?}");
+}
+
+#[tokio::test]
+async fn a_staged_rename_waits_for_the_session_that_its_deactivation_took_away() {
+    let cluster = cluster(1, 0).await;
+    let (user, _stuck) = provided_user(&cluster, 6_000).await;
+    let left = json!({"userName": "left-ana", "active": false});
+    let began = Instant::now();
+    assert_eq!(reply(cluster.http(0, Method::PUT, &user).json(&left)).await.0, 200);
+    let waited = began.elapsed();
+    assert!(waited >= Duration::from_secs(1), "the session had 1 s, and this took {waited:?}");
+}

@@ -62,6 +62,16 @@ impl Leases {
         Some(Closed { unheard: closed.unheard.max(closed.is_unsure.into()), ..closed })
     }
 
+    /// Waits likewise for the holds that any earlier position took away.
+    pub(crate) async fn await_earlier_holds(&self, position: Position, deadline: Instant) {
+        if self.cluster.holds.are_known.load(Acquire) {
+            let open = self.cluster.tally.lock().open_before(position);
+            for earlier in open {
+                Box::pin(self.await_closing(earlier, deadline)).await;
+            }
+        }
+    }
+
     async fn await_closing(&self, position: Position, deadline: Instant) -> Option<Closed> {
         // The node that is unsure may only have been among the first to vouch.
         let sure_by = Instant::now() + VOUCH_POLL;

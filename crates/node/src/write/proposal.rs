@@ -54,6 +54,9 @@ pub(crate) struct Proposal {
     pub(crate) may_restrict: bool,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     pub(super) repeatable: bool,
+    /// L6: whether an entry at an unknown, earlier position may have taken the access away for it.
+    /// A provider's request has no key to tell a resend by, and may take several entries.
+    pub(super) may_follow_up: bool,
     /// Whether its sender may count on this node's having applied it, once it has returned.
     pub(super) awaits_this_node: bool,
     /// Whether its sender must hear that it has committed before it is in force.
@@ -73,6 +76,7 @@ impl Proposal {
             lock_out: None,
             may_restrict: false,
             repeatable: false,
+            may_follow_up: false,
             awaits_this_node: is_large,
             is_watched: true,
         }
@@ -135,7 +139,8 @@ impl Proposal {
             Self::new(command, actor, urgency, operation.members())
         };
         let lock_out = operation.lock_out().filter(|it| it.encode() != operation.encode());
-        Self { lock_out: lock_out.map(|it| encode(&it).into()), ..encode(operation) }
+        let may_follow_up = !matches!(operation, Operation::Create(..));
+        Self { lock_out: lock_out.map(|it| encode(&it).into()), may_follow_up, ..encode(operation) }
     }
 
     /// Its sender need not hear of it until it is in force, which spares waking their task twice.

@@ -1,6 +1,6 @@
 //! Collecting what the nodes say of holds, to decide what a write's receipt says of them (L6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -113,6 +113,14 @@ impl Closings {
             sums: word.sums.since(0).map(|(blame, &count)| (blame, count)).collect(),
             unheard: word.unheard.iter().map(|(&from, &count)| (from, count)).collect(),
         })
+    }
+
+    /// The positions before `write` that took away holds which may still be closing.
+    pub fn open_before(&self, now: Moment, write: Token) -> BTreeSet<Position> {
+        let words = self.words.values().filter(|word| word.origin == write.origin);
+        let sums = words.flat_map(|word| word.sums.recent(now, CLOSING_FOR));
+        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.closing > 0);
+        open.map(|(blame, _)| blame.upto).collect()
     }
 
     /// L6: what is known of the holds that `write` took away, once a majority has `vouched` for it.
