@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Edge, Id, Relation, Space, View};
+use crate::{Edge, Halt, Id, Relation, Space, View};
 
 /// What a [`View`] is read through. Caches have none.
 #[derive(Clone, Default)]
@@ -11,6 +11,8 @@ pub struct Lens {
     pub hidden: Option<Arc<dyn Fn(Space, Id) -> bool + Send + Sync>>,
     /// Is told of each read, except those of [`View::ids`] and of checks.
     pub observer: Option<Arc<dyn Observer>>,
+    /// May end the reader's work.
+    pub halt: Option<Halt>,
 }
 
 /// One read of a state.

@@ -36,6 +36,7 @@ mod error;
 mod expiry;
 mod footprint;
 mod gate;
+mod halt;
 #[cfg(test)]
 mod interleavings;
 mod layout;
@@ -67,6 +68,7 @@ pub use error::{Damaged, OpenError, ReadError, WriteError};
 pub use expiry::Expiry;
 pub use footprint::Footprint;
 pub use gate::Gate;
+pub use halt::Halt;
 pub use inforce_protocol::Reason;
 pub use lens::{Concern, Lens, Observer, Read};
 pub use lifetime::Lifetime;

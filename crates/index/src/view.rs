@@ -406,6 +406,9 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn try_stored(self, space: Space, id: Id) -> Result<Option<Record<'a>>, Damaged> {
+        if let Some(Lens { halt: Some(halt), .. }) = self.lens {
+            halt.obey();
+        }
         let Some(shortcuts) = self.shortcuts else { return self.state.record(space, id) };
         let head @ 1.. = self.state.heads(space)?.get(id)? else { return Ok(None) };
         let newest = Record::read(self.state.region, head, space, id)?;

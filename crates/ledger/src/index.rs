@@ -58,6 +58,7 @@ impl Index {
         self.set_lens(Lens {
             hidden,
             observer: self.lens.as_ref().and_then(|it| it.observer.clone()),
+            halt: None,
         });
     }
 
@@ -66,6 +67,7 @@ impl Index {
         self.set_lens(Lens {
             hidden: self.lens.as_ref().and_then(|it| it.hidden.clone()),
             observer,
+            halt: None,
         });
         self.lens.clone().filter(|it| it.observer.is_some())
     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use inforce_index::{Edge, Expiry, Footprint, Id, Pinned, Relation, Space, View, WriteError};
+use inforce_index::{Edge, Expiry, Footprint, Halt, Id, Pinned, Relation, Space, View, WriteError};
 use inforce_protocol::Position;
 
 use crate::Ledger;
@@ -62,6 +62,12 @@ impl Pin {
         let [index, reverse] =
             [&self.index, &self.reverse].map(|it| it.expired_by(Expiry::at(unix_ms)));
         Self { index, reverse, long_lists: LongLists::default(), ..self.clone() }
+    }
+
+    /// The same, to be read only within [`Halt::run`].
+    #[must_use]
+    pub fn halted_by(self, halt: &Halt) -> Self {
+        Self { index: self.index.halted_by(halt), reverse: self.reverse.halted_by(halt), ..self }
     }
 
     /// What the pin costs, in each of the ledger's two regions.

@@ -37,6 +37,7 @@ mod survey;
 mod token_expiry;
 mod unfollowed;
 mod watch;
+mod watchdog;
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -115,11 +115,20 @@ impl Pager<'_> {
         {
             return None;
         }
-        let of_spelling =
-            |name| self.pin.granted_rows(Window { name, ..self.window }, &mut self.paging);
-        let mut rows = Vec::from_iter(self.page.covers.iter().flat_map(of_spelling));
-        rows.sort_by(|one, other| about.names_of(one).cmp(&about.names_of(other)));
-        let last = cut(&mut rows, limit).map(|row| about.key_of(row));
+        let order = |one: &Access, other: &Access| about.names_of(one).cmp(&about.names_of(other));
+        let mut rows = Vec::new();
+        let mut cuts = Vec::new();
+        for name in &self.page.covers {
+            let window = Window { name, ..self.window };
+            let found = self.pin.granted_rows(window, &mut self.paging, self.is_late);
+            cuts.extend(found.rows.last().filter(|_| found.is_cut).cloned());
+            rows.extend(found.rows);
+        }
+        rows.sort_by(order);
+        // Beyond the first cut, one spelling's rows are missing.
+        let first_cut = cuts.into_iter().min_by(order);
+        rows.retain(|row| first_cut.as_ref().is_none_or(|last| order(row, last).is_le()));
+        let last = cut(&mut rows, limit).or(first_cut.as_ref()).map(|row| about.key_of(row));
         self.room -= rows.len();
         self.page.access = rows;
         last.map(|row| Cursor { store: None, row: Some(row), since: None })

@@ -13,6 +13,17 @@ use super::sorted::Sorter;
 use crate::Pin;
 use crate::reads::prefetched;
 
+/// The most sets of granted actions whose names one list remembers.
+const MAX_ACTION_SETS: usize = 64;
+
+/// The rows of one spelling.
+#[derive(Default)]
+pub(super) struct GrantedRows {
+    pub(super) rows: Vec<Access>,
+    /// Whether time ran out after the last of them.
+    pub(super) is_cut: bool,
+}
+
 /// Makes the rows of one list, and remembers what most of them share.
 struct Rows<'a> {
     pin: &'a Pin,
@@ -32,6 +43,9 @@ impl Rows<'_> {
         let [groups, parents] = window.about.ends([&self.above_own, &above_other]);
         let granted =
             if window.action.is_some() { Vec::new() } else { pin.granted_between(groups, parents) };
+        if self.actions.len() > MAX_ACTION_SETS {
+            self.actions.clear();
+        }
         let actions = self.actions.entry(granted).or_insert_with_key(|granted| {
             let ids = match window.action {
                 Some(only) => Vec::from_iter(pin.view().id(Space::Action, only)),
@@ -76,12 +90,18 @@ impl End {
 
 impl Pin {
     /// The rows in `window` of exactly its name, and at least one more if there are more.
-    pub(super) fn granted_rows(&self, window: Window<'_>, paging: &mut Paging<'_>) -> Vec<Access> {
+    /// Once `is_late`, one row is enough.
+    pub(super) fn granted_rows(
+        &self,
+        window: Window<'_>,
+        paging: &mut Paging<'_>,
+        is_late: &dyn Fn() -> bool,
+    ) -> GrantedRows {
         let view = self.view();
         let [own_space, space] = window.about.spaces();
-        let Some(own) = view.id(own_space, window.name) else { return Vec::new() };
+        let Some(own) = view.id(own_space, window.name) else { return GrantedRows::default() };
         if window.about == End::Subject && self.suspension(own).is_some() {
-            return Vec::new();
+            return GrantedRows::default();
         }
         let above_own = self.above(own_space, own);
         let mut rows = Rows { pin: self, window, own, above_own, actions: HashMap::default() };
@@ -105,12 +125,17 @@ impl Pin {
                 let Some(id) = is_same.then_some(id).or_else(|| view.id(space, &name)) else {
                     continue;
                 };
+                if !access.is_empty() && is_late() {
+                    return GrantedRows { rows: access, is_cut: true };
+                }
                 rows.add(id, &name, &mut access);
                 if access.len() > window.limit.get() {
-                    return access;
+                    return GrantedRows { rows: access, is_cut: false };
                 }
             }
-            let Some(rest) = found.rest() else { return access };
+            let Some(rest) = found.rest() else {
+                return GrantedRows { rows: access, is_cut: false };
+            };
             start = rest.to_vec();
             count = count.saturating_mul(64);
         }
@@ -197,14 +222,25 @@ impl Pin {
         )
     }
 
+    /// Each group takes as many reads as it has grants, or as there are parents if those are fewer.
     fn granted_between(&self, groups: &[Id], parents: &[Id]) -> Vec<Id> {
+        let mut parents = parents.to_vec();
+        parents.sort_unstable();
         let mut actions = Vec::new();
         for &group in groups {
-            for &parent in parents {
-                let onward = self.view().edges_from(Edge::grant(group, Id(0), parent));
-                actions.extend(onward.take_while(|grant| grant.to == parent).map(|g| g.action));
+            let mut ahead = &parents[..];
+            while let Some(&parent) = ahead.first() {
+                let mut onward =
+                    self.view().edges_from(Edge::grant(group, Id(0), parent)).peekable();
+                while let Some(grant) = onward.next_if(|grant| grant.to == parent) {
+                    actions.push(grant.action);
+                }
+                let Some(next) = onward.next() else { break };
+                ahead = &ahead[ahead.partition_point(|&it| it < next.to)..];
             }
         }
+        actions.sort_unstable();
+        actions.dedup();
         actions
     }
 }

@@ -13,7 +13,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 use super::upward;
 use crate::case::people::others_of;
 use crate::reads::held_grant;
-use crate::suspensions::covered;
+use crate::suspensions::{covered, is_suspended};
 use crate::{Pin, Store};
 
 impl Pin {
@@ -82,17 +82,22 @@ impl Pin {
             locked_out.iter().copied().filter(|&id| self.is_team(id)).collect();
         let is_group = |id: &Id| teams.contains(id) || self.edges(Members, *id).next().is_some();
         let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(is_group);
-        let is_suspended = |id: &&Id| self.suspension(**id).is_some();
 
         let others = people.iter().flat_map(|&id| others_of(self.view(), id));
         let holders = self.closure(Groups, locked_out.into_iter().chain(others).collect());
+        let suspended = holders.iter().copied().filter(|&id| is_suspended(self.view(), id));
+        let already_out = HashSet::from_iter(self.closure(Members, suspended.collect()));
+        let is_already_out = |id: &&Id| {
+            already_out.contains(*id)
+                || others_of(self.view(), **id).into_iter().any(|it| already_out.contains(&it))
+        };
         let grants = || holders.iter().flat_map(|&id| self.edges(Grants, id));
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
         let tuples = || holders.iter().flat_map(|&id| self.live_tuples(id, [Objects, Shares]));
         let objects: HashSet<Id> = tuples().map(|(_, tuple)| tuple.action).collect();
         Impact {
             position: self.position,
-            already_suspended: people.iter().filter(is_suspended).count(),
+            already_suspended: people.iter().filter(is_already_out).count(),
             people: self.sample_names(Space::Subject, people),
             groups: self.sample_names(Space::Subject, groups),
             grants: grants().count(),

@@ -2,8 +2,8 @@
 //!
 //! A relation whose rules are the same all the way down cannot change, and costs nothing. For each
 //! of the others, every user is walked upwards under both models, and the workers' evaluator checks
-//! each object that either walk finds. The work is counted, so the result is the same on every node,
-//! and says where the count ran out.
+//! each object that either walk finds. The work is counted, so the result is the same on every node
+//! that has the time for it, and says where the count or the time ran out.
 
 mod census;
 mod proposal;
@@ -26,12 +26,14 @@ impl Pin {
     /// The usual work of a comparison, in tuples read. That takes a few seconds.
     pub const DIFF_WORK: usize = 4_000_000;
 
-    /// What `proposed` would change in `store`. Beyond about `work` tuples, it only samples.
+    /// What `proposed` would change in `store`. Beyond about `work` tuples, or once `is_late`, it
+    /// only samples.
     pub fn diff_model(
         &self,
         store: &str,
         proposed: &Plan,
         mut work: usize,
+        is_late: &dyn Fn() -> bool,
     ) -> Result<ModelDiff, Unanswerable> {
         let store = self.store(store)?;
         let present = store.model(None).ok_or(Unanswerable::NoModel)?;
@@ -48,7 +50,7 @@ impl Pin {
             };
             // What one relation does not need is left to the next.
             let share = work / (changed.len() - nth);
-            let (diff, spent) = Comparison::new(&sides, name, change).run(&census, share);
+            let (diff, spent) = Comparison::new(&sides, name, change, share, is_late).run(&census);
             work = work.saturating_sub(spent);
             relations.push(diff);
         }

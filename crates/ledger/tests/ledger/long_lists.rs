@@ -75,3 +75,48 @@ fn a_list_has_what_was_added_before_it_began() {
     names.push("zoe".into());
     assert_eq!(subjects_from(&here, page(&there, None).next), names[1_000..]);
 }
+
+#[test]
+fn pages_of_grants_that_are_out_of_time_end_early_and_still_list_each_row_once() {
+    let mut ledger = Ledger::new().unwrap();
+    let held =
+        [("ana", "ward/4"), ("bo", "ward/4"), ("cy", "ward:4"), ("di", "ward:4"), ("di", "ward/4")];
+    let grant = |(subject, resource)| Op::Grant {
+        grant: Triple { subject, action: "read", resource },
+        expires_unix_ms: None,
+    };
+    send(&mut ledger, NOON, "all", held.map(grant).into());
+    let page = |after, is_late: bool| {
+        let resource = "ward:4".parse().unwrap();
+        let limit = 100.try_into().unwrap();
+        let query = HoldersQuery { resource, action: None, only_stores: false, after, limit };
+        ledger.pin().holders(&query, &|| is_late)
+    };
+    let next = |last: &AccessPage| Some(page(Some(last.next.clone()?), true));
+    let pages = Vec::from_iter(std::iter::successors(Some(page(None, true)), next).take(10));
+    assert_eq!(pages[0].access.len(), 1);
+    let rows = Vec::from_iter(pages.into_iter().flat_map(|it| it.access));
+    assert_eq!((rows.len(), rows), (held.len(), page(None, false).access));
+}
+
+#[test]
+fn an_impact_costs_no_more_for_each_person_in_a_longer_ring_of_groups() {
+    let [short, long] = [500, 2_000].map(|count| {
+        let names = |kind| Vec::from_iter((0..count).map(|nth| format!("{kind}-{nth}")));
+        let [people, groups] = ["nurse", "team"].map(names);
+        let onward = groups.iter().zip(groups.iter().cycle().skip(1));
+        let joins = people.iter().zip(&groups).chain(onward);
+        let mut ledger = Ledger::new().unwrap();
+        let joins = joins.map(|(subject, group)| Op::Join { subject, group });
+        send(&mut ledger, NOON, "ring", joins.collect());
+        send(&mut ledger, NOON, "out", vec![Op::Suspend { subject: "nurse-7" }]);
+        let pin = ledger.pin();
+        let request = serde_json::from_str(r#"{"subjects": ["team-0"]}"#).unwrap();
+        let heap = allocation_counter::measure(|| {
+            let impact = pin.impact(&request);
+            assert_eq!((impact.people.total, impact.already_suspended), (count, 1));
+        });
+        heap.bytes_total / count as u64
+    });
+    assert!(long < short * 2, "{short} and {long} bytes for each person");
+}

@@ -1,6 +1,7 @@
 //! `POST /v1/model/diff`: what a model would change, before it is written.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -13,7 +14,10 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
-use super::questions::answer;
+use super::questions::{answer, timer};
+
+/// After this long, a comparison makes do with the sample that it has.
+const DIFF_TIME: Duration = Duration::from_secs(8);
 
 /// See who would gain or lose access under another model, and which tuples it would orphan
 #[utoipa::path(
@@ -31,7 +35,9 @@ pub(super) async fn diff(
     let request: ModelDiffRequest = api.bodies.json(body).await?;
     let store = request.store.clone();
     let plan = Arc::new(api.models.run(move || compile(request)).await??);
-    let diff = answer(&api, &caller, move |pin| pin.diff_model(&store, &plan, Pin::DIFF_WORK));
+    let diff = answer(&api, &caller, move |pin| {
+        pin.diff_model(&store, &plan, Pin::DIFF_WORK, &timer(DIFF_TIME))
+    });
     diff.await?.0.map(Json).map_err(Problem::from)
 }
 

@@ -21,10 +21,14 @@ use inforce_rights::Need;
 
 use super::auth::Caller;
 use super::problems::unavailable;
+use super::watchdog::Watchdog;
 use super::{Api, Shared, request_log};
 
 /// After this long, a page of access ends where it has come to.
 const PAGE_TIME: Duration = Duration::from_secs(2);
+
+/// After this long, any question is refused. The command line waits for 30 s.
+const QUESTION_TIME: Duration = Duration::from_secs(25);
 
 /// List what a subject can do
 #[utoipa::path(
@@ -38,7 +42,7 @@ pub(super) async fn permissions(
     caller: Caller,
     Query(query): Query<PermissionsQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, &caller, move |pin| pin.permissions(&query, &page_timer())).await
+    answer(&api, &caller, move |pin| pin.permissions(&query, &timer(PAGE_TIME))).await
 }
 
 /// List who can reach a resource
@@ -53,13 +57,13 @@ pub(super) async fn holders(
     caller: Caller,
     Query(query): Query<HoldersQuery>,
 ) -> Result<Json<AccessPage>, Problem> {
-    answer(&api, &caller, move |pin| pin.holders(&query, &page_timer())).await
+    answer(&api, &caller, move |pin| pin.holders(&query, &timer(PAGE_TIME))).await
 }
 
-/// Tells whether a page that begins now has had its time.
-fn page_timer() -> impl Fn() -> bool {
+/// Tells whether work that begins now has had its `time`.
+pub(super) fn timer(time: Duration) -> impl Fn() -> bool {
     let began = Instant::now();
-    move || began.elapsed() > PAGE_TIME
+    move || began.elapsed() > time
 }
 
 /// Say why a check is allowed or denied
@@ -194,12 +198,14 @@ impl Api {
             .outwait_expiries(move |present| {
                 let ask = Arc::clone(&ask);
                 async move {
-                    let present = present.handed_out(|pin| Ok(self.hand_out(caller, pin)?.0))?;
+                    let watchdog = Watchdog::default();
+                    let present = present
+                        .handed_out(|pin| Ok(watchdog.watch(self.hand_out(caller, pin)?.0)))?;
                     let settle = move || {
                         let _priority = UsualPriority::take();
                         present.settle(&*ask)
                     };
-                    queue.run(settle).await
+                    watchdog.run(queue, QUESTION_TIME, settle).await
                 }
             })
             .await

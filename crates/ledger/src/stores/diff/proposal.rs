@@ -1,5 +1,6 @@
 //! A pinned state as it would be with another model as a store's newest, for the evaluator to read.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
@@ -28,6 +29,8 @@ pub(super) struct Proposal<'a> {
     names: Vec<String>,
     ids: HashMap<String, Id>,
     edges: BTreeSet<Edge>,
+    /// Counts the reads that checks make.
+    pub(super) reads: Cell<usize>,
 }
 
 impl<'a> Proposal<'a> {
@@ -43,6 +46,7 @@ impl<'a> Proposal<'a> {
             names: Vec::new(),
             ids: HashMap::default(),
             edges: BTreeSet::new(),
+            reads: Cell::new(0),
         };
         let number = ModelNumber::of(pin.stores.models_written);
         for label in &plan.labels {
@@ -137,6 +141,7 @@ impl Source for Proposal<'_> {
     }
 
     fn seek(&self, (space, id): (Space, Id), first: Edge) -> Result<Option<Edge>, Damaged> {
+        self.reads.set(self.reads.get() + 1);
         // Any label may be one that this model is the first to subtract.
         if first == Edge::denial(id) {
             return Ok(Some(first));

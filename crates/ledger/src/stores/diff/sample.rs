@@ -23,6 +23,12 @@ const ALLOWANCE: usize = 2_000;
 /// What it costs to prepare a user's walks, in tuples read.
 const WORK_PER_USER: usize = 8;
 
+/// The reads of an ordinary check, which the finding of its object has paid for.
+const READS_PER_CHECK: usize = 100;
+
+/// So many reads of a check count as one tuple read.
+const READS_PER_TUPLE: usize = 10;
+
 /// A plain user, or the wildcard of its type.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Asker<'a> {
@@ -38,12 +44,23 @@ pub(super) struct Comparison<'a> {
     kind: &'a str,
     relation: &'a str,
     diff: RelationDiff,
+    /// The work that the walks may take, and the checks as well.
+    share: usize,
     spent: usize,
+    /// The reads that checks have made beyond [`READS_PER_CHECK`].
+    extra_reads: usize,
+    is_late: &'a dyn Fn() -> bool,
 }
 
 impl<'a> Comparison<'a> {
     /// `name` is such as `chart#reader`.
-    pub(super) fn new(sides: &'a [Proposal<'a>; 2], name: &'a str, change: RelationChange) -> Self {
+    pub(super) fn new(
+        sides: &'a [Proposal<'a>; 2],
+        name: &'a str,
+        change: RelationChange,
+        share: usize,
+        is_late: &'a dyn Fn() -> bool,
+    ) -> Self {
         let (kind, relation) = name.split_once('#').expect("it names a relation");
         let roots = sides.each_ref().map(|it| it.plan.definition(name).map(|place| place as u32));
         let supplied =
@@ -59,17 +76,18 @@ impl<'a> Comparison<'a> {
             users_compared: 0,
             left_out: supplied.into_iter().map(str::to_owned).collect(),
         };
-        Self { sides, roots, kind, relation, diff, spent: 0 }
+        Self { sides, roots, kind, relation, diff, share, spent: 0, extra_reads: 0, is_late }
     }
 
     /// Returns the findings, and the work that they took.
-    pub(super) fn run(mut self, census: &Census, share: usize) -> (RelationDiff, usize) {
+    pub(super) fn run(mut self, census: &Census) -> (RelationDiff, usize) {
+        let share = self.share;
         let askers = self.askers(census);
         self.diff.users = askers.len() as u64;
         let mut demanding = Vec::new();
         for asker in askers {
             let reserve = if demanding.is_empty() { 0 } else { share / 4 };
-            if self.spent + reserve >= share {
+            if self.spent + reserve >= share || !self.may_check() {
                 break;
             }
             match self.candidates(asker, ALLOWANCE) {
@@ -78,12 +96,18 @@ impl<'a> Comparison<'a> {
             }
         }
         for (nth, &asker) in demanding.iter().enumerate() {
-            let Some(left) = share.checked_sub(self.spent) else { break };
+            let Some(left) = share.checked_sub(self.spent).filter(|_| self.may_check()) else {
+                break;
+            };
             let allowance = ALLOWANCE.max(left / (demanding.len() - nth));
             let (objects, is_whole) = self.candidates(asker, allowance);
             self.compare(asker, &objects, is_whole);
         }
-        (self.diff, self.spent)
+        (self.diff, self.spent.max(self.extra_reads / READS_PER_TUPLE))
+    }
+
+    fn may_check(&self) -> bool {
+        self.extra_reads / READS_PER_TUPLE <= self.share && !(self.is_late)()
     }
 
     /// Everybody whom a tuple below the relation names. The wildcards come first, and the rest in an
@@ -144,6 +168,9 @@ impl<'a> Comparison<'a> {
         let user = User { object: who, relation: None };
         let mut is_counted = [false; 3];
         for &id in objects {
+            if !self.may_check() {
+                return;
+            }
             let name = name_of(view, Space::Subject, id);
             if self.sides[0].store.hides(&name) {
                 continue;
@@ -156,7 +183,11 @@ impl<'a> Comparison<'a> {
                     self.roots[nth].is_some() && side.plan.definition(asker.kind).is_some();
                 if is_defined { side.relates(question).ok() } else { Some(false) }
             };
-            let (affected, is_counted) = match [answer(0), answer(1)] {
+            let answers = [answer(0), answer(1)];
+            for side in self.sides {
+                self.extra_reads += side.reads.take().saturating_sub(READS_PER_CHECK);
+            }
+            let (affected, is_counted) = match answers {
                 [Some(false), Some(true)] => (&mut self.diff.gained, &mut is_counted[0]),
                 [Some(true), Some(false)] => (&mut self.diff.lost, &mut is_counted[1]),
                 [None, _] | [_, None] => (&mut self.diff.undecided, &mut is_counted[2]),

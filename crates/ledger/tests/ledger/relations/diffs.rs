@@ -32,7 +32,7 @@ fn hospital(tuples: &[&str]) -> Node {
 impl Node {
     pub(super) fn diff(&self, model: &Value, work: usize) -> ModelDiff {
         let plan = Plan::compile(&model.to_string()).unwrap();
-        self.ledger.pin().diff_model("s", &plan, work).unwrap()
+        self.ledger.pin().diff_model("s", &plan, work, &|| false).unwrap()
     }
 }
 
@@ -94,6 +94,24 @@ fn it_says_when_it_sampled_and_one_auditor_does_not_use_up_the_sample() {
     let reader = &sample.relations[0];
     assert_eq!((sample.is_sampled, reader.users - reader.users_compared), (true, 1));
     assert_eq!(reader.lost.users, 101);
+}
+
+#[test]
+fn costly_checks_count_as_work_and_so_does_time() {
+    let mut node = hospital(&[]);
+    let teams = ["group#staff: [user]", "group#away: [user]", "group#member: staff but away"];
+    let reading = |reader| model(&[&teams[..], &[reader]].concat());
+    node.model(&reading("chart#reader: staff/ward")).unwrap();
+    node.write((0..200).map(|nth| format!("user:{nth} staff group:{nth}"))).unwrap();
+    node.write((0..200).map(|nth| format!("group:{nth}#member staff ward:4"))).unwrap();
+    node.write((0..10).map(|nth| format!("ward:4 ward chart:{nth}"))).unwrap();
+    let proposed = reading("chart#reader: staff/ward or treats");
+    assert!(!node.diff(&proposed, Pin::DIFF_WORK).is_sampled);
+    assert!(node.diff(&proposed, 30_000).is_sampled, "only the walks fit into that");
+
+    let plan = Plan::compile(&proposed.to_string()).unwrap();
+    let late = node.ledger.pin().diff_model("s", &plan, Pin::DIFF_WORK, &|| true).unwrap();
+    assert_eq!((late.is_sampled, late.relations[0].users_compared), (true, 0));
 }
 
 #[test]
