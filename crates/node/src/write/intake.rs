@@ -209,7 +209,9 @@ impl Driver {
         loop {
             std::iter::from_fn(|| own.try_recv().ok()).for_each(|order| self.obey(order));
             std::iter::from_fn(|| submitted.try_recv().ok()).for_each(|it| self.receive(it));
-            self.release(*in_force.borrow_and_update());
+            // The borrow must end first: whoever has the grantor may be waiting for this watch's writer.
+            let position = *in_force.borrow_and_update();
+            self.release(position);
             appending.extend(self.next_appends().into_iter().map(append));
             tokio::select! {
                 biased;
