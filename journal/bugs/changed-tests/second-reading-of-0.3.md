@@ -1,0 +1,84 @@
+# Tests and promises that changed on the way to 0.3
+
+A second reader who wrote none of it compared the versions by reading, and built and ran nothing. That covers the checker, the simulation, the oracle, the harnesses, the mutants, CI's stages and the existing tests. It also covers the guarantees, the limits, the threat model, its gaps and the README's known issues.
+New tests were read only where they replace an old one. The golden files were not read.
+
+A change is *loosened* if something passes that failed before. It is *deliberate* if the product changed on purpose, and the test demands the new behaviour as exactly as the old.
+
+## From `aab1c9f3` to `e5269f6c`
+
+### Promises and limits
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `a5a482db` | A large request whose 10 plans are spoilt is one entry without fuel. The limits allow it 1 s, and longer for somebody in over 10 million groups. | **Narrowed**, to mend starvation. Lock-outs wait for that entry, and the exception is [a mended bug](../offboarding_from_millions_of_groups.md) that comes back as a limit. No test holds it to 1 s: the fuzzer allows over 2.5 s for 250,000 items. [The one run of that size](../../starved-requests.md), overloaded and in the tests' build, kept a lock-out waiting for 3.9 s. |
+| `3f430f4a` | A scoped server learns the name of every present or former SCIM user. | **Narrowed**, so that a denial reaches every spelling. It used to learn only who is suspended or in a group. No test had to change, since the oracle lets a scoped copy have any subject's name. |
+| `e6396d00` | A worker that is root no longer believes whoever came first. | Wider. One that shares a group with that user still does, and that is still called a limit. |
+| `3376c710` | No scope can hand out the right to break the glass. | Wider. A role that it has granted can still gain that right later. |
+| `4aab3c54` | The assumption about old nodes drops the absent server and the site of over 16. | Wider, by rule H7. |
+| `b28edd3b` | Every `excuse` starts a new history. | Deliberate. A plain one now ends all tokens too. |
+
+### Tests
+
+| commit | test or rule | verdict |
+| --- | --- | --- |
+| `29cca745` | `Refuse` gives a muted server no extra time. | Stricter. It undoes the first loosening of the earlier range. |
+| `f9caf96b`, `3f430f4a`, `f1baf3d5`, `471b1682` | The oracle has troubled stages, names in capitals, and new rules for spellings, removals and shortened blocks. | Stricter. The new excuse for `unverified` is also a duty. An explanation may follow either spelling, which is deliberate. |
+| `b28edd3b` | 5 tests of the log that used a plain excuse | Deliberate. Three now reach their old state by putting watermarks back, and one no longer has 10 tries. A new cluster test covers the excuse beside an old disk. |
+| `a5a482db` | G6 lets writes through after every spoilt plan, and not only the first 8. | Deliberate. G7's tests now show that a job ends. |
+| `f1baf3d5` | In 2 tests, a member whom the provider takes out of a blocked group stays blocked. | Deliberate. Such a move now needs an administrator. |
+| `a04176ec` | An import of an expired line exits with 0, where it was 3. | Deliberate. The line is left out, and the export is compared. |
+| `d75b5c6d` | A plan beside a hidden group fails, where it succeeded. | Deliberate. It could lose a block. |
+| `fd398a6a` | After a restore, repeating a revocation no longer lets the successor in. | Deliberate. The test demands the refusal, and enrols it again. |
+| `9b0841d5`, `35b30338`, `47c52a5d` | An empty list of members is an error, a held cluster gives SCIM's reads a 429, and a repeat is refused for longer. | Deliberate. |
+| `716ac835` | The test of a frozen leader drains one node, where it drained two. | As strict. That drain waits for the old leader. |
+| `4aab3c54` | A restore gets no route to the running node. | As strict. Only so is it still the server that gives the node away. |
+| `44224ed2` | The test of submissions has its own loop of attempts. | Deliberate. The loop has moved to the node. |
+| `4062ebee`, `f1baf3d5` | An old release's export is expected to gain 2 suspensions. | Deliberate. The rest is compared line by line. |
+| several | 5 mutants, the SDKs' drivers and nginx's test | As strict. |
+
+## From `a1a4c50e` to `aab1c9f3`
+
+`Fresh` and `Prefix` are unchanged, and so is the line of every existing stage of `verify`. No mutant was deleted.
+
+### Loosened
+
+| test or rule | was | is | what it may hide |
+| --- | --- | --- | --- |
+| `Refuse`, for a muted server with an adaptive lease | One lease | 100 ms more, or 2 s during a fault of nodes or relays | [A server that outlasts its lease](../muted_server_answers_past_its_lease.md). Undone by `29cca745`. |
+| `Available`, for a server that has lost its site's relays | A fault in a round's first 300 ms excuses its wait. | So does one during its whole detour. | It followed [a failed run](../healthy_servers_stall_on_a_full_machine.md), in which a check had already waited 1 s when the majority was killed. That wait now passes. The change is consistent, but only because the detour is allowed so long. |
+| the Kubernetes manifests | Nodes and agents must be able to open the host's clock. | The assertion is gone, and the chart's `hostClock` is off. | It is on purpose, but by default each check on a virtual machine then makes a round trip. A real API server replaces the manifests' other tests. |
+| the oracle's trail and verdicts | The trail names each tuple that changes, and `unverified` needs a cause in the tuple's store. | Shared tuples are exempt when a store is bound or unbound beside another, and any bound store may be the cause. | A missing record of a binding. It follows from shared memberships, and the trail of a bound store is now compared more fully. |
+| the simulation's `storm` | Partitions have random sides. | A quarter of them split the nodes instead. | It adds a fault, but gives old seeds other runs. So a seed that once failed and now passes shows little. |
+| Schemathesis | All endpoints but the watch | Nor the new stream of holds | A server error on that route. |
+
+### Promises and limits
+
+| change | verdict |
+| --- | --- |
+| In a site of over 16 servers, every running relay must reach a new node after a restore. | **Narrowed**: a stale answer became an assumption. Undone by `4aab3c54`. |
+| The README no longer says that an open bug can give a stale answer beside old nodes. | **A bug called a limit.** [The stalled server](../stalled_server_misses_restore.md) was mended only in the later range. |
+| The guarantees lose their table of known defects. | Three of its 4 were mended, and their tests now pass. [The stalls](../healthy_servers_stall_on_a_full_machine.md) left the known issues although not all were traced, and one was settled by changing the checker. Nothing says any more which promise a known issue breaks. |
+| 5 new known issues | Two have no test. The slow move of a large site is a regression against promise 16. |
+| A write that takes a hold away may wait 1.25 s more, and `Wait` allows that. | Deliberate. It applies only to those writes, within promise 5's 2 s. |
+| [The gaps in security](../../../docs/security-gaps.md) | All were moved from the threat model, and none is new. But these are **bugs called limits**, since a design could avoid them: a long lock-out waits behind staged requests; an expired node key can retire the cluster; a reader can occupy both threads for searches; an export holds more than it is charged; strangers' frames are charged to nobody; https clients know of no revocation. |
+| A name that only ended facts mention counts as known. | An old bug called a limit. `205fdd1f` mends it for the safeguard, though the limits still say otherwise. |
+| An owner's model can block a group, and so make a safeguard refuse an administrator's `leave`. | A new limit, which reaches beyond the owner's stores. |
+| The limits no longer say that a held cluster stops a provider's read, or that some deployment files have never run. | The first was still true until `35b30338` made it a 429. |
+
+### As strict, stricter or deliberate
+
+| test or rule | verdict |
+| --- | --- |
+| `Available` while the nodes are split, and the test of expiry without a leader | Restored. |
+| `Wait` beside a large request | Stricter. Only a request of over 1,000 changes still gets 3.25 s. |
+| `Refuse` in an outage, with `--lease 500ms` | Stricter: 824 ms for 2 s, unless a line may have been slowed. |
+| `OutOfScope` counts as a reply | Deliberate. The new rule `Scope` judges each. |
+| the mutants | 4 are back, and those whose code has moved follow it. |
+| a distant cache, and a provider's large rename | Stricter. Both were expected to fail. |
+| the tests of stages | Deliberate. A guard is one more entry, and 4 cases now demand that the first commit decide. |
+| a full disk, torn logs and the spoilt backup | As strict. The log is compressed, so the data is noise. The proxy spoils every segment. |
+| the pace of snapshots | Deliberate. An import leaves a shorter replay. |
+| the fuzzer's bound stores | Stricter: 30 for 2. |
+| the simulation's command has 920 seeds, for 620 | As strict in what it compares. |
+| receipts' `holds`, the route for service accounts, and the benchmarks' flags | Deliberate. |
