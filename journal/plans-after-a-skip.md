@@ -18,10 +18,10 @@ The leader logs what it has worked out: ids in pieces, verdicts in commits and s
 | Apply a request at its first commit | A commit that was overtaken did not count. An offboarding would move ahead of a grant that it had removed, and an abandoned grant would apply. |
 | **Look ahead in the log** | Chosen. An attempt decided nothing if the leader went on with the same stage, job or request, or aborted the stage. |
 
-An entry with fuel still runs with it, unless it takes access away and nothing follows it up. Then it cannot run out.
+Looking ahead was not enough. It cannot tell an attempt that applied from one that was refused, told to wait, or given up for want of fuel, and testers showed a wrong result for each guess. So [a node now logs those](bugs/skip_applies_a_refused_request.md) before it answers, and every other attempt gets the fuel and the sweeps that it needs.
 
 ## What remains
 
 - The log has a provider's staged request only as the write and the amendments that it came to. They go by names, so they reach the right people, but they are not worked out again.
 - If a leader died just after an overtaken commit, the log does not show that it was overtaken, and the request applies there. Its sender was told that the outcome is unknown.
-- Skipping any entry of a stage loses that stage's request.
+- Skipping a stage's opening, a part of its request or its commit loses that request, and only a part of the request is in `skipped-N`.

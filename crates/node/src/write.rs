@@ -29,6 +29,7 @@ use inforce_protocol::{
     Census, FOUNDING_WAIT, MAX_LEASE, NodeName, Origin, Position, Roster, Token,
 };
 use inforce_rights::{Act, Actor, Refusal};
+use inforce_state::command::Command;
 use inforce_state::provision::Answer;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -241,6 +242,7 @@ impl Writer {
     /// to wait long for its turn, so the deactivation that it includes goes ahead by itself.
     async fn decide(&self, proposal: &mut Proposal) -> Result<Proposed, WriteError> {
         let mut held_back = 0;
+        let mut ran_out_at = None;
         loop {
             if let Some(mut lock_out) = proposal.split_off_lock_out() {
                 let ahead = Box::pin(self.decide(&mut lock_out)).await?;
@@ -253,10 +255,16 @@ impl Writer {
                 return Err(WriteError::JustFounded);
             }
             match self.outbox.submit(proposal).await {
-                Ok(ran_out) if ran_out.reply.is_empty() && proposal.ask_for_more() => {}
+                Ok(ran_out) if ran_out.reply.is_empty() && proposal.ask_for_more() => {
+                    ran_out_at = Some(ran_out.position);
+                }
                 Err(WriteError::HeldBack) if held_back < HELD_BACK_ATTEMPTS => {
                     held_back += 1;
                     Box::pin(sleep(HELD_BACK_PAUSE)).await;
+                }
+                Err(error) if !matches!(error, WriteError::Log(ProposeError::Unknown)) => {
+                    self.outbox.note(ran_out_at.map(|it| Command::Declined(it).encode())).await?;
+                    return Err(error);
                 }
                 decided => return decided,
             }

@@ -67,8 +67,9 @@ pub enum Command {
     /// The write that follows this, whose search the leader has done. If that may be out of date,
     /// nothing is applied, and the reply is empty.
     Searched(Box<Search>),
-    /// The request at this position was turned down, with the reply that follows this. Its sender is
-    /// told only once this is committed, so that no skip of an earlier entry can let it apply (S1).
+    /// The request at this position was turned down, with the reply that follows this, or else ran out of
+    /// fuel and was given up. Its sender is told only once this is committed, so that no skip of an earlier
+    /// entry can let it apply (S1).
     Declined(Position),
 }
 

@@ -58,7 +58,8 @@ impl State {
         command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
-        if self.lifts_fuel(at, command) {
+        // What a skipped entry would have done may now be left for this one.
+        if self.decides_anew(at) {
             return self.execute(at, command, None, consequences);
         }
         self.ledger.give_fuel(fuel);

@@ -119,10 +119,14 @@ impl Outbox {
             self.0.filled.notify_one();
         }
         let proposed = outcome.await.unwrap_or(Err(ProposeError::Unknown.into()))?;
-        if let Some(entry) = declined(&proposal.command, proposed.position, &proposed.reply) {
-            Box::pin(self.0.log.propose(entry)).await.map_err(|_| ProposeError::Unknown)?;
-        }
+        self.note(declined(&proposal.command, proposed.position, &proposed.reply)).await?;
         Ok(proposed)
+    }
+
+    /// Logs that an attempt was `declined`, if one was. Until then a skip could let it apply (S1).
+    pub(super) async fn note(&self, declined: Option<Bytes>) -> Result<(), ProposeError> {
+        let Some(entry) = declined else { return Ok(()) };
+        Box::pin(self.0.log.propose(entry)).await.map(drop).map_err(|_| ProposeError::Unknown)
     }
 }
 

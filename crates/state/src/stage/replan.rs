@@ -15,7 +15,6 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_log::{Body, Committed};
 use inforce_protocol::Position;
 use inforce_rights::Credential;
-use inforce_scim::Operation;
 use serde::de::DeserializeOwned;
 
 use super::{Judgement, StageCommand, Step, Verdict};
@@ -56,6 +55,8 @@ fn request_in(entry: &[u8]) -> Option<Effort> {
 struct Attempts {
     latest: HashMap<Effort, (Position, u32)>,
     open_stage: Option<u64>,
+    /// Its stage, and its number there.
+    first_step: Option<(u64, u32)>,
     hindsight: Hindsight,
 }
 
@@ -81,6 +82,7 @@ impl Attempts {
             }
             Command::Stage(StageCommand::Step { id, nth, step }) => {
                 self.open_stage = Some(id);
+                self.first_step.get_or_insert((id, nth));
                 self.go_on(Some(Effort::Stage(id)), nth);
                 match step {
                     Step::Bytes => self.go_on(request_in(rest), u32::MAX),
@@ -94,6 +96,7 @@ impl Attempts {
                 self.go_on(self.open_stage.map(Effort::Stage), u32::MAX);
             }
             Command::Stage(StageCommand::Open { id, .. }) => self.open_stage = Some(id),
+            Command::Declined(of) if rest.is_empty() => _ = self.hindsight.undecided.insert(of),
             Command::Declined(of) => {
                 self.hindsight.declined.insert(of, Bytes::copy_from_slice(rest));
             }
@@ -116,6 +119,13 @@ impl State {
                 // A new leader may abort a stage whose commit it has not applied yet.
                 attempts.open_stage = None;
             }
+        }
+        // A stage whose request is whole can do without a piece, since none is used any more.
+        let received = self.staged_entry.len();
+        if let Some((id, nth)) = attempts.first_step
+            && let Some(staging) = self.open_staging(id).filter(|it| it.bytes as usize == received)
+        {
+            staging.next_step = staging.next_step.max(nth);
         }
         self.after_skip.get_or_insert(attempts.hindsight);
     }
@@ -156,20 +166,6 @@ impl State {
             verdict = self.screen(at.edition, at.unix_ms, credential, write);
         }
         Ok(verdict)
-    }
-
-    /// Whether the fueled `entry` must not run out. What the skipped one would have taken away may
-    /// now be left for it.
-    pub(crate) fn lifts_fuel(&self, at: At, entry: &[u8]) -> bool {
-        self.decides_anew(at)
-            && match Command::decode(entry) {
-                Ok((Command::Write { .. }, rest)) => Request::decode(rest)
-                    .is_ok_and(|it| it.changes.iter().any(|it| self.ledger.only_takes(it))),
-                Ok((Command::Provision(_), rest)) => {
-                    Operation::decode(rest).is_ok_and(|it| it.is_protective())
-                }
-                _ => true,
-            }
     }
 
     /// Makes way for the stage `id`. The skipped entry may have been the last one's commit, and the log

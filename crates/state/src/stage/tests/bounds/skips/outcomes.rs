@@ -1,6 +1,7 @@
 //! After a skip, what was turned down stays so, and what was acknowledged waits for no sweep.
 
 use super::*;
+use crate::stage::{StageCommand, Step};
 
 impl Logger {
     /// Logs `entry` as a node does before it answers.
@@ -96,4 +97,38 @@ fn so_does_a_providers() {
         assert_eq!(is_done(&logger.answer(&entry)), is_first);
     }
     assert!(!logger.without(0).state.directory.has_user("ana"));
+}
+
+#[test]
+fn a_change_that_now_needs_more_fuel_applies_unless_it_had_been_given_up() {
+    let role = |actions: Value| json!({"op": "define_role", "role": "nurse", "actions": actions});
+    let mut leader = Leader::new();
+    let many = (0..500).map(|it| format!("action-{it}")).chain(["read".into()]);
+    leader.given([role(Value::from_iter(many))]);
+    leader.given([json!({"op": "grant", "subject": "ana", "action": "nurse", "resource": "ward"})]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([role(json!(["read"]))]));
+    assert_eq!(
+        reply(&logger.log(command::fueled(600, &write([role(json!(["suggest"]))])))),
+        APPLIED
+    );
+    assert!(logger.log(command::fueled(1, &write([on_ward("grant", "locum")]))).is_empty());
+    logger.log(Command::Declined(logger.leader.state.ledger.position()).encode());
+    let node = logger.without(0);
+    assert!(!node.allows("ana") && !node.allows("locum"));
+}
+
+#[test]
+fn a_staged_offboarding_outlasts_the_skip_of_one_of_its_pieces() {
+    let mut leader = Leader::new();
+    leader.given(grants(0..COUNT));
+    let mut logger = Logger::after(leader);
+    logger.stage(write((0..COUNT).map(|it| of("revoke_all", it))));
+    let is_piece = |it: &Bytes| {
+        let (command, _) = Command::decode(it).unwrap();
+        matches!(command, Command::Stage(StageCommand::Step { step: Step::Piece(_), .. }))
+    };
+    let piece = logger.log.iter().position(is_piece).unwrap();
+    let node = logger.without(piece);
+    assert!((0..COUNT).all(|it| !node.allows(it)));
 }
