@@ -18,7 +18,8 @@ A refusal's reply can be lost too, so [those are remembered as well](bugs/refuse
 | --- | --- |
 | Remember a refused write like one that applied. | It would refuse a write that is sent again once its model has been mended, or once its sender has deleted the duplicate in it. |
 | Remember each of its changes that was in effect. | Five refused imports would push everybody else out of the table. |
-| **Remember the one change that the refusal names, if the reason is what its tuple was.** | Chosen. The repeat can pass only once that tuple has been altered, and so it is always caught there. |
+| Remember the one change that the refusal names. | We thought that a repeat is always caught there. [It is not if the sender alters that tuple itself](bugs/refused_write_of_two_is_repeated.md). |
+| **If the reason is what a tuple was, remember the write, and which changes were still to be made.** | Chosen. Those go into the table of changes, where forgetting one early can only refuse a write. |
 
 In one run with both tables full, they took 151 to 189 MB. A write of one tuple cost 2 µs more, and 54 ms at worst, and one of 200,000 tuples cost 150 ms more. A cluster without keyless writes keeps nothing.
 The price is that a deliberate repeat within 10 minutes of the last attempt needs a key, even if it is a deletion.

@@ -11,4 +11,4 @@ The same went for deleting a block that did not exist yet. Reading then showed t
 
 **Test.** In the state's `trust_tests::retries`: `the_repeat_of_a_write_that_was_refused_as_needless_undoes_nobody_elses_change`, `a_staged_write_of_any_length_is_not_repeated_over_anothers_deletion` and `a_repeat_that_would_undo_anothers_change_is_refused_until_10_minutes_after_the_last`.
 
-**Cost.** A refused write takes two places in the table. A deliberate repeat needs a key until 10 minutes after its last refusal, and so does a harmless repeat of over 2,000 tuples.
+**Cost.** A refused write takes a place in the table. A deliberate repeat needs a key until 10 minutes after its last refusal, and so does a harmless repeat of over 2,000 tuples.

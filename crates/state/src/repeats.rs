@@ -6,7 +6,8 @@
 //! first one. Unless that was the sender, the repeat is refused.
 //!
 //! The reply that is lost may be a refusal too. If that was for what a tuple was at the time, the
-//! change that it names is remembered likewise, so each refused repeat renews the 10 minutes.
+//! write is remembered likewise, so each refused repeat renews the 10 minutes. A repeat may then also
+//! make the changes that were still to be made at the refusal.
 
 use std::collections::HashMap;
 
@@ -118,18 +119,11 @@ impl Repeats {
     /// The change by which `request`, if it is a repeat, would undo somebody else's.
     pub(crate) fn objection(&self, request: &Request<'_>, ledger: &Ledger) -> Option<Objection> {
         let write = Keyless::of(request, ledger)?;
-        let now = ledger.log_seconds();
-        let applied = self.writes.last_seen(write.applied(), now);
-        applied.or_else(|| self.writes.last_seen(write.refused(), now))?;
+        self.last_attempt(write, ledger)?;
         let undoes = |&(nth, change): &(u32, &Op<'_>)| {
-            let first = applied.max(self.writes.last_seen(write.refused_for(nth), now));
-            let undoing =
-                hashes_of_change(request.actor, change, ledger).map(|[_, undoing]| undoing);
-            first.is_some()
-                && ledger.would_alter(change)
-                && undoing.and_then(|it| self.changes.last_seen(it, now)) <= first
+            ledger.would_alter(change) && !self.may_make(write, nth, change, ledger)
         };
-        let (change, _) = (0..).zip(&request.changes).find(undoes)?;
+        let (change, _) = (0..).zip(write.changes).find(undoes)?;
         Some(Objection { hazard: Hazard::UndoesLaterChange, change })
     }
 
@@ -139,9 +133,21 @@ impl Repeats {
         write: Keyless<'_>,
         ledger: &Ledger,
     ) -> Option<Objection> {
-        let was_seen = |hash| self.writes.last_seen(hash, ledger.log_seconds()).is_some();
-        (was_seen(write.applied()) || was_seen(write.refused()))
-            .then_some(Objection { hazard: Hazard::UndoesLaterChange, change: 0 })
+        self.last_attempt(write, ledger)?;
+        Some(Objection { hazard: Hazard::UndoesLaterChange, change: 0 })
+    }
+
+    fn last_attempt(&self, write: Keyless<'_>, ledger: &Ledger) -> Option<Position> {
+        self.writes.last_seen(write.hash, ledger.log_seconds())
+    }
+
+    /// Whether `change`, the `nth` of `write`, is yet to be made, or its own sender has undone it.
+    fn may_make(&self, write: Keyless<'_>, nth: u32, change: &Op<'_>, ledger: &Ledger) -> bool {
+        let now = ledger.log_seconds();
+        let first = self.last_attempt(write, ledger);
+        let undoing = hashes_of_change(write.sender, change, ledger).map(|[_, undoing]| undoing);
+        let is_left_alone = undoing.and_then(|it| self.changes.last_seen(it, now)) <= first;
+        !is_left_alone || self.changes.last_seen(write.still_due(nth), now) >= first
     }
 
     /// Whether the changes of `sender` may have to be noted.
@@ -156,7 +162,7 @@ impl Repeats {
         self.writes.forget_old(now);
         self.changes.forget_old(now);
         if let Some(write) = Keyless::of(request, ledger) {
-            self.remember(write.sender, sighting(write.applied()));
+            self.remember(write.sender, sighting(write.hash));
         }
         if self.senders.get(request.actor).is_some_and(|&last| is_recent(last, now)) {
             for [hash, _] in
@@ -176,20 +182,24 @@ impl Repeats {
         ledger: &Ledger,
     ) {
         use Hazard::{NoTuple, OtherCondition, TupleExists, UndoesLaterChange};
-        let hashes: &[u64] = match outcome {
+        let still_due = match outcome {
             _ if ledger.edition() < Edition::Third => return,
-            Outcome::Applied => &[write.applied()],
+            Outcome::Applied => Vec::new(),
             // After any other refusal the write is still to be made, and its sender may try again.
             Outcome::Refused(Objection {
                 hazard: TupleExists | NoTuple | OtherCondition | UndoesLaterChange,
-                change,
-            }) => &[write.refused(), write.refused_for(change)],
+                change: named,
+            }) => Vec::from_iter((0..).zip(write.changes).filter(|&(nth, it)| {
+                nth != named && ledger.would_alter(it) && self.may_make(write, nth, it, ledger)
+            })),
             _ => return,
         };
         let log_seconds = ledger.log_seconds();
         self.writes.forget_old(log_seconds);
-        for &hash in hashes {
-            self.remember(write.sender, Sighting { hash, position, log_seconds });
+        self.changes.forget_old(log_seconds);
+        self.remember(write.sender, Sighting { hash: write.hash, position, log_seconds });
+        for (nth, _) in still_due {
+            self.changes.note(Sighting { hash: write.still_due(nth), position, log_seconds });
         }
     }
 
@@ -207,17 +217,20 @@ fn is_recent(log_seconds: u32, now: u32) -> bool {
     now - log_seconds <= KEPT_SECONDS
 }
 
-/// A write without a key, by the hashes under which its attempts are remembered.
+/// A write without a key, by the hash under which its attempts are remembered.
 #[derive(Clone, Copy)]
 pub(crate) struct Keyless<'a> {
     sender: &'a str,
     hash: u64,
+    /// Empty if they have not been read.
+    changes: &'a [Op<'a>],
 }
 
 impl<'a> Keyless<'a> {
     /// There is none unless the request is keyless.
-    pub(crate) fn of(request: &Request<'a>, ledger: &Ledger) -> Option<Self> {
-        Self::by(request, request.changes.first()?, || request.fingerprint(), ledger)
+    pub(crate) fn of(request: &'a Request<'a>, ledger: &Ledger) -> Option<Self> {
+        let write = Self::by(request, request.changes.first()?, || request.fingerprint(), ledger)?;
+        Some(Self { changes: &request.changes, ..write })
     }
 
     /// The same without all the changes. Such a request is about one store, which the `first` names.
@@ -229,18 +242,11 @@ impl<'a> Keyless<'a> {
     ) -> Option<Self> {
         let store = first.store().filter(|_| request.id.starts_with(KEYLESS))?;
         let store = ledger.store_id(store)?;
-        Some(Self { sender: request.actor, hash: hash(fingerprint(), &[request.actor, store]) })
+        let hash = hash(fingerprint(), &[request.actor, store]);
+        Some(Self { sender: request.actor, hash, changes: &[] })
     }
 
-    fn applied(self) -> u64 {
-        self.hash
-    }
-
-    fn refused(self) -> u64 {
-        !self.hash
-    }
-
-    fn refused_for(self, change: u32) -> u64 {
+    fn still_due(self, change: u32) -> u64 {
         xxh3_64_with_seed(&change.to_le_bytes(), self.hash)
     }
 }

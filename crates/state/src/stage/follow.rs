@@ -71,7 +71,10 @@ impl State {
         outcome: Outcome,
         position: Position,
     ) {
-        if let Some(write) = self.if_keyless(encoded, fingerprint) {
+        if let Some(unread) = self.if_keyless(encoded, fingerprint) {
+            let request = if_short(encoded);
+            let write = request.as_ref().and_then(|it| Keyless::of(it, &self.ledger));
+            let write = write.unwrap_or(unread);
             self.repeats.note_outcome(write, outcome, position, &self.ledger);
         }
     }

@@ -1,6 +1,6 @@
 //! Tests that the retry of a write without an idempotency key undoes nobody else's change.
 
-use inforce_ledger::Hazard;
+use inforce_ledger::{Hazard, Objection};
 
 use super::spellings::refused;
 use super::*;
@@ -143,6 +143,39 @@ impl Node {
                 Next::Done => return reply.unwrap(),
                 _ => {}
             }
+        }
+    }
+}
+
+#[test]
+fn the_repeat_of_a_refused_write_undoes_no_change_to_a_tuple_that_the_refusal_did_not_name() {
+    let kinds = [("write", "delete", Hazard::TupleExists), ("delete", "write", Hazard::NoTuple)];
+    for (verb, opposite, hazard) in kinds {
+        for (is_staged, more_refusals) in [(false, 0), (true, 0), (false, 2), (true, 2)] {
+            let mut node = Node::with_patients();
+            let rota = node.appoint("rota", json!({"change": true}));
+            let all = ["ana", "bo", "cy"].map(|it| strict(tuple(verb, it)));
+            let send = |node: &mut Node| {
+                if is_staged {
+                    return node.keyless_in_stages(&rota, &all);
+                }
+                node.write(&rota, &format!("{KEYLESS}{}", node.state.ledger.position()), json!(all))
+            };
+            node.given([tuple(verb, "ana"), tuple(opposite, "bo"), tuple(verb, "cy")]);
+            assert_eq!(send(&mut node), refused(hazard));
+            node.given([tuple(opposite, "cy")]);
+            for _ in 0..more_refusals {
+                node.run_for(590);
+                assert!(matches!(send(&mut node), Ok(Outcome::Refused(_))));
+            }
+            assert_eq!(node.keyless(&rota, &tuple(opposite, "ana")), APPLIED);
+            node.restart();
+            let objection = Objection { hazard: Hazard::UndoesLaterChange, change: 2 };
+            assert_eq!(send(&mut node), Ok(Outcome::Refused(objection)));
+
+            node.given([tuple(verb, "cy")]);
+            assert_eq!(node.keyless(&rota, &tuple(opposite, "cy")), APPLIED);
+            assert_eq!(send(&mut node), APPLIED);
         }
     }
 }
