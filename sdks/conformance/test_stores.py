@@ -1,12 +1,13 @@
 """Conformance tests of stores: from shared memory, over HTTP, by a neighbour and in the fake."""
 
 import json
+import subprocess
 import uuid
 from pathlib import Path
 
 import pytest
-from cluster import grant
-from drivers import driving
+from cluster import TIMEOUT, grant
+from drivers import JAVA, driving
 from test_checks import LONG_MS
 from test_fake import CENTURY_MS
 from test_writes import plain
@@ -144,6 +145,11 @@ def test_a_context_and_a_contextual_tuple_count_for_their_own_handle(hospital):
 def test_no_tuple_is_written_without_a_value_that_was_not_found(hospital):
     assert hospital.attempt("tuple_unset", hospital.user, "treats", PATIENT)[0] == "not_applied"
     assert hospital.ask("treats") == "deny"
+
+
+def test_java_names_a_records_fields_alike_in_a_tuple_and_in_a_check():
+    said = subprocess.check_output([*JAVA, "Places", "4", "5"], text=True, timeout=TIMEOUT)
+    assert said.split() == ["allow", "deny"]
 
 
 def test_a_receipt_says_that_a_block_was_lifted(hospital):

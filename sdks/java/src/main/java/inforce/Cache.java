@@ -2,8 +2,6 @@ package inforce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
@@ -29,9 +27,6 @@ import java.util.stream.Stream;
 public final class Cache {
   /** A wait of the caller's choice polls from Java, so that an interrupt can end it. */
   private static final long POLL_INTERVAL_MS = 2;
-
-  /** A null in a context is passed on, for a tuple without that value would take the check's. */
-  private static final Gson JSON = new GsonBuilder().serializeNulls().create();
 
   private final long handle;
   private final Keeper keeper;
@@ -126,7 +121,7 @@ public final class Cache {
   }
 
   static byte[] json(Object value) {
-    String text = JSON.toJson(Plain.copy(value));
+    String text = Plain.JSON.toJson(Plain.copy(value));
     // Encoding would turn a lone surrogate into "?", which could be somebody else's name.
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw new BadArgumentException("bad_setting", "a string is not Unicode");

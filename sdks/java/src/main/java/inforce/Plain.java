@@ -1,5 +1,7 @@
 package inforce;
 
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,6 +12,12 @@ import java.util.Map;
  * anonymous class as null, which for a link says that there is none.
  */
 final class Plain {
+  /**
+   * Writes a caller's values, so that a tuple and a check spell them alike. A null in a context is
+   * passed on, for a tuple without that value would take the check's.
+   */
+  static final Gson JSON = new GsonBuilder().serializeNulls().create();
+
   private Plain() {}
 
   /** Every map and collection in {@code value} is copied. Nulls are kept. */
