@@ -1,12 +1,13 @@
-# Undoing a mistake merges the later requests, which can change what they do
+# Undoing a mistake merged the later requests
 
-State: open.
+State: mended.
 
-**How it showed.** An independent tester of the operator's tools followed the runbook's undo at `3a806dc3`. Three later requests had offboarded a blocked group, put somebody in it, and taken her out. Once the file was applied, she was denied a chart that she had been able to read.
-Under random load the whole file was refused in 4 runs of 4, for reasons that the runbook does not cover.
+**How it showed.** An independent tester of the operator's tools offboarded a blocked group, put Ana in it, and took her out again. After `restore --until --left-out` and the runbook's `apply`, she had a tombstone in that group, and was denied a chart. Under random load the file was refused in 4 runs of 4.
 
-**Cause.** `--left-out` does not mark where a request ends. Within one request, a `leave` after a `revoke_all` leaves a tombstone.
+**Cause.** The file had one change to a line, and `apply` sent them all as one request. Some changes mean something else beside others: a `leave` after a `revoke_all` leaves a tombstone.
 
-**Fix.** None was tried. The file could mark each end, for `apply` to obey. In the first case, applying each line by itself gave the right answer.
+**Fix.** The file has the line `{"request":"end"}` after each request, and `apply` sends those in turn. It reads the whole file first, and if a request fails, says which lines are in force. Sending each line by itself would have been wrong too, since it would lose that tombstone where one request had made it.
 
-**Test.** There is none.
+**Test.** The cluster tests `undoing::`.
+
+**Cost.** The file takes one write for each request, and can stop halfway, while the cluster is still held. A file of several requests takes neither `--id` nor `--dry-run`. A program that reads the file must pass over the new lines.

@@ -1,11 +1,11 @@
-//! `inforce apply`: a file of changes, at one position or not at all.
+//! `inforce apply`: a file of changes, each of whose requests applies at one position or not at all.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::{MAX_CHANGES, Precondition, Reason, RequestId, Safeguard, WriteRequest};
 use inforce_files::{read_text, text_of};
 use serde::Deserialize;
@@ -14,14 +14,18 @@ use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
 use super::change::Guarded;
-use crate::failure::BadInput;
+use crate::failure::{BadInput, Unfinished};
 use crate::json_file;
 use crate::output::Output;
+
+/// The line that parts one request's changes from the next one's.
+pub(super) const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
 
 /// Make all the changes in a file at once, or none of them
 ///
 /// The file is JSON: a request as POST /v1/changes takes it (its id may be left out), a list of
-/// changes, or one change to a line.
+/// changes, or one change to a line. There, a line {"request":"end"}, as `restore --left-out` writes
+/// it, ends a request. Such requests apply in turn, until one fails.
 #[derive(clap::Args)]
 #[command(after_help = r#"Example:
   inforce apply - --cluster demo <<END
@@ -59,41 +63,79 @@ struct Glance {
     changes: Option<IgnoredAny>,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
-    let read = read(&args.file).with_context(|| args.file.display().to_string());
-    let (id, request) = read.context(BadInput)?;
-    args.write.or_id(id).send(request, output).await
+/// One request of a file.
+struct Part {
+    /// The byte of the file at which its first change starts.
+    offset: usize,
+    id: Option<RequestId>,
+    request: WriteRequest,
 }
 
-fn read(file: &Path) -> Result<(Option<RequestId>, WriteRequest)> {
-    let text = if file == "-" { text_of(io::stdin()) } else { read_text(file) }?;
-    let Draft { id, reason, preconditions, refuse, waive, dry_run, changes } = parse(&text)?;
+pub(crate) async fn run(Args { file, write }: Args, output: Output) -> Result<ExitCode> {
+    let name = || file.display().to_string();
+    let text = read(&file).with_context(name).context(BadInput)?;
+    let parts = parts(&text).with_context(name).context(BadInput)?;
+    match <[Part; 1]>::try_from(parts) {
+        Ok([Part { id, request, .. }]) => write.or_id(id).send(request, output).await,
+        Err(parts) => send_in_turn(parts, &text, &write, output).await,
+    }
+}
+
+async fn send_in_turn(
+    parts: Vec<Part>,
+    text: &str,
+    write: &Guarded,
+    output: Output,
+) -> Result<ExitCode> {
+    if write.is_for_one_request() {
+        let why = anyhow!("--id and --dry-run take one request, and the file has {}", parts.len());
+        return Err(why.context(BadInput));
+    }
+    let mut exit = ExitCode::SUCCESS;
+    for Part { offset, request, .. } in parts {
+        let code = write.send(request, output).await.with_context(|| {
+            let line = line_of(&text[offset..], text);
+            Unfinished(format!(
+                "all before line {line} is in force, so leave that out when you go on; \
+                 the request that starts there failed, and no later one was sent"
+            ))
+        })?;
+        if code != ExitCode::SUCCESS {
+            exit = code;
+        }
+    }
+    Ok(exit)
+}
+
+fn read(file: &Path) -> Result<String> {
+    Ok(if file == "-" { text_of(io::stdin()) } else { read_text(file) }?)
+}
+
+fn parts(text: &str) -> Result<Vec<Part>> {
+    parse(text)?.into_iter().map(|draft| part(draft, text)).collect()
+}
+
+fn part(draft: Draft<'_>, text: &str) -> Result<Part> {
+    let Draft { id, reason, preconditions, refuse, waive, dry_run, changes } = draft;
     ensure!(changes.len() <= MAX_CHANGES, "a request holds at most {MAX_CHANGES} changes");
-    let change = |json: &&RawValue| json_file::change(json.get(), || line_of(json.get(), &text));
-    let changes = changes.iter().map(change).collect::<Result<Vec<_>>>()?;
-    Ok((
-        id,
-        WriteRequest {
-            reason,
-            preconditions,
-            refuse,
-            waive,
-            dry_run,
-            ..WriteRequest::new(changes)
-        },
-    ))
+    let offset = changes.first().map_or(0, |it| offset_of(it.get(), text));
+    let change = |json: &&RawValue| json_file::change(json.get(), || line_of(json.get(), text));
+    let plain = WriteRequest::new(changes.iter().map(change).collect::<Result<Vec<_>>>()?);
+    let request = WriteRequest { reason, preconditions, refuse, waive, dry_run, ..plain };
+    Ok(Part { offset, id, request })
 }
 
-fn parse(text: &str) -> Result<Draft<'_>> {
+fn parse(text: &str) -> Result<Vec<Draft<'_>>> {
     if text.trim_start().starts_with('[') {
-        return Ok(Draft { changes: serde_json::from_str(text)?, ..Draft::default() });
+        return Ok(vec![Draft { changes: serde_json::from_str(text)?, ..Draft::default() }]);
     }
     let changes = values(text)?;
     let first = changes.first().context("it is empty")?;
     if serde_json::from_str(first.get()).is_ok_and(|it: Glance| it.changes.is_some()) {
-        return Ok(serde_json::from_str(text)?);
+        return Ok(vec![serde_json::from_str(text)?]);
     }
-    Ok(Draft { changes, ..Draft::default() })
+    let requests = changes.split(|it| it.get() == END_OF_REQUEST).filter(|it| !it.is_empty());
+    Ok(requests.map(|it| Draft { changes: it.to_vec(), ..Draft::default() }).collect())
 }
 
 /// The values of JSON that follow one another in `text`.
@@ -110,5 +152,9 @@ fn values(text: &str) -> Result<Vec<&RawValue>> {
 
 /// The line on which `part` starts, which must be a slice of `text`.
 fn line_of(part: &str, text: &str) -> usize {
-    text[..part.as_ptr().addr() - text.as_ptr().addr()].split('\n').count()
+    text[..offset_of(part, text)].split('\n').count()
+}
+
+fn offset_of(part: &str, text: &str) -> usize {
+    part.as_ptr().addr() - text.as_ptr().addr()
 }

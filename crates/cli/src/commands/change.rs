@@ -233,6 +233,11 @@ impl Guarded {
         &self.write.write.connection
     }
 
+    /// Whether a flag is given that makes sense only for a single request.
+    pub(super) fn is_for_one_request(&self) -> bool {
+        self.write.dry_run || self.write.write.id.is_some()
+    }
+
     /// Takes `id` for the key, unless a flag gives one.
     pub(super) fn or_id(mut self, id: Option<RequestId>) -> Self {
         self.write.write.id = self.write.write.id.or(id);
@@ -241,7 +246,7 @@ impl Guarded {
 
     /// Sends `request` with every safeguard that no flag waives. One unknown name does not hold up
     /// other lock-outs, though: the verdict reports it.
-    pub(super) async fn send(self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
+    pub(super) async fn send(&self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
         let mut locked_out = request.changes.iter().filter_map(|change| match change {
             Change::Suspend { subject } | Change::RevokeAll { subject } => Some(subject),
             _ => None,
@@ -256,13 +261,13 @@ impl Guarded {
 
 impl Previewable {
     /// Sends `request`, under the key of the flags and with any reason that they give, and says what it did.
-    async fn send(mut self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
-        let key = self.write.key();
-        let Write { reason, connection, .. } = self.write;
+    async fn send(&self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {
+        let Write { reason, id, key, connection } = &self.write;
+        let key = key.clone().unwrap_or_else(|| Key::new(id.clone()));
         request.id = key.id.clone();
-        request.reason = reason.or(request.reason);
+        request.reason = reason.clone().or(request.reason);
         request.dry_run |= self.dry_run;
-        let sent = key.client(&connection)?.write_with_receipt(&request).await;
+        let sent = key.client(connection)?.write_with_receipt(&request).await;
         let (reply, heading) = if request.dry_run {
             let reply = sent.context("dry run")?;
             let position = reply.write.position;

@@ -67,5 +67,6 @@ mod stores;
 mod strangers;
 mod successors;
 mod tokens;
+mod undoing;
 mod up;
 mod upgrades;

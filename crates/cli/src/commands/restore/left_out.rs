@@ -11,6 +11,7 @@ use inforce_node::Replay;
 use inforce_protocol::Position;
 
 use super::replay::{Archive, Reach};
+use crate::commands::apply::END_OF_REQUEST;
 use crate::commands::audit::show::describe;
 
 /// A file of the changes that a restore leaves out, and what that file lacks.
@@ -69,6 +70,10 @@ impl LeftOut {
 fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<AuditEntry>> {
     for change in &entry.changes {
         writeln!(out, "{}", serde_json::to_string(change)?)?;
+    }
+    // Among the changes of another request, these could do something else, or be refused.
+    if !entry.changes.is_empty() {
+        writeln!(out, "{END_OF_REQUEST}")?;
     }
     let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
     Ok((!is_repeated).then_some(entry))
