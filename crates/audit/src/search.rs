@@ -22,13 +22,15 @@ const PAGE_BYTES: usize = 6 << 20;
 impl Reader {
     /// One page of the entries that match `query`.
     pub fn search(&self, query: &AuditQuery) -> Result<AuditPage, ReadError> {
-        self.search_with_groups(query, &[])
+        self.search_widely(query, &[], &[])
     }
 
-    /// The same, where what happened to one of `groups` counts as having happened to the subject.
-    pub fn search_with_groups(
+    /// The same, where the subject is also called by its other `spellings`, and what happened to one
+    /// of `groups` counts as having happened to it.
+    pub fn search_widely(
         &self,
         query: &AuditQuery,
+        spellings: &[Name],
         groups: &[Name],
     ) -> Result<AuditPage, ReadError> {
         let (after, through) = match query.after {
@@ -37,8 +39,9 @@ impl Reader {
             None => (Position::ZERO, self.position()),
         };
         let started = Instant::now();
-        let mut page =
-            Page { filter: Filter::new(query, groups), entries: Vec::new(), bytes: 0, effects: 0 };
+        let mut filter = Filter::new(query, groups);
+        filter.subjects.extend_from_slice(spellings);
+        let mut page = Page { filter, entries: Vec::new(), bytes: 0, effects: 0 };
         for meta in in_order(self.metas(after, through), query) {
             if !self.may_match(meta, &page.filter) {
                 continue;
@@ -153,7 +156,8 @@ struct Page<'a> {
 
 impl Page<'_> {
     fn end(self, next: Option<Position>) -> AuditPage {
-        let Filter { subjects, resources, .. } = self.filter;
+        // A person's other spellings come from facts that the asker may have no right to read.
+        let Filter { subjects, resources, .. } = Filter::new(self.filter.query, &[]);
         AuditPage { entries: self.entries, subjects, resources, next }
     }
 }

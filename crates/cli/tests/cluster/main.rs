@@ -43,6 +43,7 @@ mod model;
 mod monitoring;
 mod oidc;
 mod openfga;
+mod other_spellings;
 mod outside;
 mod pauses;
 mod poison;

@@ -8,12 +8,13 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, AuditPage, AuditQuery, ExplainQuery, Explanation, Grant, POSITION_HEADER,
+    Administration, AuditPage, AuditQuery, ExplainQuery, Explanation, Grant, Name, POSITION_HEADER,
     PastQuery, Paths, Problem, SegmentQuery, Segments, TrimRequest, Verification, VerifyQuery,
     WriteReply,
 };
 use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
+use inforce_ledger::{Pin, fold_subject};
 use inforce_protocol::Position;
 use inforce_rights::Act;
 use tokio::time::timeout;
@@ -50,10 +51,18 @@ pub(super) async fn search(
         let member = query.subject.as_ref().filter(|_| query.with_groups);
         let spellings = member.into_iter().flat_map(|member| member.spellings());
         let groups = Vec::from_iter(spellings.flat_map(|member| present.groups(&member)));
+        let others = Vec::from_iter(query.subject.iter().flat_map(|it| other_cases(it, &present)));
         drop(present);
-        trail.search_with_groups(&query, &groups)
+        trail.search_widely(&query, &others, &groups)
     };
     api.consult(position, search).await.map(Json)
+}
+
+/// If `subject` is a provider's user, the spellings of her that facts mention, and the folded one.
+fn other_cases(subject: &Name, present: &Pin) -> Vec<Name> {
+    let folded = present.person_since(subject).map(|_| fold_subject(subject).to_string());
+    let names = present.other_spellings(subject).chain(folded).filter_map(|it| Name::new(it).ok());
+    names.flat_map(|it| Vec::from_iter(it.spellings())).collect()
 }
 
 /// List every path by which a grant reaches a check, with who added each link and when
