@@ -42,7 +42,9 @@ impl<'de> Visitor<'de> for Parameters {
             } else {
                 // Entra adds a flag, which has no value, to every URL.
                 let value: Value = map.next_value()?;
-                if !(value.is_null() || value == "" || OTHERS.into_iter().any(is)) {
+                let is_word = name.chars().all(|it| it.is_alphanumeric() || "_-.".contains(it));
+                let is_flag = is_word && (value.is_null() || value == "");
+                if !(is_flag || OTHERS.into_iter().any(is)) {
                     unknown.get_or_insert(name);
                 }
             }

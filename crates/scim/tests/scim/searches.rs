@@ -25,6 +25,8 @@ fn no_filter_is_ignored() {
         (json!({"StartIndex": 3, "sortBy": "userName", "aadOptscim062020": ""}), Ok("")),
         (json!({"filters": pat}), Err(400)),
         (json!({"userName": "pat"}), Err(400)),
+        (json!({format!("filter={pat}"): ""}), Err(400)),
+        (json!({pat: ""}), Err(400)),
         (json!({"Filter": pat, "filter": "userName pr"}), Err(400)),
     ] {
         assert_eq!(found(&hospital, search.clone()), expected.map(String::from), "{search}");
