@@ -450,6 +450,19 @@ def test_sqlalchemy_reaches_many_values_through_a_table_that_the_query_joins(eng
     assert listed == allowed(store, "user:a", ["team"])
 
 
+@pytest.mark.parametrize("team", [TEAMS.c, Membership], ids=["core", "orm"])
+def test_sqlalchemy_refuses_many_values_that_only_their_own_table_ties_to_the_row(engine, team):
+    store = store_of(["team"], [("user:a", "reads", "team:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+    link = TEAMS.alias()
+    rows = sa.select(team.team).where(link.c.chart == team.chart)
+    search = sa.select(Chart.id).distinct().join(TEAMS, team.chart == Chart.id)
+    with pytest.raises(inforce.BadArgument, match="correlate"):
+        ids(engine, search.where(plan.sqlalchemy(id=Chart.id, team=rows)))
+    listed = ids(engine, search.where(plan.sqlalchemy(id=Chart.id, team=rows.correlate(TEAMS))))
+    assert listed == allowed(store, "user:a", ["team"])
+
+
 class Paged(Base):
     __table__ = Chart.__table__
     peers = orm.relationship(

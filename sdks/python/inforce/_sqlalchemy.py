@@ -86,8 +86,11 @@ def _compile_inferred(test: _InferredTest, compiler: SQLCompiler, **options: Any
     """One table ties the `select` to its row. A second may narrow it to what a search joined."""
     select: Any = compiler.stack[-1]
     shared = set(select["compile_state"]._get_display_froms()) - select["asfrom_froms"]
-    if len(shared) > 1:
-        names = " and ".join(sorted(it.description for it in shared))
+    # With none, a table that the query has too may have been meant as the tie.
+    outer = compiler.stack[-2]["correlate_froms"] if len(compiler.stack) > 1 else set()
+    doubtful = shared or (select["asfrom_froms"] & outer)
+    if doubtful and len(shared) != 1:
+        names = " and ".join(sorted(it.description for it in doubtful))
         raise BadArgument(
             f"the select of a `many` column shares {names} with the query: name the tables that "
             "stand for the query's row, as in select(…).correlate(Chart)",
