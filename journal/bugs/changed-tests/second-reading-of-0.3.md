@@ -5,7 +5,9 @@ New tests were read only where they replace an old one. The golden files were no
 
 A change is *loosened* if something passes that failed before. It is *deliberate* if the product changed on purpose, and the test demands the new behaviour as exactly as the old.
 
-## From `aab1c9f3` to `e5269f6c`
+## From `aab1c9f3` to `328c3534`
+
+No test was loosened without need, but two promises were narrowed.
 
 ### Promises and limits
 
@@ -17,6 +19,7 @@ A change is *loosened* if something passes that failed before. It is *deliberate
 | `3376c710` | No scope can hand out the right to break the glass. | Wider. A role that it has granted can still gain that right later. |
 | `4aab3c54` | The assumption about old nodes drops the absent server and the site of over 16. | Wider, by rule H7. |
 | `b28edd3b` | Every `excuse` starts a new history. | Deliberate. A plain one now ends all tokens too. |
+| several | 22 Rust tests are expected to fail, where 3 were. | The README still lists only its 5 known issues. |
 
 ### Tests
 
@@ -35,7 +38,7 @@ A change is *loosened* if something passes that failed before. It is *deliberate
 | `4aab3c54` | A restore gets no route to the running node. | As strict. Only so is it still the server that gives the node away. |
 | `44224ed2` | The test of submissions has its own loop of attempts. | Deliberate. The loop has moved to the node. |
 | `4062ebee`, `f1baf3d5` | An old release's export is expected to gain 2 suspensions. | Deliberate. The rest is compared line by line. |
-| several | 5 mutants, the SDKs' drivers and nginx's test | As strict. |
+| several | 5 mutants, the SDKs' drivers and nginx's test | As strict. Other tests only gained cases. |
 
 ## From `a1a4c50e` to `aab1c9f3`
 
