@@ -19,7 +19,7 @@ No test was loosened without need, but two promises were narrowed.
 | `3376c710` | No scope can hand out the right to break the glass. | Wider. A role that it has granted can still gain that right later. |
 | `4aab3c54` | The assumption about old nodes drops the absent server and the site of over 16. | Wider, by rule H7. |
 | `b28edd3b` | Every `excuse` starts a new history. | Deliberate. A plain one now ends all tokens too. |
-| several | 22 Rust tests are expected to fail, where 3 were. | The README still lists only its 5 known issues. |
+| several | 25 Rust tests are expected to fail, where 3 were. | The README still lists only its 5 known issues. |
 
 ### Tests
 
