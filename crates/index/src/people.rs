@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::relate::Source;
 use crate::relate::plan::RecordName;
-use crate::{Damaged, Edge, Id, Relation, Space};
+use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 
 /// Starts the name of a person's record.
 const PERSON: &str = "\0~";
@@ -96,6 +96,42 @@ impl Edge {
 /// The record of the person whom `subject` spells, if it spells one.
 pub fn find<S: Source>(source: &S, subject: &str) -> Result<Option<(Id, S::Record)>, Damaged> {
     record_name(subject).map_or(Ok(None), |name| source.find(Space::Action, &name))
+}
+
+/// The edges that keep the provider's spelling of a `person` in her record, unless that is the folded
+/// one. Each has its number and 2 bytes, and comes before every [`Edge::spelling`].
+pub fn edges_of_name(person: Id, name: &str) -> impl Iterator<Item = Edge> {
+    let id = untyped(name);
+    let bytes = if fold_case(id) == id { &[] } else { id.as_bytes() };
+    (1..).zip(bytes.chunks(2)).map(move |(nth, pair): (u32, _)| {
+        let pair = u16::from_be_bytes([pair[0], pair.get(1).copied().unwrap_or(0)]);
+        Edge { action: Id(nth << u16::BITS | u32::from(pair)), ..Edge::person(person) }
+    })
+}
+
+/// The provider's spelling of the person `name`, and the folded one, as far as they are others that
+/// no fact mentions. Applications use those all the same.
+pub fn unstored_spellings(source: &impl Source, name: &str) -> Result<Vec<String>, Damaged> {
+    let Some((person, record)) = find(source, name)? else { return Ok(Vec::new()) };
+    let mut bytes = Vec::new();
+    let mut last = Edge::person(person);
+    while let Some(edge) = source.seek(record, Edge { action: Id(last.action.0 + 1), ..last })?
+        && edge.to == last.to
+        && bytes.len() < MAX_NAME_BYTES
+    {
+        bytes.extend((edge.action.0 as u16).to_be_bytes());
+        last = edge;
+    }
+    bytes.pop_if(|it| *it == 0);
+    let provided = String::from_utf8(bytes).map_err(|_| Damaged)?;
+    let mut spellings = Vec::new();
+    for spelling in [provided, fold_subject(name).into_owned()] {
+        let is_other = !spelling.is_empty() && spelling != name;
+        if is_other && source.find(Space::Subject, &spelling)?.is_none() {
+            spellings.push(spelling);
+        }
+    }
+    Ok(spellings)
 }
 
 /// The other subjects that are the same person as `name`, which has been `found` among them or not.

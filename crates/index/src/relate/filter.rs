@@ -33,8 +33,8 @@ use crate::{Damaged, Edge, Id, Space, View, people};
 /// The id of a user who has no record.
 const STRANGER: Id = Id(u32::MAX);
 
-/// That of the folded spelling of her name, if that is another and has no record.
-const FOLDED: Id = Id(u32::MAX - 1);
+/// That of the first of her 2 [unstored spellings](people::unstored_spellings).
+const UNSTORED: Id = Id(u32::MAX - 2);
 
 /// On which rows of one type may this subject do this action?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +111,13 @@ impl FilterQuestion<'_> {
         if suspension(source, holder, &others)?.is_some() {
             return Ok(Filter::Nothing);
         }
-        let in_rows = spellings_in_rows(source, user, &others)?;
+        let mut in_rows = Vec::new();
+        let mut spellings = Vec::new();
+        if user.relation.is_none() && !user.is_wildcard() {
+            spellings = people::unstored_spellings(source, &user.object.subject())?;
+            in_rows = named(source, &others)?;
+            in_rows.extend((0..spellings.len() as u32).map(|nth| Id(UNSTORED.0 + nth)));
+        }
         let asker = fill::Asker {
             id: holder.map_or(STRANGER, |it| it.0),
             wildcard: find(Object { id: WILDCARD, ..user.object })?.map(|it| it.0),
@@ -126,10 +132,10 @@ impl FilterQuestion<'_> {
         tree.spelled(&|place, ids| {
             let place = &places[place];
             let mut names = Vec::with_capacity(ids.len());
-            let (stored, unstored) = ids.split_at(ids.partition_point(|&id| id < FOLDED));
+            let (stored, unstored) = ids.split_at(ids.partition_point(|&id| id < UNSTORED));
             names.extend(unstored.iter().rev().map(|&id| match id {
                 STRANGER => user.object.id.to_owned(),
-                _ => people::fold_case(user.object.id).into_owned(),
+                _ => spellings[(id.0 - UNSTORED.0) as usize].clone(),
             }));
             each_name(source, Space::Subject, stored, |name| {
                 names.push(Object::of_subject(&place.kind, name).id.to_owned());
@@ -163,27 +169,14 @@ const fn after(edge: Edge) -> Edge {
     Edge { action: Id(edge.action.0 + 1), ..edge }
 }
 
-/// The other spellings of `user` that a row's block is compared with: those `others` whose names the
-/// source has, which a scoped copy may not, and the folded one.
-fn spellings_in_rows(
-    source: &impl Source,
-    user: User<'_>,
-    others: &[Id],
-) -> Result<Vec<Id>, Damaged> {
-    let mut spellings = Vec::new();
-    if user.relation.is_some() || user.is_wildcard() {
-        return Ok(spellings);
-    }
-    let mut ids = others.iter();
-    each_name(source, Space::Subject, others, |name| {
-        spellings.extend(ids.next().filter(|_| !name.is_empty()));
+/// Those `subjects` that have names. A scoped copy lacks that of a spelling which only other stores use.
+fn named(source: &impl Source, subjects: &[Id]) -> Result<Vec<Id>, Damaged> {
+    let mut ids = subjects.iter();
+    let mut named = Vec::new();
+    each_name(source, Space::Subject, subjects, |name| {
+        named.extend(ids.next().filter(|_| !name.is_empty()));
     })?;
-    let folded = people::fold_case(user.object.id);
-    let is_lacking = folded != user.object.id
-        && people::find(source, &user.object.subject())?.is_some()
-        && source.find(Space::Subject, &folded)?.is_none();
-    spellings.extend(is_lacking.then_some(FOLDED));
-    Ok(spellings)
+    Ok(named)
 }
 
 /// Visits the name of each of `ids`, a few of which wait for their cache misses together.

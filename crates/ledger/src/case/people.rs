@@ -13,7 +13,7 @@ use inforce_index::relate::plan::{self, RecordName};
 use inforce_index::{Damaged, Delta, Edge, Id, Relation, Space, View};
 use inforce_protocol::Position;
 
-use super::{fold_subject, subjects};
+use super::subjects;
 use crate::batch::Batch;
 use crate::reads::{checked_name, name_of};
 use crate::stage::Touch;
@@ -34,6 +34,11 @@ pub(crate) fn others_called(view: View<'_>, name: &str) -> Vec<Id> {
 pub(crate) fn others_of(view: View<'_>, subject: Id) -> Vec<Id> {
     let record = intact(Source::record(&view, Space::Subject, subject));
     shown(view, people::others_of(&view, (subject, record)))
+}
+
+/// The provider's spelling of the person `name` and the folded one, if no fact mentions them.
+pub(crate) fn unstored_spellings(view: View<'_>, name: &str) -> Vec<String> {
+    intact(people::unstored_spellings(&view, name))
 }
 
 /// What the record of a person lacks, if `subject` is about to get this `name`.
@@ -58,12 +63,13 @@ impl Spellings {
         all.filter(|it| !it.subjects.is_empty())
     }
 
-    /// Their names, and the folded one, which applications check whether a fact mentions it or not.
+    /// Their names, with the provider's and the folded one, whether a fact mentions those or not.
     pub(crate) fn names(&self, view: View<'_>) -> BTreeSet<Name> {
         let mut names = BTreeSet::from_iter(
             self.subjects.iter().map(|&it| checked_name(view, Space::Subject, it)),
         );
-        names.extend(names.first().and_then(|it| Name::new(&*fold_subject(it)).ok()));
+        let unstored = names.first().map(|it| unstored_spellings(view, it)).unwrap_or_default();
+        names.extend(unstored.into_iter().flat_map(Name::new));
         names
     }
 }
@@ -137,6 +143,7 @@ impl Ledger {
             let person = self.names.take(Space::Action);
             delta.set_name(Space::Action, person, Some(&name));
             delta.set_edge(Edge::person(person), true);
+            people::edges_of_name(person, user).for_each(|edge| delta.set_edge(edge, true));
             for edge in plan::edges(person, [entry_of(self.position())]) {
                 self.names.mention(Space::Action, person);
                 delta.set_edge(edge, true);

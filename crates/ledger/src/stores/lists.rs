@@ -16,7 +16,7 @@ use inforce_model::{Malformed, Object, Tuple, User, WILDCARD};
 
 use self::graph::Graph;
 use self::walk::Sign;
-use crate::case::people::others_of;
+use crate::case::people::{others_of, unstored_spellings};
 use crate::{Model, Pin};
 
 /// The most objects or users of one list.
@@ -142,6 +142,15 @@ impl Lister<'_> {
         }
         if !ids.allowed.iter().any(|id| id == WILDCARD) {
             ids.excluded.clear();
+        }
+        let people =
+            ids.excluded.iter().filter(|_| wanted.kind == "user" && wanted.relation.is_none());
+        let view = self.pin.index.view();
+        for id in BTreeSet::from_iter(people.flat_map(|it| unstored_spellings(view, it))) {
+            let user = User { object: Object { kind: wanted.kind, id: &id }, relation: None };
+            if !self.allows(Tuple { user, relation, object })? {
+                ids.excluded.push(id);
+            }
         }
         ids.allowed.sort_unstable();
         ids.excluded.sort_unstable();

@@ -8,7 +8,7 @@
 use foldhash::HashMap;
 
 use super::network::{Network, Rule, Seed, Wire};
-use super::{Budget, FOLDED, after};
+use super::{Budget, UNSTORED, after};
 use crate::relate::conditions::Conditions;
 use crate::relate::{Scope, Source, Spellings, Stop, Truth};
 use crate::{Edge, Id, Relation, Space};
@@ -161,7 +161,7 @@ impl<S: Source> Filler<'_, '_, S> {
     fn follow(&mut self, gate: usize, mut first: Edge, truth: Truth) -> Result<(), Stop> {
         let Network { source, model, .. } = *self.network;
         self.budget.spend(1)?;
-        if first.from >= FOLDED {
+        if first.from >= UNSTORED {
             return Ok(());
         }
         let record = source.record(Space::Subject, first.from)?;

@@ -255,10 +255,12 @@ fn a_long_request_is_searched_for_other_cases_too() {
 #[test]
 fn a_copy_denies_the_spellings_that_its_source_denies() {
     let mut node = Node::with_charts();
-    for name in ["Ana", "Bo", "Cy"] {
+    for name in ["Ana", "Bo", "Cy", "Eve", "Flo"] {
         node.hire(json!({"userName": name}));
     }
     node.given([
+        write("user:eve", "blocked", "chart:17"),
+        of("suspend", "flo"),
         write("user:Ana", "blocked", "chart:17"),
         of("suspend", "Bo"),
         join("Cy", "group/b"),
@@ -271,6 +273,7 @@ fn a_copy_denies_the_spellings_that_its_source_denies() {
         copy.sweep();
     }
     assert_eq!(["ana", "bo", "cy", "di"].map(|it| copy.reads(it)), [false, false, false, true]);
+    assert_eq!(["Eve", "Flo"].map(|it| copy.reads(it)), [false; 2], "no fact mentions these");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use inforce_index::relate::Scope;
 use inforce_index::{FilterQuestion, Question};
+use inforce_ledger::UserKind;
 use serde_json::{Value, json};
 
 use crate::relations::Node;
@@ -42,6 +43,35 @@ fn a_filter_excludes_the_rows_that_block_another_spelling_of_a_person() {
     assert_eq!(plan(&node, json!({})), json!({"column": "id", "in": ["17"]}));
     node.send(json!([{"op": "suspend", "subject": "bO"}])).unwrap();
     assert_eq!(plan(&node, json!({})), json!(false));
+}
+
+/// The provider has `Zoë.Bo`, whom no fact mentions. A chart that is open to all blocks `ZOË.BO`.
+fn with_an_unmentioned_person() -> Node {
+    let mut node = with_charts();
+    add_people(&mut node, &["Zoë.Bo".to_owned()]);
+    node.write(["user:* open chart:17", "user:* open chart:88", "user:ZOË.BO blocked chart:17"])
+        .unwrap();
+    node
+}
+
+#[test]
+fn a_filter_excludes_the_rows_that_block_the_providers_own_spelling() {
+    let columns = &serde_json::from_value(json!({"blocked": {"link": "blocked"}})).unwrap();
+    let scope = Some(Scope::new("s"));
+    let question =
+        FilterQuestion { subject: "user:zoë.bo", action: "reader", kind: "chart", columns, scope };
+    let plan = Replica::of(&with_an_unmentioned_person().ledger.pin()).plan(&question).unwrap();
+    let blocked = json!({"column": "blocked", "not_in": ["ZOË.BO", "Zoë.Bo", "zoë.bo"]});
+    assert!(json!(plan)["and"].as_array().unwrap().contains(&blocked), "{}", json!(plan));
+}
+
+#[test]
+fn a_list_excludes_the_providers_spelling_and_the_folded_one() {
+    let pin = with_an_unmentioned_person().ledger.pin();
+    let users = UserKind { kind: "user", relation: None };
+    let ids =
+        pin.lister(Scope::new("s"), &|| false).unwrap().users(users, "reader", "chart:17").unwrap();
+    assert_eq!(ids.excluded, ["ZOË.BO", "Zoë.Bo", "zoë.bo"]);
 }
 
 #[test]
