@@ -10,6 +10,7 @@ use std::collections::HashMap;
 
 use inforce_api::{
     ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name, Timestamp,
+    TypedId,
 };
 use inforce_ledger::{
     Edition, Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, Triple, also_covered,
@@ -321,14 +322,28 @@ impl<'a> Access<'a> {
                 self.push(Change::Leave { subject: old.clone(), group })?;
             }
         }
+        let mut tombstones_of =
+            self.rows_may_block(old, "group").then(|| ledger.tombstones_for_leaving(old));
         for member in ledger.members_of(old, MAX_CHANGES).filter(|it| it != old) {
+            let tombstones = tombstones_of.as_mut().map(|of| of(&member)).unwrap_or_default();
             self.join(member.clone(), new.clone())?;
             self.push(Change::Leave { subject: member, group: old.clone() })?;
+            tombstones.iter().filter_map(|it| it.write(None)).try_for_each(|it| self.push(it))?;
         }
-        if ledger.is_suspended(old) {
+        let sheds_blocks =
+            || fold_subject(old) != fold_subject(new) && self.rows_may_block(old, "user");
+        if ledger.is_suspended(old) || sheds_blocks() {
             self.push(Change::Suspend { subject: new.clone() })?;
         }
         self.move_tuples(old, new)
+    }
+
+    /// Whether `name` is of this `kind`, and an application's rows may block it. No rename reaches those.
+    fn rows_may_block(&self, name: &Name, kind: &str) -> bool {
+        self.ledger.edition() >= Edition::Third
+            && also_covered(name).is_none()
+            && TypedId::of_subject(name).is_some_and(|it| it.kind == kind)
+            && self.ledger.rows_may_block(kind)
     }
 
     /// When a grant that is being moved expires. If its new subject has it too, the later time counts.
@@ -348,6 +363,7 @@ impl<'a> Access<'a> {
     /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.
     fn move_tuples(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let Some(pin) = self.pin().cloned() else { return Ok(()) };
+        let keeps_blocks = self.rows_may_block(old, "group");
         for tuple in tuples(&pin, old).filter(|it| !it.is_bound) {
             let unspellable = Error::unspellable;
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
@@ -373,6 +389,13 @@ impl<'a> Access<'a> {
                 }
             }
             self.push(tuple.delete().ok_or_else(unspellable)?)?;
+            if keeps_blocks
+                && tuple.can_deny
+                && also_covered(&tuple.object).is_some_and(|it| it == old.as_str())
+            {
+                let tombstone = StoredTuple { is_tombstone: true, ..tuple };
+                self.push(tombstone.write(None).ok_or_else(unspellable)?)?;
+            }
         }
         Ok(())
     }

@@ -5,11 +5,9 @@
 
 use std::io;
 
-use inforce_api::{AuditOutcome, DEACTIVATED};
+use inforce_api::{AuditOutcome, DEACTIVATED, Name};
 use inforce_audit::{Event, EventKind, InForceStamp};
-use inforce_index::Delta;
 use inforce_ledger::{Op, Request};
-use inforce_protocol::Position;
 use inforce_rights::EXPIRY_ACTOR;
 use inforce_scim::Id;
 use serde::{Deserialize, Serialize};
@@ -77,25 +75,33 @@ impl State {
         in_force: InForceStamp,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
-        let OldLeavers::From(first) = self.old_leavers else {
-            consequences.delta.merge(self.sweep_old_people(position).map_err(io::Error::other)?);
-            return Ok(());
+        let mut changes = Vec::new();
+        let mut people = Vec::new();
+        let reason = if let OldLeavers::From(first) = self.old_leavers {
+            let (leavers, next) =
+                self.ledger.page_of_members(DEACTIVATED, first, LEAVERS_PER_ENTRY);
+            self.old_leavers = next.map_or(OldLeavers::Done, OldLeavers::From);
+            changes = self.with_staff(|staff| {
+                self.directory.extend_deactivations(&leavers, &self.ledger, staff)
+            });
+            "SCIM: extend deactivations to other spellings"
+        } else {
+            // That changes no fact. It does change answers, so the audit trail needs its time.
+            people = self.next_old_people();
+            "SCIM: extend lock-outs and blocks to other spellings"
         };
-        let (leavers, next) = self.ledger.page_of_members(DEACTIVATED, first, LEAVERS_PER_ENTRY);
-        self.old_leavers = next.map_or(OldLeavers::Done, OldLeavers::From);
-        let changes = self
-            .with_staff(|staff| self.directory.extend_deactivations(&leavers, &self.ledger, staff));
-        if changes.is_empty() {
+        if changes.is_empty() && people.is_empty() {
             return Ok(());
         }
         let request = Request {
             id: &position.to_string(),
             actor: EXPIRY_ACTOR,
-            reason: Some("SCIM: extend deactivations to other spellings"),
+            reason: Some(reason),
             preconditions: Vec::new(),
             changes: changes.iter().map(Op::from).collect(),
         };
-        let (_, delta) = self.ledger.apply(position, 0, &request).map_err(io::Error::other)?;
+        let applied = self.ledger.with_new_people(people, |it| it.apply(position, 0, &request));
+        let (_, delta) = applied.map_err(io::Error::other)?;
         consequences.delta.merge(delta);
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let outcome = AuditOutcome::Applied;
@@ -105,7 +111,7 @@ impl State {
         Ok(())
     }
 
-    fn sweep_old_people(&mut self, position: Position) -> Result<Delta, inforce_ledger::Error> {
+    fn next_old_people(&mut self) -> Vec<Name> {
         let mut names = Vec::new();
         self.old_leavers = match self.old_leavers {
             OldLeavers::Users(first) => {
@@ -120,6 +126,6 @@ impl State {
             }
             other => other,
         };
-        self.ledger.add_people(position, self.new_people_among(names, &self.directory))
+        self.new_people_among(names, &self.directory)
     }
 }

@@ -1,5 +1,7 @@
 //! A store as the changes that would make it again.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashSet;
 use inforce_api::{Change, TypedId};
 use inforce_index::{Edge, Id, Relation, Space};
@@ -100,7 +102,7 @@ impl Pin {
             let blockable = blockable.clone();
             let subtracted = subtracted.clone();
             let tuples = self.tuples_with(store, early, hides);
-            respelled.into_iter().flatten().chain(tuples).filter_map(move |(label, mut tuple)| {
+            tuples.chain(respelled.into_iter().flatten()).filter_map(move |(label, mut tuple)| {
                 if blockable.contains(&label.0) && !tuple.is_tombstone {
                     // Otherwise it blocks nothing in the copy, and a tombstone would say that it can.
                     subtracted.get(&label.0)?;
@@ -152,22 +154,40 @@ impl Pin {
         let view = self.index.view();
         Spellings::of_all(view).flat_map(move |person| {
             let tuples = person.subjects.iter().flat_map(|&it| view.edges(Relation::Objects, it));
-            let tuples = Vec::from_iter(tuples.filter(|it| labels.contains(&it.to.0)));
-            let names = if tuples.is_empty() { Default::default() } else { person.names(view) };
+            let blocks = self.strongest(store, tuples.filter(|it| labels.contains(&it.to.0)));
+            let names = if blocks.is_empty() { Default::default() } else { person.names(view) };
             let users = names.into_iter().filter(|it| !it.contains(':'));
             users.flat_map(move |name| {
                 let own = view.id(Space::Subject, &name);
-                let is_lacking =
-                    move |&it: &Edge| own.is_none_or(|from| !view.contains(Edge { from, ..it }));
-                tuples.clone().into_iter().filter(is_lacking).map(move |edge| {
-                    let user = format!("user:{name}");
-                    (
-                        edge.to,
-                        StoredTuple { user, is_tombstone: true, ..self.stored_in(store, edge) },
-                    )
+                let is_lacking = move |(edge, block): &(Edge, StoredTuple)| {
+                    let own =
+                        own.map(|from| Edge { from, ..*edge }).filter(|&it| view.contains(it));
+                    own.is_none_or(|it| !self.stored_in(store, it).covers(block))
+                };
+                let lacking = blocks.clone().into_iter().filter(is_lacking);
+                lacking.map(move |(edge, it)| {
+                    (edge.to, StoredTuple { user: format!("user:{name}"), ..it })
                 })
             })
         })
+    }
+
+    /// The tombstones of one person's `tuples`, without those that another covers.
+    fn strongest(
+        &self,
+        store: &Store,
+        tuples: impl Iterator<Item = Edge>,
+    ) -> Vec<(Edge, StoredTuple)> {
+        let mut by_place = BTreeMap::<_, Vec<(Edge, StoredTuple)>>::new();
+        for edge in tuples {
+            let block = StoredTuple { is_tombstone: true, ..self.stored_in(store, edge) };
+            let alike = by_place.entry((edge.to, edge.action)).or_default();
+            if !alike.iter().any(|it| it.1.covers(&block)) {
+                alike.retain(|it| !block.covers(&it.1));
+                alike.push((edge, block));
+            }
+        }
+        by_place.into_values().flatten().collect()
     }
 
     /// A tuple names its model only if the newest does not admit it.

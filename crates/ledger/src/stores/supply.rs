@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use inforce_index::{Edge, Id, View};
 use inforce_model::Plan;
 
-use super::{Store, Stores};
+use super::{Label, Store, Stores};
 use crate::objection::unless;
 use crate::{Hazard, Ledger};
 
@@ -40,8 +40,7 @@ impl Stores {
     pub(crate) fn note_blocks_of_rows(&mut self, store: &Store) {
         let labels = store.labels.iter().map(|id| &self.labels[id]);
         let links = labels.filter(|it| it.is_supplied && it.can_deny);
-        let types =
-            BTreeSet::from_iter(links.filter_map(|it| it.name.split('@').nth(1)).map(type_of));
+        let types = BTreeSet::from_iter(links.map(user_type));
         for id in &store.labels {
             let label = &self.labels[id];
             let may_block_rows = label.can_deny && types.contains(&type_of(&label.name));
@@ -59,6 +58,12 @@ impl Stores {
 }
 
 impl Ledger {
+    /// Whether some application's rows may block objects of this type by name.
+    pub fn rows_may_block(&self, kind: &str) -> bool {
+        let mut labels = self.stores.labels.values();
+        labels.any(|it| it.is_supplied && it.can_deny && !it.is_dead && user_type(it) == kind)
+    }
+
     pub(super) fn may_supply(&self, store: &Store, relation: &str) -> Result<(), Hazard> {
         let model = store.model(None).ok_or(Hazard::NoModel)?;
         let labels = Vec::from_iter(self.stores.labels_of(store, relation).map(Id));
@@ -72,6 +77,11 @@ impl Ledger {
 /// The `type#relation` of a label.
 pub(super) fn relation_of(label: &str) -> &str {
     label.split_once('@').map_or(label, |(relation, _)| relation)
+}
+
+/// The type of the users of a label's tuples.
+pub(crate) fn user_type(label: &Label) -> String {
+    type_of(label.name.split_once('@').map_or("", |(_, kind)| kind))
 }
 
 /// The type that a label or a kind of user starts with.

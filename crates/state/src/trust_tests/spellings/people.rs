@@ -189,7 +189,7 @@ fn a_change_of_case_lifts_no_block() {
     let pin = node.state.ledger.pin();
     let mut lister = pin.lister(Scope::new("s"), &|| false).unwrap();
     let users = lister.users(UserKind { kind: "user", relation: None }, "reader", "chart:17");
-    assert_eq!(users.unwrap().excluded, ["Ana", "aNa"]);
+    assert_eq!(users.unwrap().excluded, ["Ana", "aNa", "ana"]);
 }
 
 #[test]
@@ -297,10 +297,18 @@ fn the_users_of_the_last_release_become_people_only_by_the_sweep() {
     let names = ["ANA", "BO", "CY", "Di", "di", "EVE"];
     assert_eq!(names.map(|it| node.reads(it)), [true, true, true, true, false, true]);
 
+    let mut records = 0;
     while node.state.needs_sweep() {
-        node.run::<()>(&Command::Sweep(InForceStamp::default()).encode());
+        let sweep = Command::Sweep(InForceStamp::default()).encode();
+        let stamp = Stamp { run_id: 1, unix_ms: node.now_ms, lead_ms: 0, steady_ms: node.now_ms };
+        let body = Body::Proposed { stamp, command: Some(sweep.to_vec().into()) };
+        let entry = Committed { position: node.state.ledger.position().next(), term: 1, body };
+        let mut consequences = Consequences::default();
+        node.state.apply(&entry, &mut consequences).unwrap();
+        records += consequences.news.len();
         node.restart();
     }
+    assert_eq!(records, 3, "the trail has the time of 2 pages of users, and of 1 of leavers");
     assert_eq!(names.map(|it| node.reads(it)), [false, false, false, true, false, true]);
     assert!((0..2_500).all(|n| node.state.ledger.is_person(&format!("n{n}"))));
 }
@@ -352,4 +360,49 @@ fn a_rename_that_merges_spellings_keeps_the_longer_grant_and_the_longer_block() 
         assert_eq!(node.state.ledger.next_expiry(), None, "{lasting} {brief}");
         assert!(node.allows("Bea") && !node.reads("Bea"));
     }
+}
+
+#[test]
+fn a_rename_lifts_no_block_that_a_row_has() {
+    let mut node = Node::with_charts();
+    let [ana, bo, cy, di] = ["ana", "bo", "cy", "di"].map(|it| node.hire(json!({"userName": it})));
+    let groups = [group("agency", &bo), group("locums", &cy)];
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    for operation in groups.iter().cloned().chain([
+        emptying(&groups[1]),
+        revision(&ana, json!({"userName": "anna"})),
+        revision(&di, json!({"userName": "Di"})),
+        revision_of_group(&groups[0], json!({"displayName": "firm"})),
+        revision_of_group(&groups[1], json!({"displayName": "Locums"})),
+    ]) {
+        assert!(node.provision(&operation));
+    }
+    let blocked = ["user:ana", "group:agency#member", "group:locums#member"];
+    let given: Given = json!({"links": {"chart:17#blocked": blocked}}).to_string().parse().unwrap();
+    let reads = |user| {
+        let scope = Scope { given: Some(&given), ..Scope::new("s") };
+        let question = Tuple::parse(user, "reader", "chart:17").unwrap();
+        node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
+    };
+    assert_eq!(
+        ["user:anna", "user:bo", "user:cy", "user:Di"].map(reads),
+        [false, false, false, true]
+    );
+}
+
+#[test]
+fn a_copy_keeps_the_longer_of_a_persons_blocks() {
+    let mut node = Node::with_charts();
+    node.hire(json!({"userName": "Ana"}));
+    let mut brief = write("user:Ana", "blocked", "chart:17");
+    brief["expires_at"] = json!(inforce_api::time(node.now_ms + 1_000));
+    node.given([brief, write("user:ANA", "blocked", "chart:17")]);
+    let pin = node.state.ledger.pin();
+    let mut copy = Node::new();
+    for line in Vec::<Change>::from_iter(pin.copy_of_store(pin.store("s").unwrap())) {
+        copy.given([json!(line)]);
+        copy.sweep();
+    }
+    assert_eq!(copy.state.ledger.next_expiry(), None);
+    assert_eq!(["Ana", "ana", "ANA"].map(|it| copy.reads(it)), [false; 3]);
 }
